@@ -1,0 +1,1 @@
+//! Membership, epochs and copysets.

@@ -1,0 +1,94 @@
+//! Everything that passes between a [`crate::Node`] and whatever drives it.
+
+use std::net::SocketAddr;
+
+use upwell_protocol::session::{Reply, Request};
+use upwell_protocol::{BlobId, CallerId, Charter, DiskOp, Message, NodeInfo, Peer, SessionId, Volume};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub info: NodeInfo,
+    /// Founds a cluster with this charter, unless the disk shows that the node already belongs to one.
+    pub found: Option<Charter>,
+    /// Any nodes of the cluster to join.
+    pub contacts: Vec<SocketAddr>,
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Message {
+        from: Peer,
+        message: Message,
+    },
+    /// A connection to this address was refused, so no node is listening there. A mere reset or silence is not this.
+    Refused(SocketAddr),
+    /// A connection to this address broke, so recent messages may be lost.
+    Disconnected(SocketAddr),
+    Synced {
+        volume: Volume,
+        ticket: u64,
+    },
+
+    /// The blob's bytes are now on this node, from a client or from another node. They stay until they are removed.
+    BlobStored(BlobId),
+    BlobPersisted(BlobId),
+    /// The bytes turned out to be damaged, and have been removed.
+    BlobDamaged(BlobId),
+
+    /// Answers one [`Output::StartWorker`].
+    WorkerStarted(SessionId),
+    DriverArrived {
+        session: SessionId,
+        resume: Option<CallerId>,
+    },
+    Request {
+        session: SessionId,
+        request: Request,
+    },
+    /// The session ended. `for_good` if its process is known to be gone, as a worker's always is.
+    Closed {
+        session: SessionId,
+        for_good: bool,
+    },
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Best effort. Never addressed to this node itself.
+    Send {
+        to: SocketAddr,
+        message: Message,
+    },
+    Disk(Volume, DiskOp),
+
+    /// Best effort. The receiver gets [`Input::BlobStored`].
+    SendBlob {
+        to: SocketAddr,
+        blob: BlobId,
+    },
+    /// Write the blob to disk and sync it. Answered by [`Input::BlobPersisted`], unless it is removed first.
+    PersistBlob(BlobId),
+    /// Store the bytes of `from` under the name `to` as well. Answered by [`Input::BlobStored`].
+    CopyBlob {
+        from: BlobId,
+        to: BlobId,
+    },
+    /// From memory and from disk. Loans and transfers that are under way run to their end.
+    RemoveBlob(BlobId),
+
+    /// Always answered by [`Input::WorkerStarted`], however many tries that takes.
+    StartWorker,
+    Reply {
+        session: SessionId,
+        reply: Reply,
+    },
+    /// Ends the session once its replies are out, and kills its process if it is a worker. No input follows from it.
+    Close(SessionId),
+
+    /// This life is over, because the cluster has moved on without it. Kill the workers, end every session, and start
+    /// again from the disk as a new incarnation.
+    Restart {
+        reason: String,
+    },
+}

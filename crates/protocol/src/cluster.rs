@@ -1,0 +1,133 @@
+//! What the coordinator has agreed on, as every node sees it.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Incarnation, Lsn, NodeId, Resources, ShardId};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Durability {
+    /// Saved means synced to every copy's disk.
+    #[default]
+    Disk,
+    /// Saved means in every copy's memory. Disks are synced in the background.
+    Memory,
+    /// Nothing is written: an embedded cluster ends with its script.
+    None,
+}
+
+/// Fixed when the cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub durability: Durability,
+    /// How many copies a shard should have. Only if this is 1 does a lone copy acknowledge anything.
+    pub copies: u8,
+    /// How long a gone driver's refs, and IDs that were written down, stay readable.
+    pub retention_s: u32,
+}
+
+/// One life of one node: the sender of a message, or the holder of a role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub peer: Peer,
+    pub machine: String,
+    pub rack: Option<String>,
+    pub resources: Resources,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The node's latest life. An incarnation that has been declared dead never comes back.
+    pub info: NodeInfo,
+    pub alive: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardConfig {
+    /// Rises whenever the primary changes, and only then.
+    pub epoch: Epoch,
+    /// Rises with every change to this configuration.
+    pub version: u64,
+    /// `None` while no proven copy is alive. The shard then waits for `last_proven` to return.
+    pub primary: Option<Peer>,
+    /// Proven copies: each has every saved record and blob, so any of them may be promoted.
+    pub backups: Vec<Peer>,
+    /// Copies that are catching up.
+    pub learners: Vec<Peer>,
+    /// While there is no primary, the nodes whose disks may hold the furthest log.
+    pub last_proven: Vec<NodeId>,
+}
+
+/// What a copy of a shard asks of the coordinator. Each is repeated until the view shows its outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardChange {
+    /// From the primary: `learner` has caught up, and every save now waits for it. Ignored unless `version` is current.
+    Prove { shard: ShardId, version: u64, learner: Peer },
+    /// From the primary: `copy` is too slow or out of reach. Ignored unless `version` is current.
+    Evict { shard: ShardId, version: u64, copy: Peer },
+    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable.
+    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Rises with every change.
+    pub version: u64,
+    pub charter: Charter,
+    /// The founder's shard, which keeps actors' names.
+    pub registry: ShardId,
+    pub members: BTreeMap<NodeId, Arc<Member>>,
+    /// One for each node that has ever joined.
+    pub shards: BTreeMap<ShardId, Arc<ShardConfig>>,
+    pub voters: Vec<NodeId>,
+    /// The living nodes that act as global schedulers.
+    pub schedulers: Vec<NodeId>,
+}
+
+impl View {
+    pub fn living(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.members.get(&node).filter(|member| member.alive).map(|member| &member.info)
+    }
+
+    pub fn primary(&self, shard: ShardId) -> Option<Peer> {
+        self.shards.get(&shard)?.primary
+    }
+
+    /// A node runs work only while it is the primary of its own shard.
+    pub fn working(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.living(node).filter(|info| self.primary(node.shard()) == Some(info.peer))
+    }
+}
+
+/// One node's account of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub node: NodeId,
+    /// `None` until the node has joined.
+    pub view: Option<View>,
+    pub leader: Option<NodeId>,
+    /// The node's own shard is at home and saving.
+    pub ready: bool,
+    pub counts: Counts,
+}
+
+/// What one node holds now, and what it has done in this life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub jobs: u64,
+    pub objects: u64,
+    pub blobs: u64,
+    pub letters: u64,
+    pub workers: u64,
+    pub tasks_started_where_made: u64,
+    pub tasks_started_for_others: u64,
+    pub blobs_rebuilt: u64,
+}

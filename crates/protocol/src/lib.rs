@@ -1,0 +1,30 @@
+//! The vocabulary that every other crate shares: identities, submissions, messages, errors and the codec.
+
+pub mod codec;
+pub mod coordination;
+pub mod replication;
+pub mod session;
+pub mod wire;
+
+mod cluster;
+mod disk;
+mod ids;
+mod message;
+mod resources;
+mod spec;
+mod time;
+mod value;
+
+pub use cluster::*;
+pub use disk::*;
+pub use ids::*;
+pub use message::*;
+pub use resources::*;
+pub use spec::*;
+pub use time::*;
+pub use value::*;
+
+/// A hash map whose order is the same on every run.
+pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+/// A hash set whose order is the same on every run.
+pub type Set<T> = rustc_hash::FxHashSet<T>;

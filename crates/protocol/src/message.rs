@@ -1,0 +1,89 @@
+//! What nodes say to each other. Any message may be lost, repeated or overtaken.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobId, CallerId, Failure, NodeId, Resources, ShardId, coordination, replication, session::Notice};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Coordination(coordination::Message),
+    Replication(replication::Message),
+    Mail(Mail),
+    Placement(PlacementMessage),
+    Blob(BlobMessage),
+    Notice { driver: CallerId, notice: Notice },
+}
+
+/// Letters between two shards, which arrive exactly once and in order because both ends log them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mail {
+    pub from: ShardId,
+    pub to: ShardId,
+    /// How many of `to`'s letters `from` has saved.
+    pub acknowledged: u64,
+    /// How many letters came before these.
+    pub first: u64,
+    /// Each is encoded, since only the store knows what a letter is.
+    pub letters: Vec<Bytes>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PlacementMessage {
+    Report(Load),
+    Overflow {
+        ticket: u64,
+        wants: Vec<Want>,
+    },
+    /// For each want in turn, the nodes that may be sent jobs of its shape, and how many.
+    Credit {
+        ticket: u64,
+        grants: Vec<Vec<(NodeId, u32)>>,
+    },
+    Survey {
+        ticket: u64,
+    },
+    Surveyed {
+        ticket: u64,
+        free: Vec<(NodeId, Resources)>,
+    },
+}
+
+/// All that a global scheduler knows about a node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub free: Resources,
+    pub queued: u32,
+    pub actors: u32,
+}
+
+/// Jobs of one shape that a node would like to pass on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub shape: Shape,
+    pub count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shape {
+    pub class: Class,
+    pub resources: Resources,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    /// An actor that lost its machine. It would rather share a core than wait for one.
+    DisplacedActor,
+    Actor,
+    Task,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BlobMessage {
+    /// Asks for the bytes. Unless `insist` is set, the answer may be a referral.
+    Pull { blob: BlobId, insist: bool },
+    /// Pull from this node instead: it has the bytes, or soon will.
+    Refer { blob: BlobId, to: NodeId },
+    /// The bytes can never be had again.
+    Gone { blob: BlobId, failure: Failure },
+}

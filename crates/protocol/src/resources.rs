@@ -1,0 +1,54 @@
+//! Logical, fractional resources.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{Deserialize, Serialize};
+
+/// One whole CPU, or one whole of any other resource. Amounts are integers so that fractions add up exactly.
+pub const UNIT: i64 = 10_000;
+
+/// What a node has, or what a job needs. A node's free amount goes below zero when it is overcommitted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Resources {
+    pub cpu: i64,
+    /// `GPU`, `memory` and custom resources, by name.
+    pub other: BTreeMap<String, i64>,
+}
+
+impl Resources {
+    pub fn cpus(count: u32) -> Self {
+        Resources { cpu: i64::from(count) * UNIT, other: BTreeMap::new() }
+    }
+
+    pub fn covers(&self, needs: &Resources) -> bool {
+        (needs.cpu == 0 || needs.cpu <= self.cpu) && self.covers_other(needs)
+    }
+
+    pub fn covers_other(&self, needs: &Resources) -> bool {
+        needs.other.iter().all(|(name, amount)| *amount <= self.other.get(name).copied().unwrap_or(0))
+    }
+
+    pub fn add(&mut self, more: &Resources) {
+        self.add_times(more, 1);
+    }
+
+    pub fn subtract(&mut self, less: &Resources) {
+        self.add_times(less, -1);
+    }
+
+    fn add_times(&mut self, change: &Resources, times: i64) {
+        self.cpu += change.cpu * times;
+        for (name, amount) in &change.other {
+            *self.other.entry(name.clone()).or_default() += amount * times;
+        }
+    }
+}
+
+impl fmt::Display for Resources {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let whole = |amount: i64| amount as f64 / UNIT as f64;
+        write!(f, "{{CPU: {}", whole(self.cpu))?;
+        self.other.iter().try_for_each(|(name, amount)| write!(f, ", {name}: {}", whole(*amount)))?;
+        write!(f, "}}")
+    }
+}

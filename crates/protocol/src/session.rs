@@ -1,0 +1,177 @@
+//! What a driver or a worker says to its node, and hears back. A session is ordered and loses nothing while it lasts.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CallerId, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Rises with each request of a caller, from 1, across reconnections. Replies quote it.
+    pub number: u64,
+    /// The task or call on whose behalf this is asked. That step's history then records the request, and holds
+    /// whatever it names until the step can no longer be replayed. With `None`, the caller's own lease holds it,
+    /// until [`Op::Release`].
+    pub within: Option<TaskId>,
+    /// Asks for a [`Reply::Saved`].
+    pub confirm: bool,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Op {
+    /// `digest` covers all that makes this the same submission on a replay: the code's meaning (but not the ID under
+    /// which this process put it), the target, the arguments and the refs. It is ignored without `within`.
+    Submit {
+        spec: Spec,
+        digest: Digest,
+    },
+    /// Creates `id.result(0)`.
+    Put {
+        id: TaskId,
+        value: Value,
+        digest: Digest,
+    },
+    /// Takes a hold on objects whose IDs came from inside a value, or from outside the engine. A step need not do this
+    /// for refs inside its arguments or inside values that it reads, since those outlive it anyway.
+    Hold(Vec<ObjectId>),
+    /// Gives up the lease's hold. A lease holds an object once, however often it was taken.
+    Release(Vec<ObjectId>),
+    /// The ID is about to be written down, so keep the object for the retention period.
+    Pin(ObjectId),
+    /// Does nothing, to be confirmed.
+    Flush,
+
+    /// Answered by [`Reply::Values`]. A step gives up its CPU meanwhile.
+    Get(Vec<ObjectId>),
+    /// Answered by [`Reply::Ready`]. A `get` with a timeout is a wait for all, and then a get.
+    Wait {
+        objects: Vec<ObjectId>,
+        count: u32,
+        timeout: Option<Duration>,
+    },
+    /// The get or wait with this number is no longer wanted. Its answer may already be on the way.
+    Abandon(u64),
+    /// Answered by [`Reply::Cluster`].
+    Describe,
+
+    /// The step `within` is over.
+    Finish(Finish),
+    /// Answers [`Reply::Checkpoint`]; `None` if the actor cannot be saved just now.
+    Checkpoint(Option<Value>),
+    /// The actor that this worker hosts ends for good, say because its constructor raised.
+    Exit {
+        reason: String,
+    },
+    Notify {
+        driver: CallerId,
+        notice: Notice,
+    },
+}
+
+impl Op {
+    /// Whether a driver must keep this until it is saved, to repeat it after reconnecting.
+    pub fn is_logged(&self) -> bool {
+        matches!(self, Op::Submit { .. } | Op::Put { .. } | Op::Hold(_) | Op::Release(_) | Op::Pin(_))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finish {
+    /// One for each of the spec's `returns`, but none for a constructor. Left empty if [`Run::finished`].
+    pub results: Vec<Value>,
+    /// Of all the results together. A replayed call is checked against it. Tasks may leave it at its default.
+    pub digest: Digest,
+    /// The actor's state after this step, saved together with the results. A constructor has one if it can.
+    pub checkpoint: Option<Value>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The first reply of a session. The caller names things `TaskId { caller, position }`, each position once.
+    /// A returning driver repeats its logged requests with numbers above `applied`, then a [`Op::Flush`], and its open
+    /// gets and waits. If `applied` is below a logged request that was confirmed, its lease has expired.
+    Welcome {
+        caller: CallerId,
+        node: NodeId,
+        applied: u64,
+    },
+    /// Instead of a welcome: the driver's shard is at this node or, with `None`, nowhere just now. The session ends.
+    Redirect(Option<Peer>),
+
+    /// Every request up to this number is saved.
+    Saved(u64),
+    /// Answers each submit and put of a step that is replaying: use `id` in place of the proposed one, and treat it as
+    /// saved. Once `replaying` is false, that step's proposals stand and get no such answer.
+    Identity {
+        number: u64,
+        id: TaskId,
+        replaying: bool,
+    },
+    /// In the order asked. Every blob is on this node.
+    Values {
+        number: u64,
+        values: Vec<Value>,
+    },
+    /// Indices into the objects asked about: ascending, and at most `count`.
+    Ready {
+        number: u64,
+        indices: Vec<u32>,
+    },
+    Cluster {
+        number: u64,
+        nodes: Vec<NodeReport>,
+    },
+    Notice(Notice),
+
+    /// A task may arrive while this worker's other tasks are blocked, and then needs a thread of its own. An actor's
+    /// orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time, in the order sent.
+    Run(Run),
+    /// Become this actor, from a checkpoint in place of its constructor. `spec` has no arguments.
+    Restore {
+        spec: Spec,
+        checkpoint: Value,
+    },
+    Checkpoint,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// A task, a constructor or a call.
+    pub spec: Spec,
+    /// One for each of `spec.needs`. Every blob is on this node.
+    pub values: Vec<Value>,
+    /// An earlier attempt left a history: each submit and put must wait for its [`Reply::Identity`].
+    pub replaying: bool,
+    /// The results are already sealed, and this run only rebuilds the actor's state.
+    pub finished: bool,
+    /// The step is declared deterministic and all that it rests on is saved, so its submissions need no confirming.
+    /// For any other declared step this becomes true with its first confirmed request.
+    pub implied: bool,
+}
+
+/// Text for the person running a driver. It is not saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    Stdout { source: String, text: String },
+    Stderr { source: String, text: String },
+    Warning(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub info: NodeInfo,
+    pub alive: bool,
+    /// As last reported to a global scheduler.
+    pub free: Resources,
+}
+
+impl Reply {
+    /// The values in this reply, whose blobs the runtime lends to the client.
+    pub fn values(&self) -> &[Value] {
+        match self {
+            Reply::Values { values, .. } | Reply::Run(Run { values, .. }) => values,
+            Reply::Restore { checkpoint, .. } => std::slice::from_ref(checkpoint),
+            _ => &[],
+        }
+    }
+}

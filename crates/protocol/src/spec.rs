@@ -1,0 +1,102 @@
+//! What a caller submits. A saved [`Spec`] is the lineage of its results.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ActorId, CallerId, NodeId, ObjectId, Resources, TaskId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spec {
+    pub id: TaskId,
+    /// The driver whose program this is part of. Prints and warnings go there.
+    pub driver: CallerId,
+    pub kind: Kind,
+    /// The name of the function, class or method, for people.
+    pub label: String,
+    /// At most about [`crate::INLINE_LIMIT_BYTES`]: a caller puts anything larger, and lists it in `needs`.
+    pub args: Bytes,
+    /// The objects whose values the worker is handed before it starts: code, and top-level ref arguments.
+    pub needs: Vec<ObjectId>,
+    /// Refs and actor handles nested in `args`.
+    pub refs: Vec<ObjectId>,
+    /// How many results there are.
+    pub returns: u32,
+    /// The user's claim that running this again does the same. For an actor, it covers every method.
+    pub deterministic: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Task(Demand),
+    /// Creates the actor `id.actor()`. If it has a name, `returns` is 1 and result 0 says whether the name was free;
+    /// otherwise `returns` is 0.
+    Actor(Demand, Box<ActorOptions>),
+    Call(ActorId),
+    /// Overtakes queued calls. Its one result is sealed once the actor is dead and its name is free, or, with
+    /// `restart`, once its process has been told to go.
+    Kill {
+        actor: ActorId,
+        restart: bool,
+    },
+    /// Its one result is the actor's [`Name::handle`], or [`crate::Failure::NameUnknown`].
+    Lookup(String),
+}
+
+/// What a task or an actor asks of the node that runs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    pub resources: Resources,
+    pub placement: Placement,
+    /// How often its worker may crash before it fails. Losing a machine never counts.
+    pub max_retries: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    Anywhere,
+    Spread,
+    /// A soft affinity gives way when the node is dead or too small; a hard one then fails.
+    Node {
+        node: NodeId,
+        soft: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActorOptions {
+    pub name: Option<Name>,
+    /// Lives until it is killed, with or without handles.
+    pub detached: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    /// Unique in the cluster, so it includes the namespace.
+    pub key: String,
+    /// Whatever a client needs to make a handle. A lookup returns the actor's ID bytes, followed by this.
+    pub handle: Bytes,
+}
+
+impl Spec {
+    pub fn results(&self) -> impl Iterator<Item = ObjectId> + use<> {
+        let id = self.id;
+        (0..self.returns).map(move |index| id.result(index))
+    }
+
+    /// The objects that this submission brings into being.
+    pub fn creates(&self) -> impl Iterator<Item = ObjectId> + use<> {
+        self.results().chain(matches!(self.kind, Kind::Actor(..)).then(|| self.id.actor()))
+    }
+
+    /// Every object that must live for as long as this might run.
+    pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        self.needs.iter().chain(&self.refs).copied()
+    }
+
+    pub fn demand(&self) -> Option<&Demand> {
+        match &self.kind {
+            Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) => None,
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Results, and the ways in which the engine itself can fail to produce one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobId, ObjectId};
+
+/// Anything larger travels as a [`Blob`], outside the log.
+pub const INLINE_LIMIT_BYTES: usize = 32 << 10;
+
+/// A hash of what some data means: equal values have equal digests, even if their pickles differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 16]);
+
+/// A large payload, as the core knows it. Only the runtime touches its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    pub id: BlobId,
+    pub size_bytes: u64,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    pub body: Body,
+    /// The refs and actor handles inside the body. They live as long as this value does.
+    pub refs: Vec<ObjectId>,
+}
+
+/// The core never looks inside a payload. An exception raised by user code is a payload like any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    Inline(Bytes),
+    Blob(Blob),
+    Failure(Failure),
+}
+
+/// A final answer that is not the user's own. Nothing that a retry might cure is ever one of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("the worker running {function} died {crashes} time(s); look for a segfault, an exit or too much memory")]
+    WorkerCrashed { function: String, crashes: u32 },
+    #[error("the actor {class} is dead: {reason}")]
+    ActorDied { class: String, reason: String },
+    #[error("{function} did something different when it was run again, so it is not deterministic")]
+    Diverged { function: String },
+    #[error("this ID has expired: nothing held it any longer, or it belongs to another cluster")]
+    Expired,
+    #[error("{function} cannot be scheduled: {reason}")]
+    Unschedulable { function: String, reason: String },
+    #[error("the name {0:?} is taken by a living actor")]
+    NameTaken(String),
+    #[error("no living actor has the name {0:?}")]
+    NameUnknown(String),
+    #[error("every copy of the data that this depends on is gone for good")]
+    Lost,
+}
+
+impl Value {
+    pub fn inline(bytes: impl Into<Bytes>) -> Self {
+        Value { body: Body::Inline(bytes.into()), refs: Vec::new() }
+    }
+
+    /// The result of a submission that has nothing to say but that it is done.
+    pub fn done() -> Self {
+        Value::inline(Bytes::new())
+    }
+
+    pub fn blob(&self) -> Option<&Blob> {
+        if let Body::Blob(blob) = &self.body { Some(blob) } else { None }
+    }
+
+    /// Every object that must live while this value does.
+    pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        self.refs.iter().copied().chain(self.blob().map(|blob| blob.id))
+    }
+}
+
+impl From<Failure> for Value {
+    fn from(failure: Failure) -> Self {
+        Value { body: Body::Failure(failure), refs: Vec::new() }
+    }
+}

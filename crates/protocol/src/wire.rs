@@ -1,0 +1,80 @@
+//! The frames on a real connection. They wrap the core's messages with what only the runtime knows: where bytes are.
+//!
+//! A frame is its length, as four little-endian bytes, and then its encoding. Between machines frames travel in TLS.
+//! A client on the node's own machine uses its Unix socket, whose very first byte carries the descriptor of the
+//! node's shared memory.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::session::{Reply, Request};
+use crate::{BlobId, CallerId, Message, Peer, Status};
+
+/// The first frame on every connection, from the side that opened it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Hello {
+    /// [`PeerFrame`]s follow.
+    Node(Peer),
+    /// [`ClientFrame`]s follow, and [`NodeFrame`]s come back. `resume` is set by a driver that has been here before.
+    Driver { resume: Option<CallerId> },
+    /// As for a driver. Only on the Unix socket.
+    Worker,
+    /// Answered by one [`NodeFrame::Status`].
+    Status,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerFrame {
+    Message(Message),
+    Chunk(Chunk),
+}
+
+/// Part of a blob. The chunks of one blob come in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub blob: BlobId,
+    pub size_bytes: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ClientFrame {
+    Request(Request),
+    /// Asks for room in shared memory, and is answered by [`NodeFrame::Allocated`].
+    Allocate {
+        blob: BlobId,
+        size_bytes: u64,
+    },
+    /// The room is filled, and a request may now name the blob.
+    Written(BlobId),
+    /// How a blob is written without shared memory.
+    Chunk(Chunk),
+    /// Ends one loan made by [`NodeFrame::Lent`].
+    Return(BlobId),
+    /// The driver is done. A Unix socket that closes says the same; a TCP connection that closes says nothing.
+    Goodbye,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeFrame {
+    /// Each blob in the reply comes just before it, once for each time that it appears, as a loan or as chunks.
+    Reply(Reply),
+    /// The bytes stay at this place in shared memory until the loan is returned or the session ends.
+    Lent {
+        blob: BlobId,
+        offset: u64,
+        size_bytes: u64,
+    },
+    Chunk(Chunk),
+    /// `None` if no room can be made: send chunks instead.
+    Allocated {
+        blob: BlobId,
+        offset: Option<u64>,
+    },
+    /// `socket` is where a client on the same machine should connect instead.
+    Status {
+        status: Box<Status>,
+        socket: String,
+    },
+}

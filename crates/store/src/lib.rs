@@ -1,0 +1,3 @@
+//! The control store: each shard is a replicated log ([`copies`]) and the tables derived from it.
+
+pub mod copies;
