@@ -1,0 +1,293 @@
+"""The Rust half of a driver or a worker (`crates/python`).
+
+Python decides what values mean: it pickles, checks arguments and runs user code. Rust does all that concerns the
+protocol: connections, IDs, holds, what to wait for, digests and shared memory.
+
+Every method may be called from any thread. One that blocks releases the GIL, and lets Ctrl-C through (abandoning its
+get or wait). Every argument may be passed by position.
+
+**The current step.** `Session.next_order` makes a `Run` the calling thread's step, until `Session.finish` or
+`Session.exit`. Whatever the thread asks meanwhile is asked `within` that step. A thread with no step of its own acts
+for the actor's running step, if this process is an actor and has one, and otherwise on the process's lease.
+
+**Payloads.** A payload is a tag, a pickle stream, its out-of-band buffers and the refs inside it. Rust chooses between
+inline and blob, and does not interpret the tag (0 to 255). The commonest case has a short form: `bytes` alone is a
+stream with tag 0, no buffers and no refs.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final
+
+from typing_extensions import Buffer
+
+_T_co = TypeVar("_T_co", covariant=True)
+
+Outgoing: TypeAlias = bytes | tuple[int, list[Buffer], list[Buffer], list[ObjectRef[Any]]]
+"""(tag, the stream in pieces to be concatenated, buffers, refs). Each `Buffer` is flat and contiguous, and is copied
+before the call returns. Refs may repeat."""
+
+Incoming: TypeAlias = bytes | tuple[int, Buffer, list[Buffer], list[ObjectRef[Any]]] | Failure
+"""(tag, stream, buffers, refs). Buffers are read-only and aligned to 64 bytes where they are in shared memory. They are
+not copies: the loan ends when the last is dropped, and they stay valid after the session closes. If the reader has no
+step, `refs` are already held on its lease. The engine's own `Value::done()` reads as `b""`."""
+
+Placement: TypeAlias = None | Literal["SPREAD"] | tuple[str, bool]
+"""Anywhere, spread, or (node ID in hex, soft)."""
+
+def main(argv: list[str]) -> int:
+    """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name."""
+
+def die_with_parent() -> None:
+    """PR_SET_PDEATHSIG with SIGKILL."""
+
+def digest(payload: Outgoing) -> bytes:
+    """Sixteen bytes that depend on what the payload means, not on its pickle's memo, framing or order of sets."""
+
+def adopt(id: bytes) -> ObjectRef[Any]:
+    """The ref with this `_id`, for unpickling: it shares the hold of any living ref to the object, and takes none.
+
+    Pickles name this function, so its `__module__` is `upwell._native`.
+    """
+
+class SessionLost(ConnectionError):
+    """The session is closed, its lease has expired, or its cluster is gone for good."""
+
+@final
+class ObjectRef(Generic[_T_co]):
+    """A result, a `put` value or (inside an actor handle) an actor. Its `__module__` is `upwell`.
+
+    Refs are equal, and hash alike, if their IDs are. A lease's hold is released, soon and without a further call, once
+    the process's last ref to the object is dropped. Using a ref of an earlier session raises `ValueError`.
+    """
+
+    @property
+    def _id(self) -> bytes:
+        """The 24 bytes of the ID, with no side effect."""
+
+    def hex(self) -> str:
+        """Pins the object, waits until that and its submission are saved, and returns its ID."""
+
+    def binary(self) -> bytes:
+        """As `hex`."""
+
+    @staticmethod
+    def from_hex(text: str) -> ObjectRef[Any]:
+        """Takes a hold in the process's open session. `ValueError` if malformed; `RuntimeError` if none is open."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """`(ObjectRef.from_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
+
+    def __copy__(self) -> ObjectRef[_T_co]: ...
+    def __deepcopy__(self, memo: object) -> ObjectRef[_T_co]: ...
+    def __class_getitem__(cls, item: object) -> Any: ...
+    def __hash__(self) -> int: ...
+    def __eq__(self, other: object) -> bool: ...
+
+@final
+class Failure:
+    """A final answer of the engine's own. It can be handed back as a result, to pass it on."""
+
+    @property
+    def kind(self) -> str:
+        """The name of the variant of `protocol::Failure`, such as `ActorDied`."""
+
+    @property
+    def message(self) -> str: ...
+
+@final
+class Recipe:
+    """All of a submission but its arguments, converted once. It keeps its refs alive.
+
+    `code` becomes `needs[0]`, and `fingerprint` stands for it in the submission's digest. `resources` are in whole
+    units, with CPUs under `CPU`. A `max_retries` of -1 is unlimited. A malformed node ID raises `ValueError`.
+    """
+
+    @staticmethod
+    def task(
+        label: str,
+        code: ObjectRef[Any],
+        fingerprint: bytes,
+        resources: dict[str, float],
+        placement: Placement,
+        max_retries: int,
+        deterministic: bool,
+        returns: int,
+    ) -> Recipe: ...
+    @staticmethod
+    def actor(
+        label: str,
+        code: ObjectRef[Any],
+        fingerprint: bytes,
+        resources: dict[str, float],
+        placement: Placement,
+        max_retries: int,
+        deterministic: bool,
+        name: tuple[str, bytes] | None,
+        detached: bool,
+    ) -> Recipe:
+        """`name` is (key, handle), of which only the key is digested.
+
+        A named actor's own result 0, its claim to the name, is added to the `needs` of its submission.
+        """
+
+    @staticmethod
+    def call(label: str, actor: ObjectRef[Any], deterministic: bool, returns: int) -> Recipe: ...
+
+@final
+class Run:
+    """An order to run a step."""
+
+    @property
+    def kind(self) -> Literal["task", "constructor", "call"]: ...
+    @property
+    def id(self) -> bytes:
+        """The `_id` of the step's result 0."""
+
+    @property
+    def actor_id(self) -> bytes | None:
+        """For a constructor or a call."""
+
+    @property
+    def driver(self) -> str:
+        """`Spec::driver`, in hex."""
+
+    @property
+    def resources(self) -> dict[str, float]:
+        """Empty for a call."""
+
+    @property
+    def finished(self) -> bool: ...
+    @property
+    def replaying(self) -> bool:
+        """As it was when the order came."""
+
+    @property
+    def code_id(self) -> bytes:
+        """The `_id` of `needs[0]`. Not for a call."""
+
+    def code(self) -> Incoming:
+        """The value of `needs[0]`, asked for only if it is not cached. Not for a call."""
+
+    def open(self) -> tuple[str, int, Incoming, list[Incoming]]:
+        """(label, returns, args, values), once. `values` match the `needs` given to `Session.submit`, in order.
+
+        The name claim of a named constructor comes after them.
+        """
+
+@final
+class Restore:
+    """An order to become an actor from its checkpoint. It is not a step, and is not answered."""
+
+    @property
+    def actor_id(self) -> bytes: ...
+    @property
+    def driver(self) -> str: ...
+    @property
+    def resources(self) -> dict[str, float]: ...
+    def open(self) -> Incoming:
+        """The checkpoint, once. Its refs are held on the lease."""
+
+@final
+class Checkpoint:
+    """An order to call `Session.checkpoint`."""
+
+@final
+class Session:
+    """A process has at most one open session. In a forked child it is inert: it sends nothing, and calls raise."""
+
+    @staticmethod
+    def driver(address: str) -> Session:
+        """Connects, and from then on reconnects as needed. `ConnectionError` if nothing answers within seconds."""
+
+    @staticmethod
+    def worker(socket: str, need_thread: Callable[[], None]) -> Session:
+        """Connects to the node's Unix socket.
+
+        `need_thread` is called, with no lock held, by a blocked thread that has read a *task* for which no thread is
+        waiting in `next_order`. It starts one. An actor's orders just queue.
+        """
+
+    @property
+    def node_id(self) -> str:
+        """The node that this process is attached to now, in hex."""
+
+    @property
+    def caller_id(self) -> str:
+        """In hex. A driver's equals `Run.driver` of its work."""
+
+    def close(self) -> None:
+        """Sends what is pending and says goodbye, without hanging on a dead cluster. Blocked calls raise."""
+
+    def submit(self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]]) -> Any:
+        """Submits, and waits for whatever the rules ask: an identity, a save, or nothing (implied, or in a batch).
+
+        `needs` are the top-level ref arguments, and may repeat. Large `args` are put, unseen by both ends' Python.
+        A task or a call gives None, a ref or a list of refs, for 0, 1 or more returns. An actor gives
+        (actor, claim), where the claim is None unless it has a name.
+        """
+
+    def put(self, payload: Outgoing) -> ObjectRef[Any]:
+        """Waits as `submit` does."""
+
+    def put_code(self, payload: Outgoing) -> ObjectRef[Any]:
+        """Puts on the lease, whatever the current step, and does not wait: what uses it comes later in the log."""
+
+    def begin_batch(self) -> None:
+        """Until the matching `end_batch`, this thread's submissions and puts stream out without awaiting a save."""
+
+    def end_batch(self) -> None:
+        """Batches nest. Each end waits for the save that the submissions so far would have waited for."""
+
+    def get(self, refs: list[ObjectRef[Any]], timeout_s: float | None) -> list[Incoming] | None:
+        """None if the time runs out. `refs` may repeat, but is not empty. `TypeError` if an item is not a ref."""
+
+    def wait(
+        self, refs: list[ObjectRef[Any]], count: int, timeout_s: float | None
+    ) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:
+        """(ready, the rest), each in the order given. `TypeError` if an item is not a ref; `ValueError` if repeated."""
+
+    def kill(self, actor: ObjectRef[Any], restart: bool) -> ObjectRef[Any]:
+        """Submits a kill, and returns its result."""
+
+    def lookup(self, key: str) -> tuple[ObjectRef[Any], bytes] | Failure:
+        """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle."""
+
+    def describe(self) -> list[dict[str, Any]]:
+        """One dict a node: `id` (hex), `alive`, `host`, `port`, `machine`, `rack`, `resources` and `free`.
+
+        The last two are as in a `Recipe`.
+        """
+
+    def next_notices(self) -> list[tuple[Literal["stdout", "stderr", "warning"], str, str]] | None:
+        """Blocks until there are notices, as (stream, source, text). None once the session is closed and drained.
+
+        A driver keeps one thread here. So that replies need no hand-off between threads, it reads the socket only
+        while no other thread has for some milliseconds.
+        """
+
+    def next_order(self, timeout_s: float | None) -> Run | Restore | Checkpoint | None:
+        """None if the time runs out. `SessionLost` once the node has hung up.
+
+        A thread that waits here leaves the socket to threads that have steps, so that their gets need no hand-off.
+        """
+
+    def finish(
+        self, results: list[Outgoing | Failure], checkpoint: Outgoing | None, digest_of: Outgoing | None
+    ) -> None:
+        """Ends this thread's step, and any batch left open, without waiting.
+
+        A call's digest is that of `digest_of` if given, and else of `results`. If `Run.finished`, the results are
+        digested but not sent.
+        """
+
+    def checkpoint(self, state: Outgoing | None) -> None:
+        """Answers a `Checkpoint`. Checkpoints are never compared, so their bytes may be hashed as they are."""
+
+    def exit(self, reason: str) -> NoReturn:
+        """Ends this worker's actor for good, within the thread's step if it has one, and then the process.
+
+        It waits for the node to hang up first, so that the exit is not taken for a crash.
+        """
+
+    def notify(self, driver: str, stream: Literal["stdout", "stderr", "warning"], source: str, text: str) -> None:
+        """Sends a notice at once."""
