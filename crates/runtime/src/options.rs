@@ -1,0 +1,58 @@
+//! What a node is started with, and how it can fail.
+
+use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
+
+use upwell_link::Key;
+use upwell_protocol::{Charter, NodeId, Resources};
+
+pub struct Options {
+    /// `None` for an embedded node, which keeps nothing, spills to the temporary folder and has no TCP port.
+    pub dir: Option<PathBuf>,
+    /// Otherwise it is the one that `dir` remembers, or a random one that `dir` will remember.
+    pub id: Option<NodeId>,
+    /// Port 0 means any. An embedded node ignores it.
+    pub listen: SocketAddr,
+    /// Where other machines reach this node, if that is not where it listens. Port 0 means the one listened on.
+    pub advertise: Option<SocketAddr>,
+    pub machine: String,
+    pub rack: Option<String>,
+    pub resources: Resources,
+    /// Founds a cluster with this charter, unless `dir` shows that the node already belongs to one.
+    pub found: Option<Charter>,
+    /// Any nodes of the cluster to join.
+    pub contacts: Vec<SocketAddr>,
+    pub key: Key,
+    /// The size of the shared memory. Only the part in use costs anything.
+    pub store_bytes: u64,
+    /// The program and arguments of the template from which workers are forked.
+    pub worker_command: Vec<OsString>,
+    /// The name of the Unix socket. Otherwise it is random.
+    pub socket: Option<String>,
+    /// The node ends when this process does.
+    pub die_with: Option<u32>,
+}
+
+/// Where a node that has just started can be reached.
+#[derive(Clone, Debug)]
+pub struct Listening {
+    pub node: NodeId,
+    /// The advertised address. Nothing listens there if the node is embedded.
+    pub address: SocketAddr,
+    pub socket: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("another node is running in {0}; stop it, or give this one a folder of its own")]
+    FolderInUse(PathBuf),
+    #[error("{dir} belongs to node {found}, not to node {wanted}; give each node a folder of its own")]
+    WrongFolder { dir: PathBuf, found: NodeId, wanted: NodeId },
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("other nodes cannot reach {0}; listen on one of this machine's own addresses, or advertise one")]
+    Unreachable(SocketAddr),
+    #[error("the disk failed at {path}: {source}; the node stops rather than vouch for data that it may not have")]
+    Disk { path: PathBuf, source: io::Error },
+    #[error("the operating system refused the node something that it needs: {0}")]
+    System(#[from] io::Error),
+}
