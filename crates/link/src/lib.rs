@@ -1,1 +1,29 @@
-//! Links.
+//! How two processes find each other, prove that they belong together, and mark where one frame ends.
+
+pub mod frame;
+pub mod tls;
+pub mod unix;
+
+mod address;
+mod error;
+mod key;
+
+pub use address::Address;
+pub use error::Error;
+pub use key::{Fingerprint, KEY_FILE_VARIABLE, Key, key_folder};
+pub use rustls;
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn unhex<const N: usize>(text: &str) -> Option<[u8; N]> {
+    let digits: Vec<u8> = text.chars().map(|c| c.to_digit(16).map(|digit| digit as u8)).collect::<Option<_>>()?;
+    (digits.len() == 2 * N).then(|| std::array::from_fn(|i| digits[2 * i] << 4 | digits[2 * i + 1]))
+}
+
+fn random<const N: usize>() -> [u8; N] {
+    ring::rand::generate(&ring::rand::SystemRandom::new())
+        .map(|bytes: ring::rand::Random<[u8; N]>| bytes.expose())
+        .expect("the kernel has random bytes")
+}

@@ -1,0 +1,49 @@
+//! Asking nodes how the cluster is.
+
+use std::io::{Read, Write};
+use std::{net::SocketAddr, sync::mpsc, thread, time::Duration};
+
+use upwell_link::frame::{self, FrameReader};
+use upwell_link::{Error, tls::Tls, unix};
+use upwell_protocol::Status;
+use upwell_protocol::wire::{Hello, NodeFrame};
+
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub status: Status,
+    /// The name of the node's Unix socket.
+    pub socket: String,
+}
+
+/// Asks one node. A frozen one makes this fail after about `timeout`.
+pub fn status(endpoint: SocketAddr, tls: &Tls, timeout: Duration) -> Result<Report, Error> {
+    ask(tls.dial(endpoint, timeout)?)
+}
+
+/// Asks the node behind a Unix socket.
+pub fn local_status(socket: &str, timeout: Duration) -> Result<Report, Error> {
+    ask(unix::dial(socket, timeout)?.0)
+}
+
+/// Asks many nodes at once. Answers come as they arrive, so a caller may stop at the first that suits it.
+pub fn survey(
+    endpoints: impl IntoIterator<Item = SocketAddr>,
+    tls: &Tls,
+    timeout: Duration,
+) -> mpsc::Receiver<(SocketAddr, Result<Report, Error>)> {
+    let (sender, answers) = mpsc::channel();
+    for endpoint in endpoints {
+        let (sender, tls) = (sender.clone(), tls.clone());
+        thread::spawn(move || sender.send((endpoint, status(endpoint, &tls, timeout))).is_ok());
+    }
+    answers
+}
+
+fn ask(mut stream: impl Read + Write) -> Result<Report, Error> {
+    stream.write_all(&frame::encode(&Hello::Status))?;
+    stream.flush()?;
+    match FrameReader::default().read_frame(&mut stream)? {
+        NodeFrame::Status { status, socket } => Ok(Report { status: *status, socket }),
+        _ => Err(Error::Io(std::io::Error::other("the node answered with something other than its status"))),
+    }
+}
