@@ -1,0 +1,149 @@
+"""Runs an asynchronous training job, checks every answer by a serial replay, and reports how well the engine did."""
+
+import argparse
+import functools
+import json
+import os
+import pickle
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from . import clusters
+from .check import check
+from .driver import Driver
+from .engines import Engine
+from .figures import figures
+from .report import Progress, render
+
+Cluster = clusters.UpwellCluster | clusters.RayCluster
+CORES = len(os.sched_getaffinity(0))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.training", description=__doc__)
+    add = parser.add_argument_group("the cluster").add_argument
+    add("--engine", choices=["upwell", "ray"], default="upwell")
+    add("--nodes", type=int, default=4, help="how many to start on this machine (default: 4)")
+    add("--cpus", type=int, help="for each node (default: an even share of this machine's)")
+    add("--durability", choices=["disk", "memory"], default="disk")
+    add("--address", help="use this running cluster instead; its workers must be able to import this package")
+
+    add = parser.add_argument_group("the job").add_argument
+    add("--share", type=float, default=0.75, help="simulators for each core (default: 0.75)")
+    add("--simulators", type=int, help="their number, in place of --share")
+    add("--seed", type=int, default=random.randrange(10**6))
+    add("--seconds", type=float, default=30, help="how long to measure, after warming up (default: 30)")
+    add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
+
+    add = parser.add_argument_group("a fault, half way").add_mutually_exclusive_group().add_argument
+    add("--kill", nargs="?", const="any", metavar="NODE", help="any, leader, driver, other (than those two), or an ID")
+    add("--fault", metavar="COMMAND", help="run this shell command, say to cut a real machine's power")
+
+    add = parser.add_argument_group("output").add_argument
+    add("--json", action="store_true", help="print the report as one line of JSON")
+    add("--record", type=Path, metavar="FILE", help="pickle the schedule and the answers to this file")
+
+    args = parser.parse_args()
+    if min(args.nodes, args.seconds, args.share) <= 0 or any(n is not None and n < 1 for n in (args.cpus, args.simulators)):
+        parser.error("--nodes, --cpus, --simulators, --share and --seconds must be positive")
+    if args.address and args.kill:
+        parser.error("--kill needs a cluster that this program started; with --address, use --fault")
+    if args.kill and args.nodes < 3:
+        parser.error("--kill needs at least 3 nodes")
+    if args.engine == "ray" and args.address:
+        parser.error("Ray runs only in a network namespace of its own, so it takes no --address")
+    if args.engine == "ray" and args.kill == "any":
+        args.kill = "other"  # Ray outlives neither its head nor its driver's node
+    return args
+
+
+def kill_node(cluster: Cluster, engine: Engine, which: str, seed: int, progress: Progress) -> float:
+    nodes, attached = cluster.nodes(), engine.api.get_runtime_context().get_node_id()
+    candidates = {
+        "any": nodes,
+        "leader": [node for node in nodes if node.leader],
+        "driver": [node for node in nodes if node.id == attached],
+        "other": [node for node in nodes if not node.leader and node.id != attached],
+    }.get(which, [node for node in nodes if node.id == which])
+    if not candidates:
+        raise SystemExit(f"--kill {which} fits none of the nodes {', '.join(node.id for node in nodes)}")
+    victim = random.Random(seed).choice(candidates)
+    clusters.kill(victim)
+    killed_s = time.monotonic()
+    roles = [", the leader"] * victim.leader + [", the driver's node"] * (victim.id == attached)
+    progress.say(f"killed node {victim.id}{''.join(roles)}, with its workers")
+    return killed_s
+
+
+def run_command(command: str, progress: Progress) -> float:
+    progress.say(f"running {command}")
+    began_s = time.monotonic()
+    subprocess.run(command, shell=True, check=True, stdout=sys.stderr)
+    return began_s
+
+
+def start_cluster(args: argparse.Namespace, progress: Progress) -> Cluster:
+    cpus = args.cpus or max(1, CORES // args.nodes)
+    progress.say(f"starting {args.nodes} nodes of {args.engine}, with {cpus} CPUs each")
+    # Workers import this package by name, wherever they are started.
+    root = str(Path(__file__).resolve().parents[2])
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [root, os.environ.get("PYTHONPATH")]))
+    if args.engine == "ray":
+        return clusters.RayCluster(args.nodes, cpus)
+    return clusters.UpwellCluster(args.nodes, cpus, args.durability)
+
+
+def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progress) -> dict:
+    engine = Engine(args.engine, args.declared)
+    engine.api.init(address=cluster.address if cluster else args.address)
+    nodes = engine.living_nodes()
+    cpus = round(sum(nodes.values()))
+    cores = min(cpus, CORES) if cluster else cpus  # a small machine's nodes share its cores
+    simulators = args.simulators or max(1, round(args.share * cores))
+
+    fault = None
+    if cluster and args.kill:
+        fault = functools.partial(kill_node, cluster, engine, args.kill, args.seed, progress)
+    elif args.fault:
+        fault = functools.partial(run_command, args.fault, progress)
+
+    progress.say(f"training with {simulators} simulators for {args.seconds:g} s, seed {args.seed}")
+    outcome = Driver(engine, args.declared, args.seed, simulators, progress).run(args.seconds, fault)
+    engine.api.shutdown()
+    if args.record:
+        args.record.write_bytes(pickle.dumps(outcome.record))
+    progress.say("replaying the schedule")
+    verdict = check(outcome.record)
+    return {
+        **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared")},
+        **{"nodes": len(nodes), "cores": cores, "simulators": simulators},
+        **figures(outcome, verdict, cores),
+        "right": not verdict.problems,
+        "problems": verdict.problems,
+    }
+
+
+def main() -> int:
+    args = parse_arguments()
+    if args.engine == "ray":
+        clusters.isolate()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is ended then too
+    progress = Progress()
+    cluster = None if args.address else start_cluster(args, progress)
+    right = False
+    try:
+        result = run_job(args, cluster, progress)
+        right = result["right"]
+    finally:
+        if cluster:
+            cluster.close(keep_logs=not right)
+    print(json.dumps(result) if args.json else render(result))
+    return 0 if right else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,87 @@
+"""Clusters on this machine, started for one run and seen only from outside."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from typing import NamedTuple
+
+import psutil
+
+_ISOLATED = "UPWELL_TRAINING_ISOLATED"
+_MAX_RAY_STORE_BYTES = 8 << 30
+
+
+class Node(NamedTuple):
+    id: str
+    pid: int
+    leader: bool
+
+
+def kill(node: Node) -> None:
+    """Kills a node together with its workers, as losing its machine would."""
+    root = psutil.Process(node.pid)
+    for process in [root, *root.children(recursive=True)]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+
+
+def isolate() -> None:
+    """Restarts this program where only loopback exists, and where all that it starts ends with it.
+
+    Ray listens on every interface, and lets anyone in.
+    """
+    if not os.environ.get(_ISOLATED):
+        os.environ.update({_ISOLATED: "1", "RAY_USAGE_STATS_ENABLED": "0"})
+        as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
+        unshare = ["unshare", *as_root, "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+        shell = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
+        os.execvp("unshare", [*unshare, *shell, sys.executable, *sys.orig_argv[1:]])
+
+
+class UpwellCluster:
+    def __init__(self, nodes: int, cpus: int, durability: str):
+        self._dir = tempfile.mkdtemp(prefix="upwell-training-", dir="/var/tmp")  # a real disk, so that fsync costs
+        started = self._command("up", f"--nodes={nodes}", f"--cpus={cpus}", f"--durability={durability}", "--json")
+        self.address: str = json.loads(started)["address"]
+
+    def nodes(self) -> list[Node]:
+        nodes = json.loads(self._command("status", "--json"))["nodes"]
+        return [Node(node["id"], node["pid"], "leader" in node["roles"]) for node in nodes if node["alive"]]
+
+    def close(self, keep_logs: bool) -> None:
+        self._command("down")
+        if keep_logs:
+            print(f"The nodes' logs are in {self._dir}", file=sys.stderr)
+        else:
+            shutil.rmtree(self._dir)
+
+    def _command(self, verb: str, *flags: str) -> str:
+        command = [sys.executable, "-m", "upwell", verb, "--dir", self._dir, *flags]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+class RayCluster:
+    def __init__(self, nodes: int, cpus: int):
+        self._dir = os.environ["RAY_TMPDIR"] = tempfile.mkdtemp(prefix="ray")
+        from ray.cluster_utils import Cluster
+
+        self._cluster = Cluster()
+        store_bytes = min(_MAX_RAY_STORE_BYTES, psutil.virtual_memory().total // (4 * nodes))
+        size = {"num_cpus": cpus, "object_store_memory": store_bytes}
+        self._members = [self._cluster.add_node(**size, include_dashboard=False)]
+        self._members += [self._cluster.add_node(**size) for _ in range(nodes - 1)]
+        self.address: str = self._cluster.address
+
+    def nodes(self) -> list[Node]:
+        return [Node(m.node_id, m.all_processes["raylet"][0].process.pid, m.head) for m in self._members]
+
+    def close(self, keep_logs: bool) -> None:
+        self._cluster.shutdown()
+        if keep_logs:
+            print(f"The nodes' logs are in {self._dir}", file=sys.stderr)
+        else:
+            shutil.rmtree(self._dir, ignore_errors=True)

@@ -1,0 +1,36 @@
+"""The few places where running on Upwell differs from running on Ray."""
+
+import importlib
+from typing import Any
+
+
+class Engine:
+    def __init__(self, name: str, declared: bool):
+        self.name = name
+        self.api: Any = importlib.import_module(name)
+        self._declared = declared and name == "upwell"
+
+    def task(self, function, *, deterministic: bool = False, **options):
+        """`deterministic` says what is true of the code. The engine is told only in a declared run."""
+        if self.name == "ray":
+            options.update(max_retries=-1)
+        return self._remote(function, deterministic, options)
+
+    def actor(self, cls, *, deterministic: bool = False, **options):
+        if self.name == "ray":
+            options.update(max_restarts=-1, max_task_retries=-1)
+        return self._remote(cls, deterministic, options)
+
+    def near(self, node: str, remote):
+        """The same task or actor class, placed on `node` for as long as that lives."""
+        strategies = importlib.import_module(f"{self.name}.util.scheduling_strategies")
+        return remote.options(scheduling_strategy=strategies.NodeAffinitySchedulingStrategy(node, soft=True))
+
+    def living_nodes(self) -> dict[str, float]:
+        """The CPUs of each, by its ID."""
+        return {node["NodeID"]: node["Resources"].get("CPU", 0) for node in self.api.nodes() if node["Alive"]}
+
+    def _remote(self, target, deterministic: bool, options: dict[str, Any]):
+        if deterministic and self._declared:
+            options.update(deterministic=True)
+        return self.api.remote(**options)(target)

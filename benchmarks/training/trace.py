@@ -1,0 +1,105 @@
+"""The side channel by which timings leave, so that no result or submission depends on a clock or on placement.
+
+Tasks append samples to one file on their own machine. The driver fetches each machine's file through the engine as the
+run goes on, so machines share neither a file system nor a clock, and one that dies takes only its last samples with it.
+"""
+
+import contextlib
+import enum
+import functools
+import importlib
+import os
+import struct
+import time
+import zlib
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+# Where one call in this many ran is noted. That is plenty for a share, and keeps the trace small.
+PLACEMENT_SAMPLED_EVERY = 8
+
+# A caller writes one when `get` returns. A callee may write one too, with `ran` set and only its node of interest.
+SAMPLE = np.dtype(
+    [("call", "<u8"), ("at_s", "<f8"), ("overhead_ms", "<f4"), ("nominal_ms", "<f4"), ("node", "<u4"), ("ran", "<u4")]
+)
+_PACK = struct.Struct("<QdffII").pack
+
+
+class Kind(enum.IntEnum):
+    STEP = 0
+    OFFER = 1
+    DEPOSIT = 2
+    REWARD = 3
+    BATCH = 4
+    DRAW = 5
+
+
+ACTOR_CALLS = (Kind.STEP, Kind.OFFER, Kind.DEPOSIT)
+TASKS = (Kind.REWARD, Kind.BATCH, Kind.DRAW)
+
+_KIND_SHIFT, _SIMULATOR_SHIFT, _EPISODE_SHIFT = 60, 40, 10
+
+
+def call_id(kind: Kind, simulator: int, episode: int, step: int = 0) -> int:
+    """The same for every attempt at a call. IDs sort by kind, then simulator, episode and step."""
+    return kind << _KIND_SHIFT | simulator << _SIMULATOR_SHIFT | episode << _EPISODE_SHIFT | step
+
+
+def split_call_id(call):
+    """The kind, simulator, episode and step of one ID, or of an array of them."""
+    return (
+        call >> _KIND_SHIFT,
+        call % (1 << _KIND_SHIFT) >> _SIMULATOR_SHIFT,
+        call % (1 << _SIMULATOR_SHIFT) >> _EPISODE_SHIFT,
+        call % (1 << _EPISODE_SHIFT),
+    )
+
+
+class Writer:
+    def __init__(self, engine: str, folder: str):
+        Path(folder).mkdir(mode=0o700, exist_ok=True)
+        # Unbuffered, so that a killed worker's samples survive it. Small appends are atomic.
+        self._file = os.open(Path(folder, "samples"), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._node = zlib.crc32(importlib.import_module(engine).get_runtime_context().get_node_id().encode())
+
+    def returned(self, call: int, due_s: float, nominal_ms: float) -> float:
+        """Notes that the caller has the call's result now, and returns the time."""
+        now = time.monotonic()
+        os.write(self._file, _PACK(call, now, (now - due_s) * 1e3 - nominal_ms, nominal_ms, self._node, False))
+        return now
+
+    def ran(self, call: int) -> None:
+        _, _, episode, step = split_call_id(call)
+        if (episode + step) % PLACEMENT_SAMPLED_EVERY == 0:
+            os.write(self._file, _PACK(call, time.monotonic(), 0, 0, self._node, True))
+
+
+writer = functools.cache(Writer)
+
+
+class Excerpt(NamedTuple):
+    machine: str
+    now_s: float
+    samples: bytes
+
+
+def read(folder: str, name: str, offsets: dict[str, int]) -> Excerpt:
+    """This machine's samples from its offset on. A machine that has no name yet takes `name`."""
+    Path(folder).mkdir(mode=0o700, exist_ok=True)
+    with contextlib.suppress(FileExistsError):
+        os.symlink(name, Path(folder, "machine"))
+    machine = os.readlink(Path(folder, "machine"))
+    with open(Path(folder, "samples"), "a+b") as file:
+        file.seek(offsets.get(machine, 0))
+        data = file.read()
+    return Excerpt(machine, time.monotonic(), data[: len(data) - len(data) % SAMPLE.itemsize])
+
+
+def remove(folder: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.truncate(Path(folder, "samples"), 0)  # workers keep it open
+        for file in Path(folder).iterdir():
+            file.unlink()
+        Path(folder).rmdir()
