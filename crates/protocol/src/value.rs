@@ -18,6 +18,8 @@ pub struct Blob {
     pub id: BlobId,
     pub size_bytes: u64,
     pub digest: Digest,
+    /// What recomputing the bytes from lineage would cost, or 0 if they are copied. Clients leave it at 0.
+    pub rebuild_us: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
