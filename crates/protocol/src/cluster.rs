@@ -50,7 +50,7 @@ pub struct Member {
     pub alive: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardConfig {
     /// Rises whenever the primary changes, and only then.
     pub epoch: Epoch,
@@ -62,8 +62,14 @@ pub struct ShardConfig {
     pub backups: Vec<Peer>,
     /// Copies that are catching up.
     pub learners: Vec<Peer>,
-    /// While there is no primary, the nodes whose disks may hold the furthest log.
+    /// While there are no backups, the nodes that were proven when the shard was last able to save. Their disks may
+    /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
+    /// new primary may start from whatever it has, or from nothing.
     pub last_proven: Vec<NodeId>,
+    /// All of `last_proven` came back with nothing usable.
+    pub lost: bool,
+    /// Shards with the same number are kept on each other's home nodes, once the cluster is large.
+    pub copyset: u32,
 }
 
 /// What a copy of a shard asks of the coordinator. Each is repeated until the view shows its outcome.
@@ -75,6 +81,8 @@ pub enum ShardChange {
     Evict { shard: ShardId, version: u64, copy: Peer },
     /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable.
     Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)> },
+    /// From an operator: go on from the furthest offer so far, although saved records may be missing from it.
+    Salvage { shard: ShardId, version: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
