@@ -16,7 +16,7 @@ stream with tag 0, no buffers and no refs.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final
+from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload
 
 from typing_extensions import Buffer
 
@@ -27,11 +27,11 @@ Outgoing: TypeAlias = bytes | tuple[int, list[Buffer], list[Buffer], list[Object
 before the call returns. Refs may repeat."""
 
 Incoming: TypeAlias = bytes | tuple[int, Buffer, list[Buffer], list[ObjectRef[Any]]] | Failure
-"""(tag, stream, buffers, refs). Buffers are read-only and aligned to 64 bytes where they are in shared memory. They are
+"""(tag, stream, buffers, refs). Buffers are read-only, and aligned well enough for NumPy. Those in shared memory are
 not copies: the loan ends when the last is dropped, and they stay valid after the session closes. If the reader has no
 step, `refs` are already held on its lease. The engine's own `Value::done()` reads as `b""`."""
 
-Placement: TypeAlias = None | Literal["SPREAD"] | tuple[str, bool]
+Placement: TypeAlias = Literal["SPREAD"] | tuple[str, bool] | None
 """Anywhere, spread, or (node ID in hex, soft)."""
 
 def main(argv: list[str]) -> int:
@@ -238,6 +238,9 @@ class Session:
     def end_batch(self) -> None:
         """Batches nest. Each end waits for the save that the submissions so far would have waited for."""
 
+    @overload
+    def get(self, refs: list[ObjectRef[Any]], timeout_s: None) -> list[Incoming]: ...
+    @overload
     def get(self, refs: list[ObjectRef[Any]], timeout_s: float | None) -> list[Incoming] | None:
         """None if the time runs out. `refs` may repeat, but is not empty. `TypeError` if an item is not a ref."""
 

@@ -1,0 +1,37 @@
+"""Upwell runs Python tasks and actors on a cluster, and keeps their answers right when machines die."""
+
+from upwell import actor, exceptions, remote_function, runtime_context, util
+from upwell._cluster import available_resources, cluster_resources, nodes
+from upwell._decorator import remote
+from upwell._driver import init, is_initialized, shutdown
+from upwell._native import ObjectRef
+from upwell._objects import get, put, wait
+from upwell._submission import batch
+from upwell.actor import get_actor, kill, method
+from upwell.runtime_context import get_runtime_context
+
+__version__ = "0.1.0"
+
+__all__ = [
+    "ObjectRef",
+    "actor",
+    "available_resources",
+    "batch",
+    "cluster_resources",
+    "exceptions",
+    "get",
+    "get_actor",
+    "get_runtime_context",
+    "init",
+    "is_initialized",
+    "kill",
+    "method",
+    "nodes",
+    "put",
+    "remote",
+    "remote_function",
+    "runtime_context",
+    "shutdown",
+    "util",
+    "wait",
+]

@@ -1,0 +1,119 @@
+"""How a function or a class gets to the workers: it is put once by each process that submits it."""
+
+from __future__ import annotations
+
+import os
+import sys
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell._native import ObjectRef, digest
+from upwell._process import Attachment, Program, process
+from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
+
+if TYPE_CHECKING:
+    from upwell._native import Incoming, Outgoing
+
+
+class Code:
+    """A user's function or class, shared by all the `.options()` made from one `@remote`."""
+
+    _fingerprint: bytes | None = None
+    _stored: tuple[str, ObjectRef[Any]] | None = None
+
+    def __init__(self, target: Any) -> None:
+        self.target = target
+
+    def ref(self, attachment: Attachment) -> ObjectRef[Any]:
+        """Whatever the code captures is snapshotted here, at its first use in a program."""
+        session, program = attachment
+        if self._stored is None or self._stored[0] != program.token:
+            try:
+                self.fingerprint()
+                payload = _parcel(self.target, program)
+            except Exception as error:
+                raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
+            self._stored = program.token, session.put_code(payload)
+        return self._stored[1]
+
+    def fingerprint(self) -> bytes:
+        """Stands for this code when a replay's submissions are compared with the first run's.
+
+        It is fixed where the code is defined and travels with it, since pickling a function again in another process
+        need not give the same bytes.
+        """
+        if self._fingerprint is None:
+            if process.is_worker:
+                self._fingerprint = digest(_FingerprintPickler().payload(self))
+            else:
+                self._fingerprint = os.urandom(16)  # A driver is never replayed.
+        return self._fingerprint
+
+    def meaning(self) -> Any:
+        """What tells this code from any other in a worker, whatever else that worker has run."""
+        module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
+        exported = getattr(sys.modules.get(module), name, None)
+        if exported is self.target or getattr(exported, "_code", None) is self:
+            return module, name
+        return self._fingerprint or self.target
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {"target": self.target, "_fingerprint": self.fingerprint()}
+
+
+class _FingerprintPickler(Pickler):
+    """Its pickles are hashed, and never loaded."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is Code:
+            return Code, (), [obj.meaning()]
+        reduced = super().reducer_override(obj)
+        if isinstance(obj, type) and reduced is not NotImplemented and len(reduced) > 2:
+            # cloudpickle gives each class that it pickles by value a random ID, as the last argument but one.
+            make, arguments, *rest = reduced
+            return make, arguments[:-2], *rest
+        return reduced
+
+
+class _ClassListingPickler(Pickler):
+    def __init__(self) -> None:
+        super().__init__()
+        self.classes: list[type] = []
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = super().reducer_override(obj)
+        if isinstance(obj, type) and reduced is not NotImplemented and obj not in self.classes:
+            self.classes.append(obj)
+        return reduced
+
+
+class Parcel(NamedTuple):
+    """Code as it is stored. The program and the path can be read first, since unpickling the rest may import."""
+
+    program: Program
+    path: list[str]
+    contents: Any
+
+    @staticmethod
+    def of(payload: Incoming) -> Parcel:
+        program, path = loads(payload)
+        assert isinstance(payload, tuple)
+        stream, *buffers = payload[2]
+        return Parcel(program, path, (VALUE_TAG, stream, buffers))
+
+    def unpack(self) -> tuple[Any, list[type]]:
+        """The function or class, and every class that came with it by value."""
+        target, classes = loads(self.contents)
+        return target, classes
+
+
+def _parcel(target: Any, program: Program) -> Outgoing:
+    pickler = _ClassListingPickler()
+    # The list is complete by the time that the pickler comes to it.
+    _, pieces, buffers, refs = pickler.payload((target, pickler.classes))
+    path = [os.path.abspath(entry) for entry in sys.path]
+    _, header, _, _ = Pickler().payload((program, path))
+    return VALUE_TAG, header, [b"".join(pieces), *buffers], refs
+
+
+def name_of(target: Any) -> str:
+    return getattr(target, "__name__", type(target).__name__)

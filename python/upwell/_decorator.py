@@ -1,0 +1,60 @@
+"""`@remote`."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable
+from typing import Any, Protocol, overload
+
+from upwell._code import Code
+from upwell._options import ACTOR, TASK
+from upwell.actor import ActorClass
+from upwell.remote_function import RemoteFunction
+
+
+class _Decorator(Protocol):
+    @overload
+    def __call__(self, target: type, /) -> ActorClass: ...  # type: ignore[overload-overlap]
+    @overload
+    def __call__(self, target: Callable[..., Any], /) -> RemoteFunction: ...
+
+
+@overload
+def remote(target: type, /) -> ActorClass: ...  # type: ignore[overload-overlap]
+@overload
+def remote(target: Callable[..., Any], /) -> RemoteFunction: ...
+@overload
+def remote(**options: Any) -> _Decorator: ...
+def remote(*targets: Any, **options: Any) -> Any:
+    """Makes a function into a task, or a class into an actor: `@remote`, or `@remote(num_cpus=2)`.
+
+    Options for both, which `.options()` can override for one use:
+        num_cpus, num_gpus, resources: what it holds while it runs. Fractions are fine. By default a task holds one
+            CPU and an actor none.
+        scheduling_strategy: "DEFAULT", "SPREAD" or a `NodeAffinitySchedulingStrategy`.
+        deterministic: promises that running it again does the same, which saves waits and copies. It is checked.
+
+    For tasks:
+        num_returns: how many refs a call gives.
+        max_retries: how often its worker may crash (3; -1 for no limit). Losing a machine never counts.
+        name: what errors and prints call it.
+
+    For actors:
+        max_restarts: as `max_retries`. A restarted actor has its state back.
+        name, namespace, get_if_exists: see `get_actor`.
+        lifetime: "detached" to live without handles, until it is killed.
+        checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.
+    """
+    if not targets:
+        return functools.partial(_make_remote, options=options)
+    if len(targets) > 1 or options:
+        raise TypeError("remote() takes a function or a class alone, or options alone: remote(num_cpus=2)(f).")
+    return _make_remote(targets[0], {})
+
+
+def _make_remote(target: Any, options: dict[str, Any]) -> RemoteFunction | ActorClass:
+    if isinstance(target, type):
+        return ActorClass(Code(target), ACTOR.merge({}, options))
+    if callable(target) and not isinstance(target, RemoteFunction | ActorClass):
+        return RemoteFunction(Code(target), TASK.merge({}, options))
+    raise TypeError(f"The @remote decorator must be applied to either a function or a class, not {target!r}.")

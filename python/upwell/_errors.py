@@ -1,0 +1,69 @@
+"""Exceptions to payloads and back."""
+
+from __future__ import annotations
+
+import os
+import traceback
+from typing import TYPE_CHECKING, Any
+
+from upwell import exceptions
+from upwell._native import Failure
+from upwell._serialization import ERROR_TAG, Pickler, loads
+from upwell.exceptions import RayError, RayTaskError
+
+if TYPE_CHECKING:
+    from upwell._native import Incoming, Outgoing
+
+_OUR_FILES = os.path.dirname(__file__) + os.sep
+
+_FAILURES: dict[str, type[RayError]] = {
+    "WorkerCrashed": exceptions.WorkerCrashedError,
+    "ActorDied": exceptions.ActorDiedError,
+    "Diverged": exceptions.NondeterminismError,
+    "Expired": exceptions.ObjectExpiredError,
+    "Unschedulable": exceptions.TaskUnschedulableError,
+    "NameTaken": exceptions.ActorAlreadyExistsError,
+    "Lost": exceptions.ObjectLostError,
+}
+
+
+def is_error(payload: Incoming) -> bool:
+    return isinstance(payload, Failure) or (isinstance(payload, tuple) and payload[0] == ERROR_TAG)
+
+
+def exception_of(payload: Incoming) -> RayError:
+    """What a reader of this error should raise."""
+    if isinstance(payload, Failure):
+        return _FAILURES.get(payload.kind, RayError)(payload.message)
+    function_name, traceback_str, pid, pickled_cause = loads(payload)
+    try:
+        cause = loads((ERROR_TAG, pickled_cause, payload[2]))
+    except Exception as error:
+        cause = RayError(f"The exception could not be unpickled ({error}); its traceback is all that is left.")
+    return RayTaskError(function_name, traceback_str, cause, pid).as_instanceof_cause()
+
+
+def payload_of(function_name: str, error: BaseException) -> Outgoing:
+    """The cause is a pickle within the pickle, so that a reader who cannot load it still sees the traceback."""
+    try:
+        _, pieces, buffers, refs = Pickler().payload(root_cause(error))
+    except Exception as problem:
+        stand_in = RayError(f"The exception could not be pickled ({problem}); its traceback is all that is left.")
+        _, pieces, buffers, refs = Pickler().payload(stand_in)
+    _, report, _, _ = Pickler().payload((function_name, user_traceback(error), os.getpid(), b"".join(pieces)))
+    return ERROR_TAG, report, buffers, refs
+
+
+def root_cause(error: BaseException) -> BaseException:
+    """What user code first raised, however many tasks it has passed through since."""
+    return error.cause if isinstance(error, RayTaskError) else error
+
+
+def user_traceback(error: BaseException) -> str:
+    report = traceback.TracebackException.from_exception(error)
+    pending: list[Any] = [report]
+    while pending:
+        link = pending.pop()
+        link.stack[:] = [frame for frame in link.stack if not frame.filename.startswith(_OUR_FILES)]
+        pending += filter(None, [link.__cause__, link.__context__, *(getattr(link, "exceptions", None) or [])])
+    return "".join(report.format())

@@ -1,0 +1,182 @@
+"""The keywords of `@remote(...)`, `.options(...)` and `@method(...)`."""
+
+from __future__ import annotations
+
+import math
+import numbers
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if TYPE_CHECKING:
+    from upwell._native import Placement
+
+Options = dict[str, Any]
+_Check = Callable[[str, Any], None]
+
+DEFAULT_RETRIES = 3
+_SMALLEST_AMOUNT = 0.0001
+
+
+def _instance(*kinds: type) -> _Check:
+    def check(name: str, value: Any) -> None:
+        if not isinstance(value, kinds):
+            expected = " or ".join(kind.__name__ for kind in kinds)
+            raise TypeError(f"The type of keyword '{name}' must be {expected}, but received type {type(value)}.")
+
+    return check
+
+
+def _at_least(least: int) -> _Check:
+    def check(name: str, value: Any) -> None:
+        _instance(int)(name, value)
+        if value < least:
+            raise ValueError(f"The keyword '{name}' must be at least {least}, not {value}.")
+
+    return check
+
+
+def _one_of(*choices: str) -> _Check:
+    def check(name: str, value: Any) -> None:
+        if value not in choices:
+            raise ValueError(f"The keyword '{name}' must be one of {choices}, not {value!r}.")
+
+    return check
+
+
+def _only(*harmless: Any) -> _Check:
+    """For a feature of Ray's that we lack. The values that leave it off are fine."""
+
+    def check(name: str, value: Any) -> None:
+        if value not in harmless:
+            raise NotImplementedError(f"Upwell does not support the option {name}={value!r}.")
+
+    return check
+
+
+def check_amount(name: str, value: Any) -> None:
+    _instance(numbers.Real)(name, value)
+    if not (value == 0 or _SMALLEST_AMOUNT <= value < math.inf):
+        raise ValueError(f"The quantity of '{name}' must be 0, or at least {_SMALLEST_AMOUNT}, not {value}.")
+
+
+def check_resources(name: str, value: Any) -> None:
+    _instance(dict)(name, value)
+    for resource, amount in value.items():
+        _instance(str)(f"{name}' key", resource)
+        if resource in ("CPU", "GPU"):
+            raise ValueError(f"Use the 'num_cpus' and 'num_gpus' keywords instead of 'CPU' and 'GPU' in '{name}'.")
+        check_amount(resource, amount)
+
+
+def _check_returns(name: str, value: Any) -> None:
+    (_only() if value in ("dynamic", "streaming") else _at_least(0))(name, value)
+
+
+def _check_strategy(name: str, value: Any) -> None:
+    _instance(str, NodeAffinitySchedulingStrategy)(name, value)
+    if isinstance(value, str):
+        _one_of("DEFAULT", "SPREAD")(name, value)
+
+
+def _check_name(name: str, value: Any) -> None:
+    _instance(str)(name, value)
+    if not value:
+        raise ValueError(f"An actor's {name} cannot be an empty string.")
+
+
+class Vocabulary(NamedTuple):
+    subject: str
+    checks: dict[str, _Check]
+
+    def merge(self, base: Options, changes: Options) -> Options:
+        """Checks `changes`, and lays them over `base`. None stands for the default."""
+        for name, value in changes.items():
+            if name not in self.checks:
+                raise ValueError(
+                    f"Invalid option keyword {name} for {self.subject}. Valid ones are {sorted(self.checks)}."
+                )
+            if value is not None:
+                self.checks[name](name, value)
+        return {name: value for name, value in (base | changes).items() if value is not None}
+
+
+_EVERYWHERE: dict[str, _Check] = {"enable_task_events": _instance(bool), "_labels": _instance(dict)}
+_PLACED: dict[str, _Check] = _EVERYWHERE | {
+    "deterministic": _instance(bool),
+    "memory": check_amount,
+    "num_cpus": check_amount,
+    "num_gpus": check_amount,
+    "resources": check_resources,
+    "scheduling_strategy": _check_strategy,
+    "accelerator_type": _only(),
+    "fallback_strategy": _only([]),
+    "label_selector": _only({}),
+    "object_store_memory": _only(0),
+    "placement_group": _only("default"),
+    "placement_group_bundle_index": _only(-1),
+    "placement_group_capture_child_tasks": _only(False),
+    "runtime_env": _only({}),
+}
+_CALLED: dict[str, _Check] = _EVERYWHERE | {
+    "name": _instance(str),
+    "num_returns": _check_returns,
+    "retry_exceptions": _only(False),
+    "_generator_backpressure_num_objects": _only(-1),
+}
+
+TASK = Vocabulary("remote functions", _PLACED | _CALLED | {"max_retries": _at_least(-1), "max_calls": _only(0)})
+METHOD = Vocabulary(
+    "actor methods",
+    _CALLED | {"concurrency_group": _only(), "max_task_retries": _only(-1), "tensor_transport": _only()},
+)
+ACTOR = Vocabulary(
+    "actors",
+    _PLACED
+    | {
+        "checkpoint": _one_of("auto", "every_call"),
+        "get_if_exists": _instance(bool),
+        "lifetime": _one_of("detached", "non_detached"),
+        "max_restarts": _at_least(-1),
+        "max_task_retries": _at_least(-1),
+        "name": _check_name,
+        "namespace": _check_name,
+        "allow_out_of_order_execution": _instance(bool),
+        "concurrency_groups": _only({}, []),
+        "enable_tensor_transport": _only(False),
+        "max_concurrency": _only(1),
+        "max_pending_calls": _only(-1),
+    },
+)
+
+
+def task_resources(options: Options) -> dict[str, float]:
+    return _resources(options, default_cpus=1)
+
+
+def actor_resources(options: Options) -> dict[str, float]:
+    """An actor holds no CPU, unless it asks for some other resource and does not say how many."""
+    return _resources(options, default_cpus=int("num_gpus" in options or "resources" in options))
+
+
+def _resources(options: Options, default_cpus: int) -> dict[str, float]:
+    # `memory` is left out: nodes do not ration it.
+    asked = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
+    return {name: float(amount) for name, amount in (asked | options.get("resources", {})).items() if amount}
+
+
+def actor_restarts(options: Options) -> int:
+    """A restarted actor always repeats the call that it died in, so forbidding that means forbidding restarts."""
+    if options.get("max_task_retries") != 0:
+        return int(options.get("max_restarts", DEFAULT_RETRIES))
+    if options.get("max_restarts", 0) != 0:
+        raise NotImplementedError("Upwell does not support max_task_retries=0 for an actor that may restart.")
+    return 0
+
+
+def placement(options: Options) -> Placement:
+    strategy = options.get("scheduling_strategy")
+    if isinstance(strategy, NodeAffinitySchedulingStrategy):
+        return strategy.node_id, strategy.soft
+    return "SPREAD" if strategy == "SPREAD" else None

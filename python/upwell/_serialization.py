@@ -1,0 +1,91 @@
+"""Values to payloads and back. `_native.pyi` says what a payload is."""
+
+from __future__ import annotations
+
+import pickle
+import types
+from typing import TYPE_CHECKING, Any
+
+import cloudpickle
+
+from upwell._native import ObjectRef, adopt
+
+if TYPE_CHECKING:
+    from upwell._native import Outgoing
+
+VALUE_TAG = 0
+ERROR_TAG = 1
+
+_PROTOCOL = 5
+# A pickler's memo table never shrinks, and clearing a large one would tax every small value after it.
+_REUSE_LIMIT_BYTES = 4096
+
+_dump = pickle.Pickler.dump
+_reduce_code = cloudpickle.Pickler.reducer_override
+
+
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Collects refs and out-of-band buffers. Built-in types never leave C, and so cost what plain pickle does."""
+
+    def __init__(self) -> None:
+        self.pieces: list[Any] = []
+        self.buffers: list[pickle.PickleBuffer] = []
+        self.refs: list[ObjectRef[Any]] = []
+        super().__init__(types.SimpleNamespace(write=self.pieces.append), _PROTOCOL, self.buffers.append)
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is ObjectRef:
+            self.refs.append(obj)
+            return adopt, (obj._id,)
+        return _reduce_code(self, obj)
+
+    def payload(self, value: Any, tag: int = VALUE_TAG) -> tuple[int, list[Any], list[Any], list[ObjectRef[Any]]]:
+        """Uses this pickler up."""
+        _dump(self, value)
+        return tag, self.pieces, [buffer.raw() for buffer in self.buffers], self.refs
+
+
+# Making a pickler costs more than using it. A list serves threads, and reducers that call back into us, alike.
+_idle: list[Pickler] = []
+
+
+def dumps(value: Any) -> Outgoing:
+    try:
+        pickler = _idle.pop()
+    except IndexError:
+        pickler = Pickler()
+    _dump(pickler, value)
+    pieces = pickler.pieces
+    if len(pieces) > 1 or len(pieces[0]) > _REUSE_LIMIT_BYTES:
+        return VALUE_TAG, pieces, [buffer.raw() for buffer in pickler.buffers], pickler.refs
+    payload: Outgoing = pieces.pop()
+    if pickler.buffers or pickler.refs:
+        payload = VALUE_TAG, [payload], [buffer.raw() for buffer in pickler.buffers], pickler.refs[:]  # type: ignore[list-item]
+        pickler.buffers.clear()
+        pickler.refs.clear()
+    pickler.clear_memo()
+    pickler.globals_ref.clear()
+    _idle.append(pickler)
+    return payload
+
+
+def loads(payload: Any) -> Any:
+    """Unpickles any payload but a `Failure`."""
+    if type(payload) is bytes:
+        return pickle.loads(payload)
+    return pickle.loads(payload[1], buffers=payload[2])
+
+
+def forwarded(payload: Any) -> Any:
+    """An incoming payload, as an outgoing one."""
+    if type(payload) is tuple:
+        tag, stream, buffers, refs = payload
+        return tag, [stream], buffers, refs
+    return payload
+
+
+def unpicklable(what: str, error: Exception) -> TypeError:
+    return TypeError(
+        f"Could not serialize {what}: {error}. Create locks, files, sockets and the like where they are used, "
+        "or give the class that holds them a __reduce__ method."
+    )

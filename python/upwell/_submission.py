@@ -1,0 +1,72 @@
+"""How arguments travel, and how submissions share a wait."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from upwell._native import ObjectRef
+from upwell._process import attached
+from upwell._serialization import dumps, loads, unpicklable
+
+if TYPE_CHECKING:
+    from upwell._native import Incoming, Outgoing
+
+
+def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Outgoing, list[ObjectRef[Any]]]:
+    """The pickled arguments, and the top-level refs that were taken out of them.
+
+    The commonest call is just its tuple. Any other is a list: the values, the keywords of the last few, and the places
+    that the refs' values fill.
+    """
+    needs: list[ObjectRef[Any]] = []
+    for value in args:
+        if type(value) is ObjectRef:
+            needs.append(value)
+    call: Any = args
+    if needs or kwargs:
+        values = [*args, *kwargs.values()]
+        needs = [value for value in values if type(value) is ObjectRef]
+        places = [place for place, value in enumerate(values) if type(value) is ObjectRef]
+        for place in places:
+            values[place] = None
+        call = [values, list(kwargs), places]
+    try:
+        return dumps(call), needs
+    except Exception as error:
+        raise unpicklable(f"an argument of {label}", error) from error
+
+
+def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
+    call = loads(payload)
+    if type(call) is tuple:
+        return call, {}
+    values, keywords, places = call
+    for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.
+        values[place] = loads(value)
+    positional = len(values) - len(keywords)
+    return values[:positional], dict(zip(keywords, values[positional:], strict=True))
+
+
+@contextlib.contextmanager
+def batch() -> Iterator[None]:
+    """Lets this thread's submissions share one wait for the log, at the end of the block.
+
+    Inside, `remote()` and `put()` return at once and their work starts, but their refs are provisional: they are sure
+    to survive a failure only after the block, or after `ref.hex()`. `get` and `wait` work as usual.
+    """
+    session = attached().session
+    session.begin_batch()
+    try:
+        yield
+    finally:
+        session.end_batch()
+
+
+def submit_many(remote: Callable[..., Any], iterables: tuple[Iterable[Any], ...], kwargs: dict[str, Any]) -> list[Any]:
+    if not iterables:
+        raise TypeError("remote_many() takes an iterable for each positional parameter, as map() does.")
+    calls = list(zip(*iterables, strict=True))
+    with batch():
+        return [remote(*args, **kwargs) for args in calls]

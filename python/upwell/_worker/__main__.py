@@ -1,0 +1,73 @@
+"""The template. Its node starts it with a control socket as stdin, and sends one byte for each worker that it wants.
+
+It has no threads and runs no user code, so forking it is safe, and all that it has imported is shared by its workers.
+"""
+
+import contextlib
+import gc
+import importlib
+import os
+import signal
+import sys
+import time
+from typing import NoReturn
+
+from upwell import _native
+from upwell._worker import randomness
+from upwell._worker.serving import Worker
+
+_FORK = ord("F")
+_FORK_RETRY_S = 0.1
+
+
+def main() -> None:
+    socket = os.environ["UPWELL_SOCKET"]
+    control = os.dup(0)
+    with open(os.devnull) as nothing:
+        os.dup2(nothing.fileno(), 0)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps them.
+    _preload()
+    template = os.getpid()
+    with contextlib.suppress(ConnectionResetError):
+        while requests := os.read(control, 4096):
+            for _ in range(requests.count(_FORK)):
+                if _fork() == 0:
+                    os.close(control)
+                    _become_worker(socket, template)
+
+
+def _preload() -> None:
+    # One worker is meant for one core, and libraries read this as they load.
+    os.environ.setdefault("OMP_NUM_THREADS", "1")
+    with contextlib.suppress(ImportError):
+        importlib.import_module("numpy.random")
+    # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
+    gc.collect()
+    gc.freeze()
+
+
+def _fork() -> int:
+    while True:
+        try:
+            return os.fork()
+        except OSError as error:
+            print(f"upwell: cannot start a worker yet: {error}", file=sys.stderr)
+            time.sleep(_FORK_RETRY_S)
+
+
+def _become_worker(socket: str, template: int) -> NoReturn:
+    try:
+        _native.die_with_parent()
+        if os.getppid() == template:  # Or else it died too early for that to notice.
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            randomness.seed(os.urandom(16))
+            Worker(socket).serve(None)
+    except Exception as error:
+        print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)
+    finally:
+        os._exit(1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,73 @@
+"""Pickles an actor's state so that it comes back exactly, or not at all."""
+
+from __future__ import annotations
+
+import copyreg
+import io
+import pickle
+from typing import TYPE_CHECKING, Any
+
+from upwell._native import ObjectRef, adopt
+from upwell._serialization import Pickler
+
+if TYPE_CHECKING:
+    from upwell._native import Outgoing
+
+
+def save(state: Any, code: ObjectRef[Any], classes: list[type]) -> Outgoing:
+    """`classes` came with `code`. They are named by their place in it, rather than pickled again."""
+    tag, pieces, buffers, refs = _StatePickler(classes).payload(state)
+    return tag, pieces, [code._id, *buffers], [code, *refs]
+
+
+def code_of(checkpoint: Any) -> ObjectRef[Any]:
+    return adopt(bytes(checkpoint[2][0]))
+
+
+def load(checkpoint: Any, classes: list[type]) -> Any:
+    _, stream, buffers, _ = checkpoint
+    # Copies, since the actor will write to its arrays.
+    return _StateUnpickler(stream, [bytearray(buffer) for buffer in buffers[1:]], classes).load()
+
+
+def _class_at(place: int) -> type:
+    raise pickle.UnpicklingError("a checkpoint can be loaded only beside its actor's code")
+
+
+class _StateUnpickler(pickle.Unpickler):
+    def __init__(self, stream: Any, buffers: list[bytearray], classes: list[type]) -> None:
+        super().__init__(io.BytesIO(stream), buffers=buffers)
+        self._classes = classes
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self._classes.__getitem__ if found is _class_at else found
+
+
+class _StatePickler(Pickler):
+    def __init__(self, classes: list[type]) -> None:
+        super().__init__()
+        self._places = {id(cls): place for place, cls in enumerate(classes)}
+
+    def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self._places:
+            return _class_at, (self._places[id(obj)],)
+        if getattr(getattr(type(obj), "__getstate__", None), "__qualname__", None) == "EzPickle.__getstate__":
+            return _reduce_environment(obj)
+        return super().reducer_override(obj)
+
+
+def _reduce_environment(environment: Any) -> tuple[Any, ...]:
+    """Gymnasium's EzPickle keeps only the constructor's arguments, so its environments would silently start over.
+
+    MuJoCo's model and data pickle in full, so there the attributes are the whole state. Other engines keep theirs where
+    pickle cannot see it.
+    """
+    kind = type(environment)
+    if not any(base.__name__ == "MujocoEnv" for base in kind.__mro__):
+        raise pickle.PicklingError(f"pickling a {kind.__name__} would keep only its constructor's arguments")
+    return copyreg.__newobj__, (kind,), vars(environment), None, None, _set_attributes  # type: ignore[attr-defined]
+
+
+def _set_attributes(instance: Any, attributes: dict[str, Any]) -> None:
+    vars(instance).update(attributes)

@@ -1,0 +1,240 @@
+"""Classes that run as actors, and the handles through which they are called.
+
+An actor's state is checkpointed by pickling it. A class whose state does not pickle, or not faithfully, can define
+`__upwell_save__(self)`, which returns something that does, and `__upwell_restore__(self, saved)`, which is called on a
+blank instance in place of `__init__`.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import pickle
+from collections.abc import Callable, Iterable
+from typing import Any, NoReturn, TypeVar
+
+from upwell import _options
+from upwell._code import Code
+from upwell._errors import exception_of
+from upwell._interface import METHOD_OPTIONS, STREAMING, ActorExit, ActorSettings, Interface, Method, decode
+from upwell._native import Failure, ObjectRef, Recipe
+from upwell._process import attached, process
+from upwell._submission import pack, submit_many
+from upwell.exceptions import ActorAlreadyExistsError
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+class ActorClass:
+    """What `@remote` makes of a class."""
+
+    def __init__(self, code: Code, options: _options.Options, interface: bytes | None = None) -> None:
+        cls = code.target
+        if hasattr(cls, "__upwell_save__") != hasattr(cls, "__upwell_restore__"):
+            raise TypeError(f"{cls.__name__} must define both __upwell_save__ and __upwell_restore__, or neither.")
+        self.__name__ = cls.__name__
+        self.__doc__ = cls.__doc__
+        self._code = code
+        self._options = options
+        self._interface = interface or Interface.of(cls).encoded
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> ActorHandle:
+        """Creates an actor. It lives until no handle to it is left and its calls have run, or until it is killed."""
+        decode(self._interface).methods["__init__"].signature.check(args, kwargs)
+        options = self._options
+        if not options.get("get_if_exists"):
+            return self._create(args, kwargs)
+        if "name" not in options:
+            raise ValueError("The actor name must be specified to use `get_if_exists`.")
+        while True:  # Others may create it, or kill it, between our two steps.
+            if existing := _look_up(options["name"], options.get("namespace")):
+                return existing
+            with contextlib.suppress(ActorAlreadyExistsError):
+                return self._create(args, kwargs)
+
+    def options(self, **options: Any) -> ActorClass:
+        """The same class with some of the options of `@remote` changed."""
+        return ActorClass(self._code, _options.ACTOR.merge(self._options, options), self._interface)
+
+    def _create(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> ActorHandle:
+        attachment, options = attached(), self._options
+        name, deterministic = options.get("name"), options.get("deterministic", False)
+        listing = pickle.dumps((self._interface, deterministic))
+        recipe = Recipe.actor(
+            self.__name__,
+            self._code.ref(attachment),
+            self._code.fingerprint(),
+            _options.actor_resources(options),
+            _options.placement(options),
+            _options.actor_restarts(options),
+            deterministic,
+            (_key(name, options.get("namespace")), listing) if name else None,
+            options.get("lifetime") == "detached",
+        )
+        settings = ActorSettings(self._interface, deterministic, name, options.get("checkpoint") == "every_call")
+        actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
+        if claim is not None:
+            (answer,) = attachment.session.get([claim], None)
+            if isinstance(answer, Failure) and answer.kind == "NameTaken":
+                raise ActorAlreadyExistsError(
+                    f"The name {name!r} is already taken. Use another, or get the existing actor with get_actor()."
+                )
+            if isinstance(answer, Failure):
+                raise exception_of(answer)
+        return ActorHandle(actor, self._interface, deterministic)
+
+    @property
+    def __ray_actor_class__(self) -> Any:
+        """The plain class."""
+        return self._code.target
+
+    def __getattr__(self, name: str) -> Any:
+        """The plain class's constants and static methods."""
+        if name.startswith("__") or "_code" not in vars(self):
+            raise AttributeError(name)
+        return getattr(self._code.target, name)
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
+        name = self.__name__
+        raise TypeError(f"Actors cannot be instantiated directly. Instead of '{name}()', use '{name}.remote()'.")
+
+    def __mro_entries__(self, bases: tuple[Any, ...]) -> NoReturn:
+        raise TypeError(
+            f"Inheriting from the actor class {self.__name__} is not supported. "
+            "Inherit from a plain class, and apply @remote to the subclass."
+        )
+
+    def __repr__(self) -> str:
+        return f"ActorClass({self.__name__})"
+
+
+class ActorHandle:
+    """Calls an actor, as in `handle.method.remote()`, and keeps it alive. It can be passed around like any value."""
+
+    # These names are unlike any that a user's method might have.
+    def __init__(self, actor: ObjectRef[Any], interface: bytes, deterministic: bool) -> None:
+        self._upwell_actor = actor
+        self._upwell_interface = decode(interface)
+        self._upwell_deterministic = deterministic
+
+    def __getattr__(self, name: str) -> ActorMethod:
+        interface = self._upwell_interface
+        if name not in interface.methods:
+            raise AttributeError(f"The actor class '{interface.class_name}' has no method '{name}'")
+        found = ActorMethod(self._upwell_actor, name, interface.methods[name], self._upwell_deterministic)
+        vars(self)[name] = found
+        return found
+
+    @property
+    def _actor_id(self) -> bytes:
+        """Under the name by which Ray's users reach it."""
+        return self._upwell_actor._id
+
+    def __dir__(self) -> Iterable[str]:
+        return self._upwell_interface.methods
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ActorHandle, (self._upwell_actor, self._upwell_interface.encoded, self._upwell_deterministic)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ActorHandle) and self._upwell_actor == other._upwell_actor
+
+    def __hash__(self) -> int:
+        return hash(self._upwell_actor)
+
+    def __repr__(self) -> str:
+        return f"Actor({self._upwell_interface.class_name}, {self._actor_id.hex()})"
+
+
+class ActorMethod:
+    """One method of one actor. It does not refer to the handle that caches it, so a dropped handle goes at once."""
+
+    def __init__(self, actor: ObjectRef[Any], name: str, method: Method, deterministic: bool) -> None:
+        self._actor = actor
+        self._name = name
+        self._method = method
+        self._deterministic = deterministic
+
+    @functools.cached_property
+    def _recipe(self) -> Recipe:
+        if self._method.returns == STREAMING:
+            raise NotImplementedError(f"Upwell does not support streaming generators: give {self._name} num_returns.")
+        return Recipe.call(self._name, self._actor, self._deterministic, self._method.returns)
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
+        self._method.signature.check(args, kwargs)
+        payload, needs = pack(self._name, args, kwargs)
+        return attached().session.submit(self._recipe, payload, needs)
+
+    def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
+        """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""
+        return submit_many(self.remote, iterables, kwargs)
+
+    def options(self, **options: Any) -> ActorMethod:
+        """The same method with another `num_returns`."""
+        returns = _options.METHOD.merge({}, options).get("num_returns", self._method.returns)
+        return ActorMethod(self._actor, self._name, self._method._replace(returns=returns), self._deterministic)
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
+        name = self._name
+        raise TypeError(f"Actor methods cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ActorMethod, (self._actor, self._name, self._method, self._deterministic)
+
+
+def method(**options: Any) -> Callable[[_Function], _Function]:
+    """Sets a method's options in its class: `@method(num_returns=2)`."""
+    checked = _options.METHOD.merge({}, options)
+
+    def annotate(function: _Function) -> _Function:
+        setattr(getattr(function, "__func__", function), METHOD_OPTIONS, checked)
+        return function
+
+    return annotate
+
+
+def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
+    """A handle to the living actor that was created with this name, by default in the caller's own namespace."""
+    if not name:
+        raise ValueError("Please supply a non-empty value to get_actor.")
+    _options.ACTOR.merge({}, {"name": name, "namespace": namespace})
+    if found := _look_up(name, namespace):
+        return found
+    raise ValueError(
+        f"Failed to look up actor with name {name!r}. It was never created, has died, or is in another namespace."
+    )
+
+
+def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
+    """Ends an actor at once, with no clean-up. Its running, queued and later calls raise `RayActorError`.
+
+    With `no_restart=False` only its process is ended, and it recovers as from a crash.
+    """
+    if not isinstance(actor, ActorHandle):
+        raise ValueError(f"kill() only supports actors. Got: {type(actor)}.")
+    session = attached().session
+    session.get([session.kill(actor._upwell_actor, not no_restart)], None)
+
+
+def exit_actor() -> NoReturn:
+    """Ends the calling actor for good. This call and all later ones raise `RayActorError`."""
+    if process.actor is None:
+        raise TypeError("exit_actor() was called outside an actor.")
+    raise ActorExit
+
+
+def _key(name: str, namespace: str | None) -> str:
+    namespace = namespace or attached().program.namespace
+    return f"{len(namespace)}:{namespace}/{name}"
+
+
+def _look_up(name: str, namespace: str | None) -> ActorHandle | None:
+    found = attached().session.lookup(_key(name, namespace))
+    if not isinstance(found, Failure):
+        actor, listing = found
+        return ActorHandle(actor, *pickle.loads(listing))
+    if found.kind == "NameUnknown":
+        return None
+    raise exception_of(found)

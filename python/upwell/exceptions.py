@@ -1,0 +1,111 @@
+"""What `get` can raise. The names and the hierarchy are Ray's, so that `except` clauses carry over."""
+
+from __future__ import annotations
+
+import contextlib
+import types
+from typing import Any
+
+from upwell._native import SessionLost as SessionLost
+
+
+class RayError(Exception):
+    """The base of every error that a task, an actor or an object can end in."""
+
+
+class RayTaskError(RayError):
+    """User code raised `cause`. Where Python allows, `get` raises an instance of both this class and the cause's."""
+
+    def __init__(self, function_name: str, traceback_str: str, cause: BaseException, pid: int | None = None) -> None:
+        super().__init__(function_name, traceback_str, cause, pid)
+        self.function_name = function_name
+        self.traceback_str = traceback_str
+        self.cause = cause
+        self.pid = pid
+
+    def __str__(self) -> str:
+        return f"{self.function_name}() raised (pid={self.pid}):\n{self.traceback_str.rstrip()}"
+
+    def as_instanceof_cause(self) -> RayTaskError:
+        """An equivalent that `except` also catches by the cause's class, or itself if that cannot be subclassed."""
+        if isinstance(self, type(self.cause)):
+            return self
+        try:
+            return _blend(self)
+        except Exception:
+            return self
+
+
+class _Blended(RayTaskError):
+    """The first base of a class whose second is that of the cause."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "cause"), name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, self.pid),)
+
+
+def _blend(error: RayTaskError) -> RayTaskError:
+    cause, kind = error.cause, type(error.cause)
+    both: Any = type(f"RayTaskError({kind.__name__})", (_Blended, kind), {"__module__": __name__})
+    # No constructor of the user's runs, since nobody knows what arguments it wants.
+    builtin: Any = next(base for base in kind.__mro__ if base.__module__ == "builtins")
+    blended: RayTaskError = builtin.__new__(both, *cause.args)
+    vars(blended).update(vars(cause), **vars(error))
+    BaseException.__init__(blended, *cause.args)
+    # Fields such as OSError's errno are found on the class, so they never reach __getattr__.
+    for base in kind.__mro__:
+        for name, field in vars(base).items():
+            if isinstance(field, types.MemberDescriptorType):
+                with contextlib.suppress(AttributeError):
+                    field.__set__(blended, getattr(cause, name))
+    return blended
+
+
+class RayActorError(RayError):
+    """An actor could not serve a call."""
+
+
+class ActorDiedError(RayActorError):
+    """The actor is dead for good: it was killed, its constructor raised, or it crashed too often."""
+
+
+class ActorUnavailableError(RayActorError):
+    """Never raised, because a call to an actor that is recovering waits for it."""
+
+
+class ActorAlreadyExistsError(ValueError, RayError):
+    """A living actor already has this name in this namespace."""
+
+
+class WorkerCrashedError(RayError):
+    """The task's worker process died on every attempt that `max_retries` allowed."""
+
+
+class TaskUnschedulableError(RayError):
+    """The task or actor is tied to a node that cannot run it."""
+
+
+class GetTimeoutError(RayError, TimeoutError):
+    """The values were not all ready in time. Their work goes on."""
+
+
+class ObjectLostError(RayError):
+    """Every copy of something that this value depends on is gone for good."""
+
+
+class ObjectExpiredError(ObjectLostError):
+    """Nothing held this ID any longer, or it belongs to another cluster."""
+
+
+class OwnerDiedError(ObjectLostError):
+    """Never raised, because a value outlives its creator."""
+
+
+class NondeterminismError(RayError):
+    """Code that was declared `deterministic=True` did something different when it was run again."""
+
+
+class RaySystemError(RayError):
+    """A value arrived, but could not be unpickled in this process."""

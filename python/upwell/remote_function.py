@@ -1,0 +1,84 @@
+"""Functions that run as tasks."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Iterable
+from typing import Any, NoReturn
+
+from upwell import _options
+from upwell._code import Code, name_of
+from upwell._native import Recipe
+from upwell._process import Attachment, attached
+from upwell._signature import Signature, parameters_of
+from upwell._submission import pack, submit_many
+
+
+class RemoteFunction:
+    """What `@remote` makes of a function."""
+
+    # The recipe, with the token of the program that it was made for.
+    _prepared: tuple[str, Recipe] | None = None
+
+    def __init__(self, code: Code, options: _options.Options, signature: Signature | None = None) -> None:
+        function = code.target
+        self.__name__ = name_of(function)
+        self.__doc__ = function.__doc__
+        if signature is None and inspect.iscoroutinefunction(function):
+            raise ValueError(f"'async def' should not be used for remote tasks: call asyncio.run() in {self.__name__}.")
+        self._code = code
+        self._options = options
+        self._signature = signature or Signature(self.__name__, parameters_of(function))
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        """Submits a task, and returns its ref (a list of them, or None, if `num_returns` says so) once it is saved.
+
+        Arguments are snapshotted now. One that is a ref is replaced by its value; refs inside others stay refs.
+        """
+        self._signature.check(args, kwargs)
+        attachment = attached()
+        prepared = self._prepared
+        if prepared is None or prepared[0] != attachment.program.token:
+            prepared = self._prepared = attachment.program.token, self._recipe(attachment)
+        payload, needs = pack(self.__name__, args, kwargs)
+        return attachment.session.submit(prepared[1], payload, needs)
+
+    def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
+        """Like `map(f.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""
+        return submit_many(self.remote, iterables, kwargs)
+
+    def options(self, **options: Any) -> RemoteFunction:
+        """The same function with some of the options of `@remote` changed."""
+        return RemoteFunction(self._code, _options.TASK.merge(self._options, options), self._signature)
+
+    @property
+    def _function(self) -> Any:
+        """The plain function, under the name by which Ray's users reach it in their tests."""
+        return self._code.target
+
+    def _recipe(self, attachment: Attachment) -> Recipe:
+        options = self._options
+        if "num_returns" not in options and inspect.isgeneratorfunction(self._code.target):
+            raise NotImplementedError(
+                f"Upwell does not support streaming generators: give {self.__name__} num_returns."
+            )
+        return Recipe.task(
+            options.get("name") or self.__name__,
+            self._code.ref(attachment),
+            self._code.fingerprint(),
+            _options.task_resources(options),
+            _options.placement(options),
+            options.get("max_retries", _options.DEFAULT_RETRIES),
+            options.get("deterministic", False),
+            options.get("num_returns", 1),
+        )
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
+        name = self.__name__
+        raise TypeError(f"Remote functions cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "_prepared"}
+
+    def __repr__(self) -> str:
+        return f"RemoteFunction({self.__name__})"
