@@ -1,1 +1,26 @@
-//! Membership, epochs and copysets.
+//! Membership, epochs and copysets, as a pure state machine. One [`Coordinator`] runs on every node.
+//!
+//! The cluster's state is a chain of versions, each made from the last by one delta.
+//!
+//! - Every node keeps the state in its `ledger`, passes news down a tree, and keeps `watch` on two neighbours.
+//! - Up to five nodes sit on the `council`, a Raft group that commits one delta at a time.
+//! - The council's `leader` holds an `inquest` on each suspect, and works out the next delta by the rules in `plan`.
+//! - If most of the council has restarted, `recovery` forms another from all of their disks.
+
+mod clock;
+mod coordinator;
+mod council;
+mod disk;
+mod inquest;
+mod joining;
+mod leader;
+mod ledger;
+mod outbox;
+mod plan;
+mod random;
+mod recovery;
+mod topology;
+mod watch;
+
+pub use coordinator::Coordinator;
+pub use outbox::Event;

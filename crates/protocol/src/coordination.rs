@@ -173,7 +173,14 @@ pub struct Proposal {
 pub enum RecoveryMessage {
     Prepare(Ballot),
     /// `ballot` is the highest that the sender has seen, which may not be the one that was asked for.
-    Promise { ballot: Ballot, info: NodeInfo, accepted: Option<Proposal> },
-    Accept { ballot: Ballot, delta: Arc<Delta> },
+    Promise {
+        ballot: Ballot,
+        info: NodeInfo,
+        accepted: Option<Proposal>,
+    },
+    Accept {
+        ballot: Ballot,
+        delta: Arc<Delta>,
+    },
     Accepted(Ballot),
 }

@@ -1,0 +1,419 @@
+//! The parts, put together.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+
+use upwell_protocol::coordination::{Body, ClusterId, Council, CouncilId, Message, Position, Request, State};
+use upwell_protocol::{Charter, Duration, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+
+use crate::outbox::{Event, Outbox};
+use crate::{clock::Clock, council::Seat, disk::Record, joining::Joining, leader::Leader, ledger::Ledger};
+use crate::{random::Random, recovery::Recovery, topology, watch::Watch};
+
+/// The version of a cluster that has been founded, but that not even its founder has joined.
+const GENESIS: u64 = 1;
+/// When requests have brought no new view for this long, the leader may be out of reach, so one takes a detour.
+const DETOUR_AFTER: Duration = Duration::from_millis(200);
+/// How often a node reports that one address refuses connections.
+const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(50);
+
+enum Life {
+    Joining(Box<Joining>),
+    Member(Watch),
+    Expelled,
+}
+
+/// One node's part in coordinating the cluster. Call [`Coordinator::poll`] after any inputs, and at the deadline.
+pub struct Coordinator {
+    info: NodeInfo,
+    clock: Clock,
+    random: Random,
+    outbox: Outbox,
+    ledger: Ledger,
+    life: Life,
+    seat: Option<Seat>,
+    leader: Option<Leader>,
+    recovery: Option<Recovery>,
+    /// The position that the parts above were last brought into line with.
+    aligned: Position,
+    view: Option<Arc<View>>,
+    /// Since when requests have gone out with no new view, and no detour, to follow them.
+    unanswered_since: Option<Time>,
+    refusals_reported: BTreeMap<SocketAddr, Time>,
+    /// When `poll` next has work to do, on the coordinator's own clock.
+    due: Option<Time>,
+}
+
+impl Coordinator {
+    /// Founds a cluster if given a charter, unless `files` show that the node already belongs to one.
+    pub fn new(
+        info: NodeInfo,
+        found: Option<Charter>,
+        mut contacts: Vec<SocketAddr>,
+        files: Files,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        let me = info.peer;
+        let mut random = Random::new(seed ^ me.incarnation.0.rotate_left(32));
+        let record = Record::read(&files);
+        let mut outbox = Outbox::new(me.address, record.as_ref().map(|record| record.cluster));
+        let ledger = match record {
+            Some(record) => {
+                contacts.extend(record.contacts);
+                Ledger::new(me, record.state, record.accepted)
+            }
+            None => Ledger::new(me, found.map(|charter| genesis(me, charter, &mut random)), None),
+        };
+        if let Some(state) = ledger.state() {
+            outbox.stamp_with(state);
+        }
+        let mut coordinator = Coordinator {
+            life: Life::Joining(Box::new(Joining::new(info.clone(), contacts))),
+            info,
+            clock: Clock::new(now),
+            random,
+            outbox,
+            ledger,
+            seat: None,
+            leader: None,
+            recovery: None,
+            aligned: Position::default(),
+            view: None,
+            unanswered_since: None,
+            refusals_reported: BTreeMap::new(),
+            due: Some(now),
+        };
+        coordinator.work(now);
+        coordinator
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
+        let now = self.stir(now);
+        let is_foreign = matches!((message.cluster, self.outbox.cluster()), (Some(a), Some(b)) if a != b);
+        // A founder keeps quiet until its cluster is on disk, or a power loss could leave others in a phantom one.
+        if !is_foreign && !self.is_founding() && !matches!(self.life, Life::Expelled) {
+            self.receive(now, from, message);
+        }
+    }
+
+    /// A connection to `address` was refused, so whoever was there has died.
+    pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
+        let now = self.stir(now);
+        let Some(peer) = self.member_at(address) else { return };
+        if let Some(seat) = &mut self.seat {
+            seat.handle_gone(now, peer);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_refused(now, address);
+        }
+        self.refusals_reported.retain(|_, at| now - *at < REFUSAL_REPORT_INTERVAL);
+        if self.view.is_some() && !self.refusals_reported.contains_key(&address) {
+            self.refusals_reported.insert(address, now);
+            self.request(now, Request::Suspect(peer));
+        }
+    }
+
+    /// A connection to `address` broke. Calling again at once finds a killed process without waiting for a beat.
+    pub fn handle_disconnected(&mut self, now: Time, address: SocketAddr) {
+        self.stir(now);
+        if self.member_at(address).is_some() {
+            self.outbox.show_position(address);
+        }
+    }
+
+    pub fn handle_synced(&mut self, now: Time, ticket: u64) {
+        self.stir(now);
+        self.outbox.handle_synced(ticket);
+    }
+
+    /// Best effort: repeat it until the view shows its outcome.
+    pub fn propose(&mut self, now: Time, change: ShardChange) {
+        let now = self.stir(now);
+        self.request(now, Request::Change(change));
+    }
+
+    /// Fires timers, and appends all that is to be done. It costs next to nothing when nothing is due.
+    pub fn poll(&mut self, now: Time, events: &mut Vec<Event>) {
+        let now = self.clock.advance(now);
+        if self.due.is_none_or(|due| now < due) {
+            return;
+        }
+        self.work(now);
+        self.outbox.drain_into(events);
+        self.due = self.next_timer();
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.due.map(|due| self.clock.wake_for(due))
+    }
+
+    /// `None` until a committed view lists this incarnation as alive. It changes only in [`Coordinator::poll`].
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
+    /// A voter names the leader that it follows now, and any other node the one that made the latest view.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.view.as_ref().and(self.leader_peer()).map(|leader| leader.node)
+    }
+
+    fn stir(&mut self, now: Time) -> Time {
+        *self.due.insert(self.clock.advance(now))
+    }
+
+    fn is_founding(&self) -> bool {
+        self.ledger.position().version == GENESIS && self.seat.is_some()
+    }
+
+    fn member_at(&self, address: SocketAddr) -> Option<Peer> {
+        let mut peers = topology::living(&self.ledger.state()?.view).map(|info| info.peer);
+        peers.find(|peer| peer.address == address && *peer != self.info.peer)
+    }
+
+    fn leader_peer(&self) -> Option<Peer> {
+        match &self.seat {
+            _ if self.leader.is_some() => Some(self.info.peer),
+            Some(seat) => seat.leader(),
+            None => self.ledger.state().map(|state| state.leader).filter(|peer| peer.node != self.info.peer.node),
+        }
+    }
+
+    fn receive(&mut self, now: Time, from: Peer, Message { position, body, .. }: Message) {
+        let mine = self.ledger.position();
+        let same_council = position.council == mine.council;
+        let gets_no_answer = match body {
+            Body::Beat { .. } | Body::Request { .. } => true,
+            Body::Raft(_) | Body::Recovery(_) => !same_council,
+            _ => false,
+        };
+        // This is how a node that was cut off, perhaps declared dead, finds out.
+        if gets_no_answer && position.version < mine.version {
+            self.outbox.show_position(from.address);
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.note_sender(now, from, position);
+        }
+        self.dispatch(now, from, position, body);
+        self.ledger.note_position(from.address, position);
+        self.align(now);
+    }
+
+    fn dispatch(&mut self, now: Time, from: Peer, position: Position, body: Body) {
+        let same_council = position.council == self.ledger.position().council;
+        match body {
+            Body::Knock => {
+                let member = self.ledger.state().and_then(|state| state.view.members.get(&from.node));
+                let known_as = member.map(|member| member.info.peer.incarnation);
+                self.outbox.send(from.address, Body::Referral { leader: self.leader_peer(), known_as });
+            }
+            Body::Referral { leader, known_as } => {
+                if let Life::Joining(joining) = &mut self.life {
+                    if position.version <= self.ledger.position().version {
+                        joining.note_agreement(from.address);
+                    }
+                    joining.handle_referral(from, leader, known_as, &mut self.outbox);
+                }
+            }
+            Body::Join { info, replaces } => {
+                if let (Some(leader), Some(state)) = (&mut self.leader, self.ledger.state()) {
+                    leader.handle_join(now, &state.view, info, replaces);
+                }
+            }
+            Body::Beat { heard } => {
+                if let Life::Member(watch) = &mut self.life {
+                    watch.handle_beat(now, from, heard);
+                }
+            }
+            Body::Ping => self.outbox.send(from.address, Body::Pong),
+            Body::Pong => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_pong(now, from);
+                }
+            }
+            Body::Request { request, forwarded } => self.handle_request(now, request, forwarded),
+            Body::Pull => self.ledger.answer_pull(from.address, position, &mut self.outbox),
+            Body::News(deltas) => deltas.into_iter().for_each(|delta| self.ledger.commit(delta, &mut self.outbox)),
+            Body::State(state) => self.ledger.adopt(state, &mut self.outbox),
+            Body::Raft(message) => {
+                if let Some(seat) = self.seat.as_mut().filter(|_| same_council) {
+                    seat.handle_message(now, from, message);
+                }
+            }
+            Body::Recovery(message) => {
+                if let Some(recovery) = self.recovery.as_mut().filter(|_| same_council) {
+                    recovery.handle_message(from, position, message, &mut self.ledger, &mut self.outbox);
+                    if recovery.has_promised() {
+                        (self.seat, self.leader) = (None, None);
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_request(&mut self, now: Time, request: Request, forwarded: bool) {
+        if let (Some(leader), Some(state)) = (&mut self.leader, self.ledger.state()) {
+            return leader.handle_request(now, &state.view, request);
+        }
+        match (self.leader_peer(), request) {
+            // If the leader is dead, this is refused, and the election need not wait for a timeout.
+            (Some(leader), Request::Suspect(peer)) if peer == leader => self.outbox.show_position(leader.address),
+            (Some(leader), request) if !forwarded => {
+                self.outbox.send(leader.address, Body::Request { request, forwarded: true });
+            }
+            _ => {}
+        }
+    }
+
+    fn request(&mut self, now: Time, request: Request) {
+        let Some(state) = self.ledger.state() else { return };
+        let leader = self.leader_peer();
+        let mut route: Vec<Peer> = match request {
+            Request::Suspect(peer) if leader.is_none_or(|leader| leader == peer) => state.council.seats.clone(),
+            _ => leader.into_iter().collect(),
+        };
+        if self.leader.is_none() && now - *self.unanswered_since.get_or_insert(now) >= DETOUR_AFTER {
+            self.unanswered_since = Some(now);
+            let members = state.view.members.values().map(|member| member.info.peer);
+            route.extend(members.skip(self.random.below(state.view.members.len().max(1))).take(1));
+        }
+        for peer in route {
+            self.outbox.send(peer.address, Body::Request { request: request.clone(), forwarded: false });
+        }
+    }
+
+    /// Lets every part act, until none has anything more to do at this time.
+    fn work(&mut self, now: Time) {
+        loop {
+            self.align(now);
+            if matches!(self.life, Life::Expelled) {
+                return;
+            }
+            self.ledger.poll(now, &mut self.outbox);
+            self.poll_life(now);
+            let proposed = self.poll_council(now);
+            let mut received = false;
+            while let Some(message) = self.outbox.take_message_to_self() {
+                self.align(now);
+                self.receive(now, self.info.peer, message);
+                received = true;
+            }
+            if !proposed && !received && self.aligned == self.ledger.position() {
+                break;
+            }
+        }
+        self.publish_view();
+    }
+
+    fn poll_life(&mut self, now: Time) {
+        match &mut self.life {
+            Life::Joining(joining) if self.seat.is_none() => {
+                joining.poll(now, self.ledger.state().map(Arc::as_ref), &mut self.outbox);
+            }
+            Life::Member(watch) => {
+                for suspect in watch.poll(now, &mut self.outbox) {
+                    self.request(now, Request::Suspect(suspect));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether a change was proposed.
+    fn poll_council(&mut self, now: Time) -> bool {
+        if let Some(recovery) = &mut self.recovery {
+            let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.all_contacts_agree());
+            recovery.poll(now, contacts_agree, &mut self.ledger, &mut self.outbox);
+        }
+        let Some(seat) = &mut self.seat else { return false };
+        seat.poll(now, &mut self.ledger, &mut self.outbox);
+        let Some(state) = self.ledger.state().filter(|state| state.council.id == seat.council()) else { return false };
+        if !seat.is_in_charge(now) {
+            self.leader = None;
+            return false;
+        }
+        let leader = self.leader.get_or_insert_with(|| Leader::new(now, self.info.peer, state));
+        if state.view.version == GENESIS && seat.can_propose() {
+            leader.handle_join(now, &state.view, self.info.clone(), None);
+        }
+        let delta =
+            seat.can_propose().then(|| leader.plan(now, state, CouncilId(self.random.draw()), seat.is_worn_out()));
+        leader.poll(now, &state.view, &mut self.outbox);
+        let Some(delta) = delta.flatten() else { return false };
+        seat.propose(delta, &mut self.ledger, &mut self.outbox);
+        true
+    }
+
+    /// Takes up or lays down whatever roles a new state calls for.
+    fn align(&mut self, now: Time) {
+        let Some(state) = self.ledger.state().filter(|state| state.position() != self.aligned) else { return };
+        let me = self.info.peer;
+        if state.council.id != self.aligned.council {
+            self.seat = Seat::take(now, me, state, self.random.draw());
+            self.recovery = Recovery::new(now, &self.info, &state.council, CouncilId(self.random.draw()));
+            self.leader.take_if(|_| self.seat.is_none() || state.leader != me);
+        }
+        self.aligned = state.position();
+        self.unanswered_since = None;
+
+        let is_on_record = state.view.members.get(&me.node).is_some_and(|member| member.info.peer == me);
+        let is_alive = topology::is_living(&state.view, me);
+        if is_alive && matches!(self.life, Life::Joining(_)) {
+            self.life = Life::Member(Watch::default());
+        }
+        let fate = match &mut self.life {
+            Life::Member(watch) if is_alive => {
+                return watch.set_neighbours(now, topology::neighbours(&state.view, me.node));
+            }
+            Life::Member(_) | Life::Joining(_) if is_on_record => "was declared dead",
+            Life::Member(_) => "was superseded by another process with its ID",
+            Life::Joining(_) | Life::Expelled => return,
+        };
+        let reason = format!("node {} {fate}, as of view {}", me.node, state.view.version);
+        self.outbox.announce(Event::Expelled { reason });
+        (self.life, self.seat, self.leader, self.recovery) = (Life::Expelled, None, None, None);
+    }
+
+    fn publish_view(&mut self) {
+        if let (Life::Member(_), Some(state)) = (&self.life, self.ledger.state())
+            && self.view.as_ref().is_none_or(|view| view.version < state.view.version)
+        {
+            self.view = Some(state.view.clone());
+            self.outbox.announce(Event::ViewChanged);
+        }
+    }
+
+    fn next_timer(&self) -> Option<Time> {
+        let life = match &self.life {
+            Life::Joining(joining) => self.seat.is_none().then(|| joining.deadline()),
+            Life::Member(watch) => watch.deadline(),
+            Life::Expelled => return None,
+        };
+        let can_propose = self.seat.as_ref().is_some_and(Seat::can_propose);
+        earliest([
+            life,
+            self.ledger.deadline(),
+            self.seat.as_ref().and_then(Seat::deadline),
+            self.leader.as_ref().and_then(|leader| leader.deadline(can_propose)),
+            self.recovery.as_ref().and_then(Recovery::deadline),
+        ])
+    }
+}
+
+fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> Arc<State> {
+    let view = View {
+        version: GENESIS,
+        charter,
+        registry: founder.node.shard(),
+        members: BTreeMap::new(),
+        shards: BTreeMap::new(),
+        voters: vec![founder.node],
+        schedulers: Vec::new(),
+    };
+    Arc::new(State {
+        cluster: ClusterId(random.draw()),
+        view: Arc::new(view),
+        council: Council { id: CouncilId(random.draw()), seats: vec![founder] },
+        leader: founder,
+        veterans: [founder.node].into(),
+    })
+}

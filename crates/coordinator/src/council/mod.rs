@@ -1,0 +1,242 @@
+//! One seat on one council: the only code that touches the Raft library.
+//!
+//! A council's seats are fixed and end with their processes, so its Raft log lives in memory and needs neither
+//! snapshots nor configuration changes. The library is never ticked: elections and heartbeats run on the timers
+//! here, which keeps its unseeded random timeouts out of play.
+//!
+//! A leader proposes only once all of its log is committed. So only the last delta that a voter accepted can be in
+//! doubt, and that one goes to disk, through the ledger, before anyone hears of it.
+
+mod wire;
+
+use std::sync::Arc;
+
+use raft::eraftpb::{Entry, Message};
+use raft::{Config, INVALID_ID, RawNode, StateRole, storage::MemStorage};
+use upwell_protocol::coordination::{Body, Council, CouncilId, Delta, Proposal, RaftKind, RaftMessage, Rank, State};
+use upwell_protocol::{Duration, Peer, Time, codec};
+
+use crate::{ledger::Ledger, outbox::Outbox, random::Random};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Heartbeats also repair lost appends, so they quicken while something is uncommitted.
+const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const LEADER_SILENCE: Duration = Duration::from_millis(1000);
+/// A leader that has not heard from a majority for this long steps down.
+const MAJORITY_SILENCE: Duration = Duration::from_millis(1500);
+/// How long a new council waits for the leader of the last one to take office again.
+const HANDOVER: Duration = Duration::from_millis(300);
+/// Seats stand for election this far apart, so that votes are seldom split.
+const STAGGER: Duration = Duration::from_millis(30);
+const SLOWEST_CAMPAIGN: Duration = Duration::from_millis(300);
+/// A council whose log is this long is replaced by one with the same seats, which is how the log is cut.
+const LONGEST_LOG: u64 = 512;
+
+pub(crate) struct Seat {
+    me: Peer,
+    council: Council,
+    raft: RawNode<MemStorage>,
+    random: Random,
+    /// A delta on its way to disk, and the term that it is for.
+    staged: Option<(u64, Arc<Delta>)>,
+    /// Until then, this seat is expected to lead although it has not been elected yet.
+    heir_until: Option<Time>,
+    last_heard: Vec<Time>,
+    last_heartbeat: Time,
+    next_campaign: Time,
+    campaign_interval: Duration,
+}
+
+impl Seat {
+    /// `None` unless `me` has a seat on the state's council.
+    pub fn take(now: Time, me: Peer, state: &State, seed: u64) -> Option<Seat> {
+        let council = state.council.clone();
+        let config = Config {
+            id: raft_id(&council, me)?,
+            pre_vote: true,
+            // Without ticks, all that this does is to ignore candidates while a leader is known.
+            check_quorum: true,
+            max_size_per_msg: raft::NO_LIMIT,
+            ..Config::default()
+        };
+        let storage = MemStorage::new_with_conf_state((1..=council.seats.len() as u64, []));
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut seat = Seat {
+            me,
+            raft: RawNode::new(&config, storage, &logger).expect("the configuration is valid"),
+            random: Random::new(seed),
+            staged: None,
+            heir_until: (state.leader == me).then_some(now + HANDOVER),
+            last_heard: vec![now; council.seats.len()],
+            last_heartbeat: now,
+            next_campaign: now,
+            campaign_interval: STAGGER,
+            council,
+        };
+        if state.leader != me {
+            seat.next_campaign = now + HANDOVER + seat.turn(state.leader);
+        }
+        Some(seat)
+    }
+
+    pub fn council(&self) -> CouncilId {
+        self.council.id
+    }
+
+    pub fn leader(&self) -> Option<Peer> {
+        self.council.seats.get(self.raft.raft.leader_id.checked_sub(1)? as usize).copied()
+    }
+
+    /// Whether this seat leads, or is about to.
+    pub fn is_in_charge(&self, now: Time) -> bool {
+        self.leader().map_or(self.heir_until.is_some_and(|until| now < until), |leader| leader == self.me)
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_leader() && self.staged.is_none() && self.raft.raft.raft_log.applied == self.log_length()
+    }
+
+    pub fn is_worn_out(&self) -> bool {
+        self.log_length() >= LONGEST_LOG
+    }
+
+    pub fn propose(&mut self, delta: Delta, ledger: &mut Ledger, outbox: &mut Outbox) {
+        assert!(self.can_propose(), "only one delta may be in doubt");
+        let (term, delta) = (self.raft.raft.term, Arc::new(delta));
+        ledger.accept(Proposal { rank: Rank::Term(term), delta: delta.clone() }, outbox);
+        self.staged = Some((term, delta));
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Peer, message: RaftMessage) {
+        let Some(sender) = raft_id(&self.council, from) else { return };
+        self.last_heard[sender as usize - 1] = now;
+        let kind = message.kind;
+        // The library rejects only local kinds and unknown senders, and neither gets this far.
+        let _ = self.raft.step(wire::incoming(sender, self.raft.raft.id, message));
+        match kind {
+            RaftKind::Append | RaftKind::Heartbeat if self.leader() == Some(from) => {
+                self.next_campaign = now + LEADER_SILENCE + self.turn(from);
+                self.campaign_interval = STAGGER;
+            }
+            // Give the candidate time to win.
+            RaftKind::Vote if self.raft.raft.vote == sender => {
+                self.next_campaign = now + self.campaign_interval + self.turn(from);
+            }
+            _ => {}
+        }
+    }
+
+    /// Nothing listens at this peer's address, so if it led there is no need to wait for its silence.
+    pub fn handle_gone(&mut self, now: Time, peer: Peer) {
+        if self.leader() == Some(peer) && peer != self.me {
+            self.forget_leader();
+            self.next_campaign = now + self.turn(peer);
+        }
+    }
+
+    /// Fires timers, sends what Raft has to say, and gives the ledger what has been accepted or committed.
+    pub fn poll(&mut self, now: Time, ledger: &mut Ledger, outbox: &mut Outbox) {
+        if self.is_leader() {
+            self.lead(now);
+        } else if now >= self.next_campaign {
+            self.campaign(now);
+        }
+        if let Some((term, delta)) = self.staged.take_if(|_| outbox.is_synced())
+            && self.is_leader()
+            && term == self.raft.raft.term
+        {
+            self.raft.propose(Vec::new(), codec::encode(&delta)).expect("a leader takes every proposal");
+            self.last_heartbeat = now;
+        }
+        while self.raft.has_ready() {
+            let mut ready = self.raft.ready();
+            self.raft.store().wl().append(ready.entries()).expect("entries follow the log");
+            commit(ready.committed_entries(), ledger, outbox);
+            let appended = ready.entries().clone();
+            let mut messages = [ready.take_messages(), ready.take_persisted_messages()].concat();
+            let mut rest = self.raft.advance(ready);
+            commit(rest.committed_entries(), ledger, outbox);
+            self.raft.advance_apply();
+            for (term, delta) in deltas(&appended) {
+                ledger.accept(Proposal { rank: Rank::Term(term), delta }, outbox);
+            }
+            messages.append(&mut rest.take_messages());
+            // Once a council has committed its successor it has nothing more to say.
+            if ledger.position().council == self.council.id {
+                messages.into_iter().for_each(|message| self.send(message, outbox));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        if self.is_leader() {
+            (self.council.seats.len() > 1).then(|| self.next_heartbeat())
+        } else {
+            Some(self.next_campaign)
+        }
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    fn log_length(&self) -> u64 {
+        self.raft.raft.raft_log.last_index()
+    }
+
+    fn next_heartbeat(&self) -> Time {
+        let is_busy = self.raft.raft.raft_log.committed < self.log_length();
+        self.last_heartbeat + if is_busy { BUSY_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL }
+    }
+
+    /// How long this seat leaves to those before it, when `absent` is not standing.
+    fn turn(&self, absent: Peer) -> Duration {
+        let before = self.council.seats.iter().take_while(|seat| **seat != self.me).filter(|seat| **seat != absent);
+        STAGGER * before.count() as u32
+    }
+
+    fn lead(&mut self, now: Time) {
+        self.last_heard[self.raft.raft.id as usize - 1] = now;
+        self.next_campaign = now + LEADER_SILENCE;
+        if self.last_heard.iter().filter(|at| now - **at < MAJORITY_SILENCE).count() < self.council.majority() {
+            self.forget_leader();
+        } else if now >= self.next_heartbeat() {
+            self.last_heartbeat = now;
+            self.raft.ping();
+        }
+    }
+
+    fn campaign(&mut self, now: Time) {
+        self.next_campaign = now + self.campaign_interval + self.random.up_to(self.campaign_interval);
+        self.campaign_interval = (self.campaign_interval * 2).min(SLOWEST_CAMPAIGN);
+        self.raft.campaign().expect("any voter may stand");
+    }
+
+    fn forget_leader(&mut self) {
+        let term = self.raft.raft.term;
+        self.raft.raft.become_follower(term, INVALID_ID);
+    }
+
+    fn send(&self, message: Message, outbox: &mut Outbox) {
+        let to = self.council.seats[message.to as usize - 1].address;
+        let message = wire::outgoing(message);
+        match message.kind {
+            // An acknowledgement speaks for this node's disk, and a new leader counts its own log as being there.
+            RaftKind::AppendResponse | RaftKind::Vote => outbox.send_when_synced(to, Body::Raft(message)),
+            _ => outbox.send(to, Body::Raft(message)),
+        }
+    }
+}
+
+fn raft_id(council: &Council, peer: Peer) -> Option<u64> {
+    council.seats.iter().position(|seat| *seat == peer).map(|index| index as u64 + 1)
+}
+
+fn commit(entries: &[Entry], ledger: &mut Ledger, outbox: &mut Outbox) {
+    deltas(entries).for_each(|(_, delta)| ledger.commit(delta, outbox));
+}
+
+/// Skips the empty entry with which each term begins.
+fn deltas(entries: &[Entry]) -> impl Iterator<Item = (u64, Arc<Delta>)> {
+    entries.iter().filter_map(|entry| Some((entry.term, codec::decode(&entry.data).ok()?)))
+}

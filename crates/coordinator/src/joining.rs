@@ -1,0 +1,94 @@
+//! How a node that has just started finds the leader.
+
+use std::net::SocketAddr;
+
+use upwell_protocol::coordination::{Body, State};
+use upwell_protocol::{Duration, Incarnation, NodeInfo, Peer, Time};
+
+use crate::outbox::Outbox;
+
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const SLOWEST_RETRY: Duration = Duration::from_millis(250);
+const CONTACTS_PER_ROUND: usize = 3;
+
+pub(crate) struct Joining {
+    info: NodeInfo,
+    contacts: Vec<SocketAddr>,
+    next_contact: usize,
+    /// The contacts that may know of a later state.
+    doubters: Vec<SocketAddr>,
+    knocked_this_round: Vec<SocketAddr>,
+    next_round: Time,
+    retry: Duration,
+}
+
+impl Joining {
+    pub fn new(info: NodeInfo, mut contacts: Vec<SocketAddr>) -> Self {
+        contacts.retain(|contact| *contact != info.peer.address);
+        contacts.sort();
+        contacts.dedup();
+        Joining {
+            next_contact: info.peer.node.0 as usize,
+            info,
+            doubters: contacts.clone(),
+            contacts,
+            knocked_this_round: Vec::new(),
+            next_round: Time::default(),
+            retry: FIRST_RETRY,
+        }
+    }
+
+    /// This contact knows of no later state than this node does.
+    pub fn note_agreement(&mut self, contact: SocketAddr) {
+        self.doubters.retain(|other| *other != contact);
+    }
+
+    pub fn all_contacts_agree(&self) -> bool {
+        self.doubters.is_empty()
+    }
+
+    /// A join answers the leader's own referral, so it shows that the two can reach each other.
+    pub fn handle_referral(
+        &mut self,
+        from: Peer,
+        leader: Option<Peer>,
+        known_as: Option<Incarnation>,
+        outbox: &mut Outbox,
+    ) {
+        match leader {
+            Some(leader) if leader == from => {
+                outbox.send(from.address, Body::Join { info: self.info.clone(), replaces: known_as });
+            }
+            Some(leader) => self.knock(leader.address, outbox),
+            None => {}
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, state: Option<&State>, outbox: &mut Outbox) {
+        if now < self.next_round {
+            return;
+        }
+        self.next_round = now + self.retry;
+        self.retry = (self.retry * 2).min(SLOWEST_RETRY);
+        self.knocked_this_round.clear();
+        for _ in 0..CONTACTS_PER_ROUND.min(self.contacts.len()) {
+            self.next_contact = (self.next_contact + 1) % self.contacts.len();
+            self.knock(self.contacts[self.next_contact], outbox);
+        }
+        // Besides finding the leader, this tells a council that one of its voters has restarted.
+        for seat in state.iter().flat_map(|state| &state.council.seats) {
+            self.knock(seat.address, outbox);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_round
+    }
+
+    fn knock(&mut self, address: SocketAddr, outbox: &mut Outbox) {
+        if address != self.info.peer.address && !self.knocked_this_round.contains(&address) {
+            self.knocked_this_round.push(address);
+            outbox.send(address, Body::Knock);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The leader's desk: what has been asked of it since its last proposal. None of it needs to outlive the leader,
+//! since every request is repeated.
+
+use std::{collections::BTreeMap, mem, net::SocketAddr};
+
+use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
+use upwell_protocol::{Duration, Incarnation, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+
+use crate::plan::{self, Draft, Evictions, Offers};
+use crate::{inquest::Inquest, outbox::Outbox, topology};
+
+/// Every member pays for every view, so the pause between views grows with the cluster.
+const PAUSE_PER_MEMBER: Duration = Duration::from_micros(50);
+/// How often a dead founder is called. Only its disk can remember a council of one, which would recover by itself.
+const FOUNDER_CALL_INTERVAL: Duration = Duration::from_millis(300);
+
+pub(crate) struct Leader {
+    me: Peer,
+    inquest: Inquest,
+    joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
+    changes: Vec<ShardChange>,
+    offers: Offers,
+    evictions: Evictions,
+    /// Nodes that should have a seat, once they have shown that they are there.
+    candidates: Vec<Peer>,
+    has_news: bool,
+    next_plan: Time,
+    next_founder_call: Option<Time>,
+}
+
+impl Leader {
+    pub fn new(now: Time, me: Peer, state: &State) -> Self {
+        let mut inquest = Inquest::default();
+        inquest.open(now, state.leader);
+        Leader {
+            me,
+            inquest,
+            joins: BTreeMap::new(),
+            changes: Vec::new(),
+            offers: Offers::default(),
+            evictions: Evictions::default(),
+            candidates: Vec::new(),
+            has_news: true,
+            next_plan: now,
+            next_founder_call: None,
+        }
+    }
+
+    pub fn handle_join(&mut self, now: Time, view: &View, info: NodeInfo, replaces: Option<Incarnation>) {
+        if !is_current(view, info.peer, replaces) {
+            return;
+        }
+        match view.living(info.peer.node) {
+            // Two processes cannot share an address, but a life elsewhere may well be going on.
+            Some(other) if other.peer.address != info.peer.address => self.inquest.open(now, other.peer),
+            _ => {
+                self.joins.insert(info.peer.node, (info, replaces));
+                self.has_news = true;
+            }
+        }
+    }
+
+    pub fn handle_request(&mut self, now: Time, view: &View, request: Request) {
+        match request {
+            Request::Suspect(peer) => self.inquest.open(now, peer),
+            Request::Change(ShardChange::Offer { shard, version, from, reach }) => {
+                self.has_news |= self.offers.record(view, shard, version, from, reach);
+            }
+            Request::Change(change) => {
+                if plan::is_current(view, &change) && !self.changes.contains(&change) {
+                    self.changes.push(change);
+                    self.has_news = true;
+                }
+            }
+        }
+    }
+
+    pub fn handle_pong(&mut self, now: Time, from: Peer) {
+        self.inquest.acquit(now, from);
+        self.has_news |= self.candidates.contains(&from);
+    }
+
+    pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
+        self.inquest.handle_refused(now, address);
+    }
+
+    pub fn poll(&mut self, now: Time, view: &View, outbox: &mut Outbox) {
+        self.inquest.poll(now, self.me, view, outbox);
+        self.has_news |= self.evictions.poll(now);
+        let Some(founder) = view.members.get(&view.registry.home()).filter(|founder| !founder.alive) else {
+            self.next_founder_call = None;
+            return;
+        };
+        if self.next_founder_call.is_none_or(|at| now >= at) {
+            self.next_founder_call = Some(now + FOUNDER_CALL_INTERVAL);
+            outbox.show_position(founder.info.peer.address);
+        }
+    }
+
+    /// The next change, if one is due. A new council takes `next_council` as its ID, and `renew` calls for one.
+    pub fn plan(&mut self, now: Time, state: &State, next_council: CouncilId, renew: bool) -> Option<Delta> {
+        if self.plan_due().is_none_or(|due| now < due) {
+            return None;
+        }
+        self.has_news = false;
+        self.next_plan = now + PAUSE_PER_MEMBER * state.view.members.len() as u32;
+
+        let mut draft = Draft::new(state, self.me);
+        let mut seated = state.council.seats.clone();
+        for peer in self.inquest.verdicts(now) {
+            // A council of one could be brought back by one old disk, so the last two seats are never given up.
+            if seated.len() > 2 || !seated.contains(&peer) {
+                seated.retain(|seat| *seat != peer);
+                draft.bury(peer);
+            } else {
+                self.inquest.dismiss(peer);
+            }
+        }
+        let mut joined = Vec::new();
+        for (info, replaces) in mem::take(&mut self.joins).into_values() {
+            if is_current(&state.view, info.peer, replaces) {
+                joined.push(info.peer);
+                draft.admit(info);
+            }
+        }
+
+        let seats = self.choose_seats(now, state, draft.view(), &joined);
+        if renew || seats != state.council.seats {
+            draft.seat(Council { id: next_council, seats });
+        }
+        draft.settle(now, &mem::take(&mut self.changes), &mut self.offers, &mut self.evictions);
+        Some(draft.finish()).filter(|delta| delta.leader != state.leader || plan::changes_anything(delta))
+    }
+
+    /// `can_propose` is false while an earlier proposal is under way.
+    pub fn deadline(&self, can_propose: bool) -> Option<Time> {
+        let plan = self.plan_due().filter(|_| can_propose);
+        earliest([plan, self.inquest.deadline(), self.evictions.deadline(), self.next_founder_call])
+    }
+
+    fn plan_due(&self) -> Option<Time> {
+        let due = if self.has_news { Some(self.next_plan) } else { self.inquest.verdicts_due() };
+        due.map(|due| due.max(self.next_plan))
+    }
+
+    /// Seats only nodes that were heard from just now: a council whose majority is already dead could never act.
+    fn choose_seats(&mut self, now: Time, state: &State, view: &View, joined: &[Peer]) -> Vec<Peer> {
+        let seated = &state.council.seats;
+        let is_present = |peer| seated.contains(&peer) || joined.contains(&peer) || self.inquest.vouches_for(peer);
+        let present = topology::living(view).filter(|info| is_present(info.peer));
+        let seats = plan::choose_voters(present.collect(), self.me, seated, is_present);
+        self.candidates = plan::choose_voters(topology::living(view).collect(), self.me, &seats, is_present);
+        self.candidates.retain(|peer| !is_present(*peer));
+        self.candidates.iter().for_each(|peer| self.inquest.open(now, *peer));
+        seats
+    }
+}
+
+/// Whether a join would replace the very life that it was meant to.
+fn is_current(view: &View, peer: Peer, replaces: Option<Incarnation>) -> bool {
+    let on_record = view.members.get(&peer.node).map(|member| member.info.peer.incarnation);
+    on_record == replaces && on_record != Some(peer.incarnation)
+}

@@ -1,0 +1,169 @@
+//! One node's copy of the committed state, and how copies catch up with each other.
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
+
+use upwell_protocol::coordination::{Body, Delta, Position, Proposal, State};
+use upwell_protocol::{Durability, Duration, Peer, Time};
+
+use crate::{disk::Record, outbox::Outbox, topology};
+
+/// A node that is further behind than this is sent the whole state.
+const RECENT_DELTAS: usize = 64;
+const PULL_INTERVAL: Duration = Duration::from_millis(200);
+/// How many members besides the voters a node remembers, in case all the voters change while it is down.
+const SPARE_CONTACTS: usize = 8;
+
+pub(crate) struct Ledger {
+    me: Peer,
+    state: Option<Arc<State>>,
+    /// The highest proposal for the next version that this node has accepted.
+    accepted: Option<Proposal>,
+    recent: VecDeque<Arc<Delta>>,
+    /// The position that this node last told its children of.
+    spread: Position,
+    /// Someone who was seen to be ahead, and their version.
+    ahead: Option<(SocketAddr, u64)>,
+    next_pull: Time,
+}
+
+impl Ledger {
+    pub fn new(me: Peer, state: Option<Arc<State>>, accepted: Option<Proposal>) -> Self {
+        let (recent, spread, next_pull) = Default::default();
+        Ledger { me, state, accepted, recent, spread, ahead: None, next_pull }
+    }
+
+    pub fn state(&self) -> Option<&Arc<State>> {
+        self.state.as_ref()
+    }
+
+    pub fn position(&self) -> Position {
+        self.state.as_ref().map(|state| state.position()).unwrap_or_default()
+    }
+
+    pub fn accepted(&self) -> Option<&Proposal> {
+        self.accepted.as_ref()
+    }
+
+    /// Writes down a proposal for the next version, unless a higher one is there already.
+    pub fn accept(&mut self, proposal: Proposal, outbox: &mut Outbox) {
+        let is_higher = self.accepted.as_ref().is_none_or(|accepted| accepted.rank < proposal.rank);
+        if proposal.delta.base == self.position() && is_higher {
+            self.accepted = Some(proposal);
+            self.write(outbox);
+        }
+    }
+
+    /// Applies a committed delta, if it is the next one.
+    pub fn commit(&mut self, delta: Arc<Delta>, outbox: &mut Outbox) {
+        let Some(state) = self.state.as_mut().filter(|state| state.position() == delta.base) else { return };
+        apply(Arc::make_mut(state), &delta);
+        self.advanced(delta.council.is_some(), outbox);
+        if self.recent.len() == RECENT_DELTAS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(delta);
+    }
+
+    /// Takes a whole committed state, if it is a later one.
+    pub fn adopt(&mut self, state: Arc<State>, outbox: &mut Outbox) {
+        let before = self.position();
+        if state.view.version > before.version {
+            let new_council = state.council.id != before.council;
+            self.state = Some(state);
+            self.recent.clear();
+            self.advanced(new_council, outbox);
+        }
+    }
+
+    pub fn note_position(&mut self, holder: SocketAddr, position: Position) {
+        if position.version > self.position().version {
+            self.ahead = Some((holder, position.version));
+        }
+    }
+
+    pub fn answer_pull(&self, from: SocketAddr, position: Position, outbox: &mut Outbox) {
+        if let Some(state) = self.state.as_ref().filter(|state| state.view.version > position.version) {
+            outbox.send(from, self.since(position).map_or_else(|| Body::State(state.clone()), Body::News));
+        }
+    }
+
+    /// Passes on what is new, and asks for what is missing.
+    pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
+        self.spread_news(outbox);
+        let version = self.position().version;
+        self.ahead.take_if(|(_, theirs)| *theirs <= version);
+        if let Some((holder, _)) = self.ahead.take_if(|_| now >= self.next_pull) {
+            outbox.send(holder, Body::Pull);
+            self.next_pull = now + PULL_INTERVAL;
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.ahead.map(|_| self.next_pull)
+    }
+
+    fn advanced(&mut self, new_council: bool, outbox: &mut Outbox) {
+        self.accepted = None;
+        self.next_pull = Time::default();
+        if let Some(state) = &self.state {
+            outbox.stamp_with(state);
+        }
+        if new_council {
+            self.write(outbox);
+        }
+    }
+
+    fn since(&self, position: Position) -> Option<Vec<Arc<Delta>>> {
+        let first = self.recent.iter().position(|delta| delta.base == position)?;
+        Some(self.recent.range(first..).cloned().collect())
+    }
+
+    fn spread_news(&mut self, outbox: &mut Outbox) {
+        let Some(state) = self.state.as_ref().filter(|state| state.position() != self.spread) else { return };
+        let mut audience: Vec<Peer> = topology::children(&state.view, self.me).collect();
+        if state.leader == self.me {
+            audience.extend(topology::roots(&state.view));
+            if state.council.id != self.spread.council {
+                audience.extend(&state.council.seats);
+            }
+        }
+        audience.sort();
+        audience.dedup();
+        let news = self.since(self.spread).unwrap_or_default();
+        for peer in audience.into_iter().filter(|peer| *peer != self.me) {
+            outbox.send(peer.address, Body::News(news.clone()));
+        }
+        self.spread = state.position();
+    }
+
+    /// A former voter goes on writing the state: it is the proof, to anyone with an old disk, that their council ended.
+    fn write(&self, outbox: &mut Outbox) {
+        let Some(state) = self.state.as_ref().filter(|state| state.view.charter.durability != Durability::None) else {
+            return;
+        };
+        let spares = topology::living(&state.view).take(SPARE_CONTACTS).map(|info| &info.peer);
+        let record = Record {
+            cluster: state.cluster,
+            contacts: state.council.seats.iter().chain(spares).map(|peer| peer.address).collect(),
+            state: state.veterans.contains(&self.me.node).then(|| state.clone()),
+            accepted: self.accepted.clone(),
+        };
+        outbox.write(record.write());
+    }
+}
+
+fn apply(state: &mut State, delta: &Delta) {
+    let view = Arc::make_mut(&mut state.view);
+    view.version += 1;
+    view.members.extend(delta.members.iter().map(|member| (member.info.peer.node, member.clone())));
+    view.shards.extend(delta.shards.iter().cloned());
+    if let Some(schedulers) = &delta.schedulers {
+        view.schedulers.clone_from(schedulers);
+    }
+    if let Some(council) = &delta.council {
+        view.voters = council.seats.iter().map(|seat| seat.node).collect();
+        state.veterans.extend(&view.voters);
+        state.council = council.clone();
+    }
+    state.leader = delta.leader;
+}

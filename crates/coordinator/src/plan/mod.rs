@@ -1,0 +1,98 @@
+//! The rules by which one state leads to the next. Only a leader, or the convener of a recovery, runs them.
+
+mod evictions;
+mod offers;
+mod placement;
+mod roles;
+mod shards;
+
+use std::sync::Arc;
+
+use upwell_protocol::coordination::{Council, CouncilId, Delta, State};
+use upwell_protocol::{Member, NodeInfo, Peer, ShardChange, Time, View};
+
+pub(crate) use evictions::Evictions;
+pub(crate) use offers::Offers;
+pub(crate) use roles::choose_voters;
+pub(crate) use shards::is_current;
+
+use crate::topology;
+
+/// The next view, while it is being worked out.
+pub(crate) struct Draft<'a> {
+    base: &'a State,
+    leader: Peer,
+    view: View,
+    council: Option<Council>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(base: &'a State, leader: Peer) -> Self {
+        Draft { base, leader, view: View::clone(&base.view), council: None }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn bury(&mut self, peer: Peer) {
+        if let Some(member) = self.view.members.get_mut(&peer.node).filter(|member| member.info.peer == peer) {
+            Arc::make_mut(member).alive = false;
+        }
+    }
+
+    /// Supersedes any earlier life of the same node.
+    pub fn admit(&mut self, info: NodeInfo) {
+        if !topology::is_living(&self.view, info.peer) {
+            self.view.members.insert(info.peer.node, Arc::new(Member { info, alive: true }));
+        }
+    }
+
+    pub fn seat(&mut self, council: Council) {
+        self.view.voters = council.seats.iter().map(|seat| seat.node).collect();
+        self.council = Some(council);
+    }
+
+    /// Brings the shards and the schedulers into line with the members.
+    pub fn settle(&mut self, now: Time, changes: &[ShardChange], offers: &mut Offers, evictions: &mut Evictions) {
+        shards::create_missing(&mut self.view);
+        let revised = shards::revise(now, &self.view, changes, offers, evictions);
+        self.view.shards.extend(revised.into_iter().map(|(shard, config)| (shard, Arc::new(config))));
+        self.view.schedulers = roles::choose_schedulers(&self.view);
+    }
+
+    pub fn finish(self) -> Delta {
+        let old = &self.base.view;
+        let members = self.view.members.into_iter().filter(|(node, member)| old.members.get(node) != Some(member));
+        Delta {
+            base: self.base.position(),
+            leader: self.leader,
+            members: members.map(|(_, member)| member).collect(),
+            shards: self.view.shards.into_iter().filter(|(id, config)| old.shards.get(id) != Some(config)).collect(),
+            schedulers: Some(self.view.schedulers).filter(|schedulers| *schedulers != old.schedulers),
+            council: self.council,
+        }
+    }
+}
+
+pub(crate) fn changes_anything(delta: &Delta) -> bool {
+    !delta.members.is_empty() || !delta.shards.is_empty() || delta.schedulers.is_some() || delta.council.is_some()
+}
+
+/// Replaces the council with the present lives of its nodes.
+pub(crate) fn reseat<'a>(
+    state: &State,
+    leader: Peer,
+    voters: impl Iterator<Item = &'a NodeInfo>,
+    id: CouncilId,
+) -> Delta {
+    let mut draft = Draft::new(state, leader);
+    let mut seats = Vec::new();
+    for info in voters {
+        seats.push(info.peer);
+        draft.admit(info.clone());
+    }
+    draft.seat(Council { id, seats });
+    draft.settle(Time::default(), &[], &mut Offers::default(), &mut Evictions::default());
+    draft.finish()
+}

@@ -1,0 +1,106 @@
+//! Where a shard's copies belong.
+//!
+//! In a small cluster they go on the nodes that follow the shard's home, which loads all nodes evenly. In a larger
+//! one, nodes form disjoint copysets that hold each other's shards, so that few combinations of deaths lose anything.
+
+use std::collections::BTreeMap;
+
+use upwell_protocol::{NodeInfo, Peer, Set, ShardConfig, ShardId, View};
+
+use super::evictions::{Evictions, Standing};
+use crate::{random::scatter, topology};
+
+const LARGEST_RING: usize = 8;
+const LARGE_CLUSTER_MACHINES: usize = 200;
+const LARGE_CLUSTER_COPIES: usize = 4;
+
+pub(super) struct Placement<'a> {
+    view: &'a View,
+    /// How many copies each shard should have.
+    pub copies: usize,
+    living: Vec<&'a NodeInfo>,
+    pub living_machines: usize,
+    has_several_racks: bool,
+    /// The living nodes of each copyset.
+    copysets: BTreeMap<u32, Vec<&'a NodeInfo>>,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(view: &'a View) -> Self {
+        let living: Vec<_> = topology::living(view).collect();
+        let mut copysets = BTreeMap::<_, Vec<_>>::new();
+        for (shard, config) in &view.shards {
+            copysets.entry(config.copyset).or_default().extend(view.living(shard.home()));
+        }
+        // Dead machines count, so that a mass death does not lower the number of copies.
+        let machines = view.members.values().map(|member| &member.info.machine).collect::<Set<_>>().len();
+        let copies = match usize::from(view.charter.copies) {
+            0 | 1 => 1,
+            copies if machines >= LARGE_CLUSTER_MACHINES => copies.max(LARGE_CLUSTER_COPIES),
+            copies => copies,
+        };
+        Placement {
+            view,
+            copies,
+            living_machines: living.iter().map(|info| &info.machine).collect::<Set<_>>().len(),
+            has_several_racks: living.iter().any(|info| info.rack != living[0].rack),
+            living,
+            copysets,
+        }
+    }
+
+    /// Puts a new node in the first copyset that has room for it.
+    pub fn join_copyset(&mut self, info: &'a NodeInfo) -> u32 {
+        let open = self.copysets.iter().find(|(_, nodes)| nodes.len() < self.copies && self.suits(nodes, info));
+        let copyset = open.map_or(self.copysets.len() as u32, |(copyset, _)| *copyset);
+        self.copysets.entry(copyset).or_default().push(info);
+        copyset
+    }
+
+    /// The nodes that should hold the shard. The first should be its primary.
+    pub fn wanted(&self, shard: ShardId, config: &ShardConfig, evictions: &Evictions) -> Vec<Peer> {
+        let home = self.view.living(shard.home());
+        let home = home.filter(|info| evictions.standing(shard, info.peer) != Standing::Barred);
+        let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
+        while chosen.len() < self.copies.min(self.living_machines) {
+            let first = |worst, mind_racks| {
+                self.candidates(shard, config).find(|info| {
+                    let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
+                    fits && evictions.standing(shard, info.peer) <= worst
+                })
+            };
+            let next = first(Standing::Good, true).or_else(|| first(Standing::Good, false));
+            let Some(next) = next.or_else(|| first(Standing::Avoided, false)) else { break };
+            chosen.push(next);
+        }
+        chosen.iter().map(|info| info.peer).collect()
+    }
+
+    /// Every living node, best first. Some come up twice.
+    pub fn candidates(&self, shard: ShardId, config: &ShardConfig) -> impl Iterator<Item = &'a NodeInfo> {
+        let mut preferred: Vec<&NodeInfo> = Vec::new();
+        let start = if self.view.members.len() <= LARGEST_RING {
+            self.living.partition_point(|info| info.peer.node < shard.home())
+        } else {
+            let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
+            let holders: Vec<_> = holders.filter_map(|peer| self.view.living(peer.node)).collect();
+            preferred.extend(self.copysets.get(&config.copyset).into_iter().flatten());
+            preferred.sort_by_key(|mate| holders.iter().all(|holder| holder.peer != mate.peer));
+            preferred.extend(holders);
+            // A copyset's shards all turn to the same stand-ins.
+            (scatter(config.copyset) % self.living.len().max(1) as u64) as usize
+        };
+        let (before, after) = self.living.split_at(start);
+        preferred.into_iter().chain(after.iter().chain(before).copied())
+    }
+
+    /// The last place among a shard's copies is kept for a second rack.
+    fn suits(&self, chosen: &[&NodeInfo], info: &NodeInfo) -> bool {
+        let needs_rack = self.has_several_racks && chosen.len() + 1 == self.copies && self.copies > 1;
+        is_new_machine(chosen, info) && !(needs_rack && chosen.iter().all(|other| other.rack == info.rack))
+    }
+}
+
+fn is_new_machine(chosen: &[&NodeInfo], info: &NodeInfo) -> bool {
+    chosen.iter().all(|other| other.machine != info.machine)
+}

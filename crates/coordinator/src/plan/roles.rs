@@ -1,0 +1,46 @@
+//! Which nodes vote, and which act as global schedulers.
+
+use upwell_protocol::{NodeId, NodeInfo, Peer, Set, View};
+
+use crate::topology;
+
+const MOST_VOTERS: usize = 5;
+/// From this many machines up, one voter on each survives the loss of any of them, and a second could spoil that.
+const MACHINES_FOR_ONE_VOTER_EACH: usize = 3;
+const FEWEST_SCHEDULERS: usize = 2;
+const NODES_PER_SCHEDULER: usize = 16;
+
+/// Spreads seats over machines, then over racks, and otherwise leaves them where they are. The answer is in order.
+pub(crate) fn choose_voters(
+    mut nodes: Vec<&NodeInfo>,
+    leader: Peer,
+    seated: &[Peer],
+    is_present: impl Fn(Peer) -> bool,
+) -> Vec<Peer> {
+    let machines = nodes.iter().map(|info| &info.machine).collect::<Set<_>>().len();
+    let count = if machines >= MACHINES_FOR_ONE_VOTER_EACH { machines } else { nodes.len() };
+    let mut chosen: Vec<&NodeInfo> = Vec::new();
+    for _ in 0..count.min(MOST_VOTERS) {
+        let best = (0..nodes.len()).min_by_key(|&index| {
+            let NodeInfo { peer, machine, rack, .. } = nodes[index];
+            let on_machine = chosen.iter().filter(|other| other.machine == *machine).count();
+            let in_rack = chosen.iter().filter(|other| other.rack == *rack).count();
+            (*peer != leader, on_machine, in_rack, !seated.contains(peer), !is_present(*peer), *peer)
+        });
+        chosen.extend(best.map(|index| nodes.swap_remove(index)));
+    }
+    let mut seats: Vec<Peer> = chosen.iter().map(|info| info.peer).collect();
+    seats.sort();
+    seats
+}
+
+/// Prefers nodes that do not vote, and then those that have the role already.
+pub(super) fn choose_schedulers(view: &View) -> Vec<NodeId> {
+    let current: Set<NodeId> = view.schedulers.iter().copied().collect();
+    let mut nodes: Vec<NodeId> = topology::living(view).map(|info| info.peer.node).collect();
+    let count = nodes.len().div_ceil(NODES_PER_SCHEDULER).max(FEWEST_SCHEDULERS);
+    nodes.sort_by_cached_key(|node| (view.voters.contains(node), !current.contains(node)));
+    nodes.truncate(count);
+    nodes.sort();
+    nodes
+}

@@ -1,0 +1,178 @@
+//! How a shard's configuration changes: promotion, repair, and the way home.
+
+use std::sync::Arc;
+
+use upwell_protocol::{Durability, Epoch, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
+
+use super::{Evictions, Offers, placement::Placement};
+use crate::topology::{self, is_living};
+
+/// Whether a request was made under the configuration that the shard still has.
+pub(crate) fn is_current(view: &View, change: &ShardChange) -> bool {
+    let (shard, version) = subject(change);
+    view.shards.get(&shard).is_some_and(|config| config.version == version)
+}
+
+fn subject(change: &ShardChange) -> (ShardId, u64) {
+    let (ShardChange::Prove { shard, version, .. }
+    | ShardChange::Evict { shard, version, .. }
+    | ShardChange::Offer { shard, version, .. }
+    | ShardChange::Salvage { shard, version }) = *change;
+    (shard, version)
+}
+
+/// Gives each node that has joined for the first time a shard, which [`revise`] then starts at its home.
+pub(super) fn create_missing(view: &mut View) {
+    let mut placement = Placement::new(view);
+    let created: Vec<_> = topology::living(view)
+        .filter(|info| !view.shards.contains_key(&info.peer.node.shard()))
+        .map(|info| (info.peer.node.shard(), placement.join_copyset(info)))
+        .collect();
+    for (shard, copyset) in created {
+        view.shards.insert(shard, Arc::new(ShardConfig { copyset, ..ShardConfig::default() }));
+    }
+}
+
+/// The configurations that must change, given the view's members and what the copies have asked for.
+pub(super) fn revise(
+    now: Time,
+    view: &View,
+    changes: &[ShardChange],
+    offers: &mut Offers,
+    evictions: &mut Evictions,
+) -> Vec<(ShardId, ShardConfig)> {
+    offers.forget_the_stale(view);
+    evictions.forget_the_dead(view);
+    let mut requests = Map::<ShardId, Vec<&ShardChange>>::default();
+    for change in changes.iter().filter(|change| is_current(view, change)) {
+        requests.entry(subject(change).0).or_default().push(change);
+    }
+    let mut primaries = Map::default();
+    for primary in view.shards.values().filter_map(|config| config.primary) {
+        *primaries.entry(primary.node).or_default() += 1;
+    }
+    let mut reviser = Reviser { now, view, placement: Placement::new(view), offers, evictions, primaries };
+    let revised = view.shards.iter().filter_map(|(&shard, old)| {
+        let mut config = reviser.revise(shard, old, requests.get(&shard).map_or(&[], Vec::as_slice));
+        (config != **old).then(|| {
+            config.version += 1;
+            config.epoch = Epoch(old.epoch.0 + u32::from(config.primary.is_some() && config.primary != old.primary));
+            (shard, config)
+        })
+    });
+    revised.collect()
+}
+
+struct Reviser<'a> {
+    now: Time,
+    view: &'a View,
+    placement: Placement<'a>,
+    offers: &'a Offers,
+    evictions: &'a mut Evictions,
+    /// How many shards each node leads.
+    primaries: Map<NodeId, usize>,
+}
+
+impl Reviser<'_> {
+    fn revise(&mut self, shard: ShardId, old: &ShardConfig, requests: &[&ShardChange]) -> ShardConfig {
+        let mut config = old.clone();
+        for request in requests {
+            if let ShardChange::Prove { learner, .. } = request {
+                config.backups.extend(config.learners.extract_if(.., |other| other == learner));
+            }
+        }
+        let proven: Vec<NodeId> = config.primary.iter().chain(&config.backups).map(|peer| peer.node).collect();
+        let could_save = proven.len() >= self.placement.copies.min(2);
+
+        config.primary.take_if(|primary| !is_living(self.view, *primary));
+        config.backups.retain(|backup| is_living(self.view, *backup));
+        config.learners.retain(|learner| is_living(self.view, *learner));
+        if could_save {
+            config.last_proven = proven;
+            config.last_proven.sort();
+        }
+        for request in requests {
+            if let ShardChange::Evict { copy, .. } = request {
+                self.evict(shard, &mut config, *copy);
+            }
+        }
+        if config.primary.is_none() {
+            let salvage = requests.iter().any(|request| matches!(request, ShardChange::Salvage { .. }));
+            self.find_primary(shard, &mut config, salvage);
+        }
+        match config.primary {
+            Some(primary) => self.arrange_copies(shard, &mut config, primary),
+            None => config.learners.clear(),
+        }
+        if !config.backups.is_empty() {
+            config.last_proven.clear();
+        } else if self.placement.copies == 1 {
+            config.last_proven = vec![shard.home()];
+        }
+        config
+    }
+
+    /// The last backup stays until another is proven: without it nothing could be saved anyway, or promoted.
+    fn evict(&mut self, shard: ShardId, config: &mut ShardConfig, copy: Peer) {
+        if config.backups.contains(&copy) || config.learners.contains(&copy) {
+            self.evictions.record(self.now, shard, copy);
+            config.learners.retain(|learner| *learner != copy);
+            if config.backups.len() > 1 {
+                config.backups.retain(|backup| *backup != copy);
+            }
+        }
+    }
+
+    fn find_primary(&mut self, shard: ShardId, config: &mut ShardConfig, salvage: bool) {
+        let load = |peer: &Peer| (peer.node != shard.home(), self.primaries.get(&peer.node).copied());
+        config.primary = if let Some(backup) = config.backups.iter().copied().min_by_key(load) {
+            config.backups.retain(|other| *other != backup);
+            Some(backup)
+        } else if config.last_proven.is_empty() {
+            // Nothing was ever saved, so anyone will do.
+            let home = self.view.living(shard.home());
+            home.or_else(|| self.placement.candidates(shard, config).next()).map(|info| info.peer)
+        } else {
+            self.furthest_offer(shard, config, salvage)
+        };
+        if let Some(primary) = config.primary {
+            config.lost = false;
+            *self.primaries.entry(primary.node).or_default() += 1;
+        }
+    }
+
+    fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig, salvage: bool) -> Option<Peer> {
+        let all_offered = self.offers.of(shard).count() == config.last_proven.len();
+        let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
+        let furthest = usable.max_by_key(|offer| (offer.reach, offer.from.node == shard.home()));
+        if all_offered {
+            config.lost = furthest.is_none();
+        }
+        // Where saved means only in memory, even the furthest disk may lack the tail.
+        let is_complete = all_offered && self.view.charter.durability != Durability::Memory;
+        furthest.filter(|_| is_complete || salvage).map(|offer| offer.from)
+    }
+
+    fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {
+        if let Some(home) = config.backups.iter_mut().find(|backup| backup.node == shard.home()) {
+            std::mem::swap(home, &mut primary);
+            config.primary = Some(primary);
+        }
+        let machine = |peer: &Peer| self.view.living(peer.node).map(|info| &info.machine);
+        config.backups.retain(|backup| machine(backup) != machine(&primary));
+
+        let wanted = self.placement.wanted(shard, config, self.evictions);
+        let missing = |peer: &Peer| *peer != primary && !config.backups.contains(peer);
+        let mut learners: Vec<Peer> = wanted.iter().copied().filter(missing).collect();
+        // A stand-in for the home node may share a machine with a wanted copy, which must wait for the handover.
+        learners.retain(|learner| learner.node == shard.home() || machine(learner) != machine(&primary));
+        learners.sort();
+        config.learners = learners;
+
+        if config.learners.is_empty() {
+            let keep = self.placement.copies.min(self.placement.living_machines) - 1;
+            let surplus = config.backups.len().saturating_sub(keep);
+            config.backups.extract_if(.., |backup| !wanted.contains(backup)).take(surplus).for_each(drop);
+        }
+    }
+}

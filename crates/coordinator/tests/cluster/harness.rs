@@ -1,0 +1,305 @@
+//! A network, disks, and just enough of the shards' copies to answer the coordinator.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+
+use upwell_coordinator::{Coordinator, Event};
+use upwell_protocol::coordination::Message;
+use upwell_protocol::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::checks;
+
+pub const CHARTER: Charter = Charter { durability: Durability::Disk, copies: 3, retention_s: 60 };
+const FIRST_PORT: u16 = 1000;
+const COPIES_INTERVAL: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+enum Happening {
+    Message(Peer, Message),
+    Refused(SocketAddr),
+    Synced(Incarnation, u64, Vec<DiskOp>),
+    Timer,
+    CopiesTurn(Incarnation),
+}
+
+pub struct Node {
+    pub info: NodeInfo,
+    pub process: Option<Coordinator>,
+    pub disk: Files,
+    /// What this node offers for any shard that waits for it.
+    pub reach: Option<(Epoch, Lsn)>,
+    pub frozen_until: Time,
+    pub expulsions: u32,
+    pub messages_sent: u64,
+    unsynced: Vec<DiskOp>,
+    last_sync: Time,
+    timer: Option<Time>,
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub now: Time,
+    pub loss_percent: u64,
+    pub slowest_message: Duration,
+    /// Directed links that drop everything.
+    pub cuts: Set<(usize, usize)>,
+    pub proves_learners: bool,
+    /// Every view that any node has seen.
+    pub views: BTreeMap<u64, Arc<View>>,
+    /// Every message that was sent, if wanted.
+    pub recording: Option<Vec<(Peer, usize, Message)>>,
+    charter: Charter,
+    agenda: BTreeMap<(Time, u64), (usize, Happening)>,
+    scheduled: u64,
+    random: u64,
+}
+
+impl Cluster {
+    pub fn empty(seed: u64, charter: Charter) -> Self {
+        Cluster {
+            nodes: Vec::new(),
+            now: Time(1),
+            loss_percent: 0,
+            slowest_message: ms(1),
+            cuts: Set::default(),
+            proves_learners: true,
+            views: BTreeMap::new(),
+            recording: None,
+            charter,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            random: seed,
+        }
+    }
+
+    /// A settled cluster with one node on each machine.
+    pub fn of(size: usize, seed: u64) -> Self {
+        Cluster::empty(seed, CHARTER).grown_to(size)
+    }
+
+    pub fn grown_to(mut self, size: usize) -> Self {
+        for index in self.nodes.len()..size {
+            self.add(NodeId(index as u32), index, None);
+        }
+        self.settle();
+        self
+    }
+
+    pub fn below(&mut self, limit: u64) -> u64 {
+        self.random = xxh3_64(&self.random.to_le_bytes());
+        self.random % limit
+    }
+
+    pub fn add(&mut self, node: NodeId, machine: usize, rack: Option<usize>) -> usize {
+        let index = self.nodes.len();
+        let info = NodeInfo {
+            peer: Peer { node, incarnation: Incarnation(0), address: address(index) },
+            machine: format!("machine-{machine}"),
+            rack: rack.map(|rack| format!("rack-{rack}")),
+            resources: Resources::cpus(1),
+        };
+        self.nodes.push(Node {
+            info,
+            process: None,
+            disk: Files::new(),
+            reach: Some((Epoch(1), Lsn(1))),
+            frozen_until: Time(0),
+            expulsions: 0,
+            messages_sent: 0,
+            unsynced: Vec::new(),
+            last_sync: Time(0),
+            timer: None,
+        });
+        self.start_with(index, (index == 0).then_some(self.charter), vec![address(0)]);
+        index
+    }
+
+    /// Starts the node anew, with the first few nodes as its contacts.
+    pub fn restart(&mut self, index: usize) {
+        self.start_with(index, None, (0..self.nodes.len().min(3)).map(address).collect());
+    }
+
+    pub fn start_with(&mut self, index: usize, found: Option<Charter>, contacts: Vec<SocketAddr>) {
+        self.kill(index);
+        let incarnation = Incarnation(self.below(u64::MAX));
+        let node = &mut self.nodes[index];
+        node.info.peer.incarnation = incarnation;
+        node.process = Some(Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), 7, self.now));
+        self.schedule(self.now, index, Happening::CopiesTurn(incarnation));
+    }
+
+    /// Whatever was not synced is lost.
+    pub fn kill(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        (node.process, node.timer, node.frozen_until) = (None, None, Time(0));
+        node.unsynced.clear();
+    }
+
+    pub fn isolate(&mut self, index: usize) {
+        self.cuts.extend((0..self.nodes.len()).flat_map(|other| [(index, other), (other, index)]));
+    }
+
+    pub fn deliver(&mut self, from: Peer, to: usize, message: Message) {
+        self.schedule(self.now, to, Happening::Message(from, message));
+    }
+
+    pub fn propose(&mut self, index: usize, change: ShardChange) {
+        self.nodes[index].process.as_mut().unwrap().propose(self.now, change);
+        self.poll(index);
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        self.views.values().next_back().expect("the cluster has been founded")
+    }
+
+    pub fn shard(&self, home: usize) -> &ShardConfig {
+        &self.view().shards[&ShardId(home as u32)]
+    }
+
+    pub fn peer(&self, index: usize) -> Peer {
+        self.nodes[index].info.peer
+    }
+
+    pub fn is_listed(&self, index: usize) -> bool {
+        self.view().living(self.peer(index).node) == Some(&self.nodes[index].info)
+    }
+
+    pub fn leader(&self) -> usize {
+        let leads = |node: &Node| node.process.as_ref().and_then(Coordinator::leader) == Some(node.info.peer.node);
+        self.nodes.iter().position(leads).expect("there is a leader")
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((at, _), (index, happening)) = entry.remove_entry();
+            self.now = at;
+            self.happen(index, happening);
+        }
+        self.now = end;
+    }
+
+    /// Returns how much simulated time it took.
+    #[track_caller]
+    pub fn run_until(&mut self, done: impl Fn(&Cluster) -> bool) -> Duration {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now - start < PATIENCE, "gave up waiting:\n{}", checks::describe(self));
+            self.run_for(ms(5));
+        }
+        self.now - start
+    }
+
+    #[track_caller]
+    pub fn settle(&mut self) -> Duration {
+        self.run_until(checks::is_settled)
+    }
+
+    fn schedule(&mut self, at: Time, index: usize, happening: Happening) {
+        self.scheduled += 1;
+        self.agenda.insert((at, self.scheduled), (index, happening));
+    }
+
+    fn happen(&mut self, index: usize, happening: Happening) {
+        let (now, node) = (self.now, &mut self.nodes[index]);
+        if now < node.frozen_until {
+            let thaw = node.frozen_until;
+            return self.schedule(thaw, index, happening);
+        }
+        let Some(process) = &mut node.process else { return };
+        let me = node.info.peer;
+        match happening {
+            Happening::Message(from, message) => process.handle_message(now, from, message),
+            Happening::Refused(address) => process.handle_refused(now, address),
+            Happening::Synced(life, ticket, operations) if life == me.incarnation => {
+                for operation in operations {
+                    let DiskOp::Replace { file, bytes } = operation else { panic!("unexpected {operation:?}") };
+                    node.disk.insert(file, bytes);
+                }
+                process.handle_synced(now, ticket);
+            }
+            Happening::Timer => drop(node.timer.take_if(|at| *at <= now)),
+            Happening::CopiesTurn(life) if life == me.incarnation => {
+                let changes = process.view().map(|view| wishes(view, me, node.reach, self.proves_learners));
+                changes.into_iter().flatten().for_each(|change| process.propose(now, change));
+                self.schedule(now + COPIES_INTERVAL, index, Happening::CopiesTurn(life));
+            }
+            Happening::Synced(..) | Happening::CopiesTurn(_) => {}
+        }
+        self.poll(index);
+    }
+
+    fn poll(&mut self, index: usize) {
+        let mut events = Vec::new();
+        let node = &mut self.nodes[index];
+        let process = node.process.as_mut().unwrap();
+        process.poll(self.now, &mut events);
+        let (me, view) = (node.info.peer, process.view().cloned());
+        if let Some(at) = process.deadline().filter(|at| node.timer.is_none_or(|timer| *at < timer)) {
+            node.timer = Some(at);
+            self.schedule(at.max(Time(self.now.0 + 1)), index, Happening::Timer);
+        }
+        for event in events {
+            match event {
+                Event::Send { to, message } => self.send(index, usize::from(to.port() - FIRST_PORT), message),
+                Event::Disk(DiskOp::Sync { ticket }) => {
+                    let done = self.now + self.delay();
+                    let node = &mut self.nodes[index];
+                    node.last_sync = node.last_sync.max(done);
+                    let (at, operations) = (node.last_sync, std::mem::take(&mut node.unsynced));
+                    self.schedule(at, index, Happening::Synced(me.incarnation, ticket, operations));
+                }
+                Event::Disk(operation) => self.nodes[index].unsynced.push(operation),
+                Event::ViewChanged => checks::record_view(&mut self.views, view.clone().unwrap()),
+                Event::Expelled { .. } => {
+                    self.nodes[index].expulsions += 1;
+                    return self.restart(index);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, message: Message) {
+        assert_ne!(from, to, "a node sent a message to itself");
+        self.nodes[from].messages_sent += 1;
+        let sender = self.peer(from);
+        if let Some(recording) = &mut self.recording {
+            recording.push((sender, to, message.clone()));
+        }
+        if self.cuts.contains(&(from, to)) || self.below(100) < self.loss_percent {
+            return;
+        }
+        let at = self.now + self.delay();
+        if self.nodes.get(to).is_some_and(|node| node.process.is_some()) {
+            self.schedule(at, to, Happening::Message(sender, message));
+        } else {
+            self.schedule(at, from, Happening::Refused(address(to)));
+        }
+    }
+
+    fn delay(&mut self) -> Duration {
+        Duration::from_micros(1 + self.below(self.slowest_message.as_micros() as u64))
+    }
+}
+
+pub fn address(index: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], FIRST_PORT + index as u16))
+}
+
+/// What the copies on node `me` would ask for, if learners caught up at once.
+fn wishes(view: &View, me: Peer, reach: Option<(Epoch, Lsn)>, proves: bool) -> Vec<ShardChange> {
+    let mut changes = Vec::new();
+    for (&shard, config) in &view.shards {
+        let version = config.version;
+        if config.primary == Some(me) && proves {
+            changes.extend(config.learners.iter().map(|&learner| ShardChange::Prove { shard, version, learner }));
+        } else if config.primary.is_none() && config.last_proven.contains(&me.node) {
+            changes.push(ShardChange::Offer { shard, version, from: me, reach });
+        }
+    }
+    changes
+}

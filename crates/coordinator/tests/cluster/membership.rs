@@ -1,0 +1,228 @@
+//! Joining, dying and voting. Times here are simulated, so they do not depend on the machine.
+
+use upwell_coordinator::{Coordinator, Event};
+use upwell_protocol::coordination::Body;
+use upwell_protocol::*;
+
+use crate::harness::{CHARTER, Cluster, address, ms};
+
+fn expulsions(cluster: &Cluster) -> u32 {
+    cluster.nodes.iter().map(|node| node.expulsions).sum()
+}
+
+#[test]
+fn an_embedded_node_is_ready_at_once_and_then_does_nothing() {
+    let info = Cluster::of(1, 0).nodes[0].info.clone();
+    let charter = Charter { durability: Durability::None, copies: 1, ..CHARTER };
+    let mut coordinator = Coordinator::new(info.clone(), Some(charter), Vec::new(), Files::new(), 0, Time(0));
+    let mut events = Vec::new();
+    coordinator.poll(Time(0), &mut events);
+    assert!(matches!(events[..], [Event::ViewChanged]), "{events:?}");
+    assert_eq!(coordinator.view().unwrap().working(info.peer.node), Some(&info));
+    assert_eq!(coordinator.deadline(), None);
+}
+
+#[test]
+fn any_one_node_may_be_killed_the_moment_that_all_have_joined() {
+    for (size, victim, seed) in (3..=4).flat_map(|size| (0..size * 20).map(move |n| (size, n % size, n as u64))) {
+        let mut cluster = Cluster::empty(seed, CHARTER);
+        for index in 0..size {
+            cluster.add(NodeId(index as u32), index, None);
+            cluster.run_for(ms(seed % 7));
+        }
+        while cluster.nodes.iter().any(|node| node.process.as_ref().unwrap().view().is_none()) {
+            cluster.run_for(Duration::from_micros(10));
+        }
+        cluster.kill(victim);
+        cluster.settle();
+        assert_eq!(expulsions(&cluster), 0);
+    }
+}
+
+#[test]
+fn a_killed_node_is_found_out_sooner_than_a_silent_one() {
+    for (size, victim) in [(3, 0), (4, 0), (4, 2), (12, 0), (12, 9)] {
+        let mut cluster = Cluster::of(size, 1);
+        cluster.kill(victim);
+        let killed = cluster.run_until(|cluster| !cluster.is_listed(victim));
+        let mut cluster = Cluster::of(size, 1);
+        cluster.isolate(victim);
+        let silent = cluster.run_until(|cluster| !cluster.is_listed(victim));
+        println!("node {victim} of {size}: killed {killed:?}, silent {silent:?}");
+        assert!(killed < ms(300) && (ms(1300)..ms(2000)).contains(&silent));
+    }
+}
+
+#[test]
+fn a_frozen_node_is_expelled_when_it_wakes_and_takes_nobody_with_it() {
+    for victim in [0, 3, 6] {
+        let mut cluster = Cluster::of(7, 2);
+        cluster.nodes[victim].frozen_until = cluster.now + ms(5000);
+        cluster.run_for(ms(6000));
+        cluster.settle();
+        assert_eq!((cluster.nodes[victim].expulsions, expulsions(&cluster)), (1, 1));
+    }
+}
+
+#[test]
+fn a_pause_of_the_whole_cluster_kills_nobody() {
+    let mut cluster = Cluster::of(7, 3);
+    let version = cluster.view().version;
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.frozen_until = cluster.now + ms(20_000 + 50 * index as u64);
+    }
+    cluster.run_for(ms(30_000));
+    assert_eq!(cluster.view().version, version);
+}
+
+#[test]
+fn no_broken_link_causes_lasting_churn() {
+    for (from, to) in (0..7).flat_map(|from| (0..7).map(move |to| (from, to))) {
+        let mut cluster = Cluster::of(7, 4);
+        cluster.cuts.insert((from, to));
+        cluster.run_for(ms(10_000));
+        let version = cluster.view().version;
+        cluster.run_for(ms(20_000));
+        assert_eq!(cluster.view().version, version, "from {from} to {to}");
+    }
+}
+
+#[test]
+fn a_node_that_can_send_but_not_hear_is_declared_dead() {
+    for victim in [0, 6] {
+        let mut cluster = Cluster::of(7, 5);
+        cluster.cuts.extend((0..7).map(|other| (other, victim)));
+        cluster.run_until(|cluster| !cluster.is_listed(victim));
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.view().members.values().filter(|member| !member.alive).count(), 1);
+    }
+}
+
+#[test]
+fn lost_voters_are_replaced_until_two_nodes_are_left() {
+    let mut cluster = Cluster::of(8, 6);
+    for _ in 0..6 {
+        cluster.kill(cluster.leader());
+        cluster.run_for(ms(1000));
+        cluster.settle();
+    }
+    assert_eq!(cluster.view().voters.len(), 2);
+}
+
+#[test]
+fn two_nodes_carry_on_once_the_dead_one_returns_even_with_an_empty_disk() {
+    for victim in 0..2 {
+        let mut cluster = Cluster::of(2, 7);
+        cluster.kill(victim);
+        cluster.run_for(ms(5000));
+        cluster.nodes[victim].disk.clear();
+        cluster.restart(victim);
+        cluster.settle();
+        assert_eq!(expulsions(&cluster), 0);
+    }
+}
+
+#[test]
+fn after_a_power_loss_nothing_is_decided_until_every_voter_is_back() {
+    let mut cluster = Cluster::of(5, 8);
+    let version = cluster.view().version;
+    (0..5).for_each(|index| cluster.kill(index));
+    (0..4).for_each(|index| cluster.start_with(index, Some(CHARTER), Vec::new()));
+    cluster.run_for(ms(10_000));
+    assert!(cluster.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none()));
+    cluster.start_with(4, None, Vec::new());
+    cluster.settle();
+    assert!(cluster.view().version > version);
+}
+
+#[test]
+fn a_damaged_file_counts_as_none() {
+    let mut cluster = Cluster::of(3, 9);
+    for bytes in cluster.nodes[0].disk.values_mut() {
+        *bytes = bytes.iter().enumerate().map(|(at, byte)| if at > 40 { byte ^ 1 } else { *byte }).collect();
+    }
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.settle();
+}
+
+#[test]
+fn a_founder_with_a_disk_from_when_it_was_alone_does_not_carry_on_alone() {
+    let cluster = Cluster::of(1, 10);
+    let old_disk = cluster.nodes[0].disk.clone();
+    let mut cluster = cluster.grown_to(4);
+    cluster.kill(0);
+    cluster.settle();
+    cluster.nodes[0].disk = old_disk;
+    cluster.start_with(0, Some(CHARTER), Vec::new());
+    cluster.settle();
+}
+
+#[test]
+fn a_lone_node_recovers_from_its_own_disk() {
+    let mut cluster = Cluster::empty(11, Charter { copies: 1, ..CHARTER }).grown_to(1);
+    cluster.restart(0);
+    cluster.settle();
+    assert_eq!(cluster.shard(0).epoch, Epoch(2));
+}
+
+#[test]
+fn a_late_join_from_a_dead_life_does_not_supersede_a_live_one() {
+    let mut cluster = Cluster::of(4, 12);
+    cluster.recording = Some(Vec::new());
+    for _ in 0..2 {
+        cluster.restart(3);
+        cluster.settle();
+    }
+    let version = cluster.view().version;
+    let mut joins = cluster.recording.take().unwrap();
+    joins.retain(|(.., message)| matches!(message.body, Body::Join { .. }));
+    assert!(joins.len() >= 2);
+    joins.into_iter().for_each(|(from, to, message)| cluster.deliver(from, to, message));
+    cluster.run_for(ms(1000));
+    assert_eq!(cluster.view().version, version);
+}
+
+#[test]
+fn a_second_process_with_one_id_waits_until_the_first_is_dead() {
+    let mut cluster = Cluster::of(4, 13);
+    let twin = cluster.add(NodeId(2), 2, None);
+    cluster.run_for(ms(10_000));
+    assert!(cluster.is_listed(2) && expulsions(&cluster) == 0);
+    cluster.kill(2);
+    cluster.run_until(|cluster| cluster.is_listed(twin));
+}
+
+#[test]
+fn a_node_finds_its_cluster_again_without_contacts_and_ignores_another() {
+    let mut cluster = Cluster::of(7, 14);
+    cluster.kill(6);
+    cluster.kill(0);
+    cluster.settle();
+    cluster.nodes[0].disk.clear();
+    cluster.views.clear();
+    cluster.start_with(0, Some(CHARTER), vec![address(1)]);
+    cluster.run_for(ms(100));
+    cluster.start_with(6, None, Vec::new());
+    cluster.run_for(ms(2000));
+    let members = |index: usize| cluster.nodes[index].process.as_ref().unwrap().view().unwrap().members.len();
+    assert_eq!((members(0), members(6)), (1, 7));
+}
+
+#[test]
+fn a_large_cluster_starts_in_few_views_idles_cheaply_and_buries_many_at_once() {
+    let mut cluster = Cluster::of(300, 15);
+    println!("settled after {:?} and {} views", cluster.now, cluster.view().version);
+    assert!(cluster.view().version < 50);
+    assert_eq!(cluster.view().schedulers.len(), 19);
+
+    cluster.nodes.iter_mut().for_each(|node| node.messages_sent = 0);
+    cluster.run_for(ms(10_000));
+    assert!(cluster.nodes.iter().all(|node| node.messages_sent <= 250));
+
+    let version = cluster.view().version;
+    (0..300).step_by(7).for_each(|index| cluster.isolate(index));
+    cluster.run_until(|cluster| (0..300).step_by(7).all(|index| !cluster.is_listed(index)));
+    println!("buried in {} views", cluster.view().version - version);
+    assert!(cluster.view().version - version <= 6);
+    assert_eq!(expulsions(&cluster), 0);
+}

@@ -1,0 +1,162 @@
+//! Where copies go, and who may become primary.
+
+use std::collections::BTreeSet;
+
+use upwell_protocol::*;
+
+use crate::checks::proven;
+use crate::harness::{CHARTER, Cluster, ms};
+
+fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
+    proven(cluster.shard(home)).iter().map(|peer| peer.node.0 as usize).collect()
+}
+
+fn kill_and_bury(cluster: &mut Cluster, victims: &[usize]) {
+    victims.iter().for_each(|victim| cluster.kill(*victim));
+    cluster.run_until(|cluster| victims.iter().all(|victim| !cluster.is_listed(*victim)));
+}
+
+/// Eight nodes, of which 5, 6 and 7 hold shard 5 and do not vote. No learner is proven from here on.
+fn cluster_with(charter: Charter) -> Cluster {
+    let mut cluster = Cluster::empty(1, charter).grown_to(5).grown_to(8);
+    assert_eq!(holders(&cluster, 5), [5, 6, 7].into());
+    cluster.proves_learners = false;
+    cluster
+}
+
+fn evict(cluster: &mut Cluster, home: usize, copy: usize) {
+    let (version, copy) = (cluster.shard(home).version, cluster.peer(copy));
+    cluster.propose(home, ShardChange::Evict { shard: ShardId(home as u32), version, copy });
+    cluster.run_for(ms(50));
+}
+
+#[test]
+fn a_backup_stands_in_until_the_home_node_has_caught_up() {
+    let mut cluster = cluster_with(CHARTER);
+    kill_and_bury(&mut cluster, &[5]);
+    assert_eq!((cluster.shard(5).epoch, holders(&cluster, 5)), (Epoch(2), [6, 7].into()));
+    cluster.restart(5);
+    cluster.run_until(|cluster| cluster.shard(5).learners == [cluster.peer(5)]);
+    assert_eq!(cluster.shard(5).epoch, Epoch(2));
+    cluster.proves_learners = true;
+    cluster.settle();
+    assert_eq!((cluster.shard(5).epoch, holders(&cluster, 5)), (Epoch(3), [5, 6, 7].into()));
+}
+
+#[test]
+fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() {
+    let mut cluster = cluster_with(CHARTER);
+    for victim in [7, 6, 5] {
+        kill_and_bury(&mut cluster, &[victim]);
+    }
+    assert_eq!(cluster.shard(5).last_proven, [NodeId(5), NodeId(6)]);
+    cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
+    cluster.restart(5);
+    cluster.restart(7);
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.shard(5).primary, None);
+    cluster.restart(6);
+    cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
+    assert_eq!(cluster.shard(5).last_proven, [NodeId(5), NodeId(6)]);
+}
+
+#[test]
+fn a_shard_is_lost_only_while_every_disk_is_empty() {
+    let mut cluster = cluster_with(CHARTER);
+    kill_and_bury(&mut cluster, &[5, 6, 7]);
+    for index in 5..8 {
+        cluster.nodes[index].reach = None;
+        cluster.restart(index);
+    }
+    cluster.run_until(|cluster| cluster.shard(5).lost);
+    let holder = cluster.shard(5).last_proven[0].0 as usize;
+    cluster.nodes[holder].reach = Some((Epoch(1), Lsn(1)));
+    cluster.run_until(|cluster| !cluster.shard(5).lost && cluster.shard(5).primary.is_some());
+}
+
+#[test]
+fn a_shard_that_was_saved_only_in_memory_waits_for_an_operator() {
+    let mut cluster = cluster_with(Charter { durability: Durability::Memory, ..CHARTER });
+    (5..8).for_each(|index| cluster.restart(index));
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.shard(5).primary, None);
+    cluster.propose(1, ShardChange::Salvage { shard: ShardId(5), version: cluster.shard(5).version });
+    cluster.run_until(|cluster| cluster.shard(5).primary.is_some());
+}
+
+#[test]
+fn a_shard_that_never_saved_starts_afresh_elsewhere() {
+    let mut cluster = cluster_with(CHARTER);
+    cluster.add(NodeId(8), 8, None);
+    cluster.run_until(|cluster| cluster.is_listed(8));
+    kill_and_bury(&mut cluster, &[8]);
+    assert!(cluster.shard(8).primary.is_some() && cluster.shard(8).last_proven.is_empty());
+}
+
+#[test]
+fn the_last_backup_is_evicted_only_once_another_is_proven() {
+    let mut cluster = cluster_with(CHARTER);
+    evict(&mut cluster, 5, 6);
+    evict(&mut cluster, 5, 7);
+    assert_eq!(holders(&cluster, 5), [5, 7].into());
+    cluster.proves_learners = true;
+    cluster.run_for(ms(5000));
+    assert_eq!(holders(&cluster, 5), [5, 0, 1].into());
+}
+
+#[test]
+fn an_evicted_copy_returns_if_there_is_nobody_else() {
+    let mut cluster = Cluster::of(3, 2);
+    evict(&mut cluster, 0, 1);
+    assert_eq!(holders(&cluster, 0), [0, 2].into());
+    cluster.settle();
+}
+
+#[test]
+fn a_request_made_under_an_old_configuration_is_ignored() {
+    let mut cluster = Cluster::of(3, 3);
+    let version = cluster.shard(0).version;
+    cluster.propose(0, ShardChange::Evict { shard: ShardId(0), version: version - 1, copy: cluster.peer(1) });
+    cluster.run_for(ms(500));
+    assert_eq!(cluster.shard(0).version, version);
+}
+
+#[test]
+fn a_small_cluster_shares_backups_evenly() {
+    let cluster = Cluster::of(4, 4);
+    for node in 0..4 {
+        assert_eq!((0..4).filter(|home| holders(&cluster, *home).contains(&node)).count(), 3);
+    }
+}
+
+#[test]
+fn a_larger_cluster_keeps_disjoint_copysets_through_joins_and_restarts() {
+    let mut cluster = Cluster::of(12, 5);
+    let before: Vec<_> = (0..12).map(|home| cluster.shard(home).version).collect();
+    for size in 13..=24 {
+        cluster = cluster.grown_to(size);
+    }
+    assert_eq!((0..12).map(|home| cluster.shard(home).version).collect::<Vec<_>>(), before);
+    kill_and_bury(&mut cluster, &[13]);
+    cluster.settle();
+    cluster.restart(13);
+    cluster.settle();
+    assert_eq!((0..24).map(|home| holders(&cluster, home)).collect::<BTreeSet<_>>().len(), 8);
+}
+
+#[test]
+fn copies_and_voters_never_share_a_machine_and_span_racks() {
+    let mut cluster = Cluster::empty(6, CHARTER);
+    for index in 0..24 {
+        cluster.add(NodeId(index as u32), index / 2, Some(index / 8));
+        cluster.run_for(ms(50));
+    }
+    cluster.settle();
+    let spread = |nodes: &BTreeSet<usize>, per: usize| nodes.iter().map(|node| node / per).collect::<Set<_>>().len();
+    for nodes in (0..24).map(|home| holders(&cluster, home)) {
+        assert!(nodes.len() == 3 && spread(&nodes, 2) == 3 && spread(&nodes, 8) >= 2, "{nodes:?}");
+    }
+    let voters = cluster.view().voters.iter().map(|node| node.0 as usize).collect();
+    assert_eq!((spread(&voters, 2), spread(&voters, 8)), (5, 3));
+    assert!(cluster.view().schedulers.iter().all(|node| !cluster.view().voters.contains(node)));
+}
