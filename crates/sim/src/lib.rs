@@ -1,1 +1,31 @@
-//! Simulator.
+//! A deterministic simulator: real nodes in a made-up world, where every delay and every fault comes from one seed.
+//!
+//! - `cluster` is what the runtime and the hardware would be: processes, disks, clocks and a network.
+//! - `client` has the drivers and workers, which interpret the programs of [`workload`].
+//! - `nemesis` chooses faults. `oracle` judges each thing that a client sees, and [`audit`] what is left at the end.
+
+pub mod workload;
+
+mod agenda;
+mod audit;
+mod client;
+mod cluster;
+mod context;
+mod fault;
+mod nemesis;
+mod oracle;
+mod rng;
+mod run;
+mod setup;
+mod simulation;
+mod trace;
+
+pub use audit::{audit, finish_work};
+pub use cluster::{Cut, Damage, Noise};
+pub use context::{Activity, DriverId, HostId};
+pub use fault::{Death, Fault};
+pub use oracle::{Oracle, Promise, Violation};
+pub use run::{Report, run_seed, run_seeds};
+pub use setup::{Costs, Setup};
+pub use simulation::Simulation;
+pub use trace::{Detail, Trace};

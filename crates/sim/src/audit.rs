@@ -1,0 +1,81 @@
+//! What must come true once the faults have stopped.
+
+use upwell_protocol::{Counts, Duration, Failure, ObjectId, Time};
+
+use crate::nemesis::RECOVERY_LIMIT;
+use crate::oracle::{Promise, Violation};
+use crate::simulation::Simulation;
+use crate::workload::{Function, Instruction};
+
+/// Far more than any workload needs.
+const WORK_LIMIT: Duration = Duration::from_secs(300);
+/// An ID is not read unless this much of its retention is certainly left.
+const RETENTION_MARGIN: Duration = Duration::from_secs(15);
+/// A silent driver's lease lasts one retention period, and what it held lasts another. The third is slack.
+const RETENTION_PERIODS: u32 = 3;
+/// Idle time is skipped by jumping every clock, in steps short enough for timers that count their own firings.
+const JUMPS_PER_PERIOD: u32 = 4;
+const TIME_BETWEEN_JUMPS: Duration = Duration::from_millis(200);
+const COLLECTION_LIMIT: Duration = Duration::from_secs(20);
+/// What logs may take up once they have nothing to say.
+const MAX_IDLE_DISK_BYTES: usize = 4 << 20;
+
+/// All work ends, its results can be read by ID, and then everything is collected.
+pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
+    sim.run_for(sim.calm_from() - sim.now())?;
+    sim.note("the faults are over");
+    sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
+    finish_work(sim)?;
+
+    let retention = Duration::from_secs(sim.setup.charter.retention_s.into());
+    let fresh_for = retention.saturating_sub(RETENTION_MARGIN + sim.clock_jumps());
+    let objects = sim.oracle().written_down_since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)));
+    sim.note("a new driver reads what was written down, and kills the named actors");
+    run_script(sim, read_and_clear_up(&objects, sim.oracle().names()))?;
+
+    sim.note("retention passes");
+    sim.oracle_mut().retention_passed();
+    for _ in 0..RETENTION_PERIODS * JUMPS_PER_PERIOD {
+        sim.end_idle_workers();
+        sim.run_for(TIME_BETWEEN_JUMPS)?;
+        sim.jump_all_clocks(retention / JUMPS_PER_PERIOD);
+    }
+    sim.require(Promise::Collection, COLLECTION_LIMIT, is_collected)?;
+
+    let failures = sim.oracle().failures_shown().len();
+    run_script(sim, read_and_clear_up(&objects, Vec::new()))?;
+    match &sim.oracle().failures_shown()[failures..] {
+        failures if failures == vec![Failure::Expired; objects.len()] => Ok(()),
+        failures => Promise::Collection.broken(format!("{objects:?} were collected, but read as {failures:?}")),
+    }
+}
+
+pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
+    let is_done = |sim: &Simulation| sim.living_drivers().is_empty() && sim.oracle().outstanding().next().is_none();
+    sim.require(Promise::Completion, WORK_LIMIT, is_done)
+}
+
+fn run_script(sim: &mut Simulation, script: Function) -> Result<(), Violation> {
+    let script = sim.add_script(script);
+    let host = sim.members().last().map_or(0, |host| host.id);
+    sim.start_driver(script, host);
+    finish_work(sim)
+}
+
+fn read_and_clear_up(objects: &[ObjectId], names: Vec<String>) -> Function {
+    use Instruction::*;
+    let mut body: Vec<_> = objects.iter().copied().map(Recall).collect();
+    body.push(Get((0..objects.len()).collect()));
+    for (name, slot) in names.into_iter().zip((objects.len()..).step_by(3)) {
+        body.extend([Lookup(name), Open(slot), Kill { actor: slot + 1, restart: false }, Get(vec![slot + 2])]);
+    }
+    Function::of(body)
+}
+
+fn is_collected(sim: &Simulation) -> bool {
+    sim.members().all(|host| {
+        let is_empty = |Counts { jobs, objects, blobs, letters, .. }| jobs + objects + blobs + letters == 0;
+        let is_small = host.blob_count() == 0 && host.disk_bytes() <= MAX_IDLE_DISK_BYTES;
+        is_small && host.status().is_some_and(|status| status.ready && is_empty(status.counts))
+    })
+}

@@ -1,0 +1,128 @@
+//! What the threads of one process share: its names, its request numbers and what it has yet to hear is saved.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::Serialize;
+use upwell_protocol::session::{Op, Request};
+use upwell_protocol::{Blob, Body, CallerId, Digest, Map, ObjectId, TaskId, Value, codec};
+
+use super::pipe::{Pipe, Upload};
+use crate::context::Context;
+use crate::oracle::Promise;
+use crate::workload::{BLOB_BYTES, Datum, FunctionId, digest_of};
+
+pub struct Caller {
+    pub id: CallerId,
+    /// `None` while a driver is between sessions.
+    pub pipe: Option<Pipe>,
+    position: u64,
+    number: u64,
+    code: Map<usize, ObjectId>,
+    /// Blobs that the next request names.
+    attachments: Vec<Upload>,
+    /// Logged requests, each after its blobs.
+    unsaved: VecDeque<(Request, Vec<Upload>)>,
+    /// The latest logged request that is known to be saved.
+    confirmed: u64,
+}
+
+pub fn padded(meaning: &impl Serialize, cx: &Context) -> Bytes {
+    let mut bytes = codec::encode(meaning);
+    bytes.resize(bytes.len().max(cx.library.padding_bytes), b'.');
+    bytes.into()
+}
+
+impl Caller {
+    pub fn new(id: CallerId, pipe: Pipe) -> Self {
+        let (position, number, code, attachments, unsaved, confirmed) = Default::default();
+        Caller { id, pipe: Some(pipe), position, number, code, attachments, unsaved, confirmed }
+    }
+
+    pub fn name(&mut self) -> TaskId {
+        self.position += 1;
+        TaskId { caller: self.id, position: self.position - 1 }
+    }
+
+    /// The value must be named by the next request.
+    pub fn pack(&mut self, meaning: &impl Serialize, refs: Vec<ObjectId>, large: bool, cx: &Context) -> Value {
+        if !large {
+            return Value { body: Body::Inline(padded(meaning, cx)), refs };
+        }
+        let bytes = Bytes::from(codec::encode(meaning));
+        let blob = Blob { id: self.name().blob(), size_bytes: BLOB_BYTES, digest: digest_of(&bytes), rebuild_us: 0 };
+        self.attachments.push(Upload::Blob(blob.id, bytes));
+        Value { body: Body::Blob(blob), refs }
+    }
+
+    /// Each process puts a function's code the first time that it submits it.
+    pub fn code(&mut self, function: FunctionId, cx: &mut Context) -> ObjectId {
+        if let Some(object) = self.code.get(&function.0) {
+            return *object;
+        }
+        let (id, datum) = (self.name(), Datum { number: function.0 as u64, inner: None });
+        let value = Value::inline(codec::encode(&datum));
+        cx.oracle.put(id, None, Digest::default(), datum);
+        self.send(None, false, Op::Put { id, value, digest: Digest::default() }, cx);
+        self.code.insert(function.0, id.result(0));
+        id.result(0)
+    }
+
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
+        self.number += 1;
+        let request = Request { number: self.number, within, confirm, op };
+        let attachments = std::mem::take(&mut self.attachments);
+        if request.op.is_logged() {
+            self.unsaved.push_back((request.clone(), attachments.clone()));
+        }
+        if let Some(pipe) = &mut self.pipe {
+            attachments
+                .into_iter()
+                .chain([Upload::Request(Box::new(request))])
+                .for_each(|upload| pipe.send(upload, cx));
+        }
+        self.number
+    }
+
+    pub fn saved(&mut self, number: u64, cx: &mut Context) {
+        if number > self.number {
+            cx.oracle.flag(Promise::Contract, format!("{:?} was told that unsent request {number} is saved", self.id));
+        }
+        while let Some((request, _)) = self.unsaved.pop_front_if(|(request, _)| request.number <= number) {
+            self.confirmed = request.number;
+            match request.op {
+                Op::Submit { spec, .. } => cx.oracle.saved(spec.id),
+                Op::Pin(object) => cx.oracle.write_down(object, true, cx.agenda.now()),
+                _ => {}
+            }
+        }
+    }
+
+    /// The request was answered from a history, so it made nothing.
+    pub fn withdraw(&mut self, number: u64) {
+        self.unsaved.retain(|(request, _)| request.number != number);
+    }
+
+    /// Whether nothing that may have made or held this object is still in doubt.
+    pub fn is_sure_of(&self, object: ObjectId) -> bool {
+        !self.unsaved.iter().any(|(request, _)| match &request.op {
+            Op::Submit { spec, .. } => spec.id == object.task,
+            Op::Put { id, .. } => *id == object.task,
+            Op::Hold(objects) => objects.contains(&object),
+            _ => false,
+        })
+    }
+
+    pub fn resume(&mut self, mut pipe: Pipe, applied: u64, cx: &mut Context) {
+        if applied < self.confirmed {
+            let (id, confirmed) = (self.id, self.confirmed);
+            cx.oracle.flag(Promise::NeverDropped, format!("{id:?} had {confirmed} saved, but only {applied} are left"));
+        }
+        for (request, attachments) in self.unsaved.iter().filter(|(request, _)| request.number > applied) {
+            let uploads = attachments.iter().cloned().chain([Upload::Request(Box::new(request.clone()))]);
+            uploads.for_each(|upload| pipe.send(upload, cx));
+        }
+        self.pipe = Some(pipe);
+        self.send(None, true, Op::Flush, cx);
+    }
+}

@@ -1,0 +1,150 @@
+//! A driver: a script that follows its shard from node to node. No partition comes between it and any of them.
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{Duration, SessionId};
+
+use super::caller::Caller;
+use super::memory::Memory;
+use super::pipe::{Delivery, Pipe, Upload};
+use super::thread::{Pause, Thread};
+use crate::cluster::host_at;
+use crate::context::{Context, DriverId, Event, HostId};
+use crate::oracle::Promise;
+use crate::trace::Detail;
+use crate::workload::FunctionId;
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(30);
+
+pub enum DriverEvent {
+    Redial,
+    Connected(Pipe),
+    Heard(SessionId, Box<Delivery>),
+    Broken(SessionId),
+    Computed,
+}
+
+pub struct Driver {
+    id: DriverId,
+    script: FunctionId,
+    nodes: usize,
+    /// The node to try next, if there is any reason to prefer one.
+    hint: Option<HostId>,
+    /// A session that has not yet had its first reply.
+    greeting: Option<Pipe>,
+    /// From the first welcome on.
+    running: Option<(Caller, Thread)>,
+    pub is_gone: bool,
+}
+
+impl Driver {
+    pub fn start(id: DriverId, script: FunctionId, first: HostId, nodes: usize, cx: &mut Context) -> Self {
+        cx.tell(Detail::Faults, format_args!("d{id} starts {script:?} at n{first}"));
+        cx.after(Duration::ZERO, Event::Driver(id, DriverEvent::Redial));
+        Driver { id, script, nodes, hint: Some(first), greeting: None, running: None, is_gone: false }
+    }
+
+    pub fn describe(&self) -> String {
+        match &self.running {
+            Some((caller, thread)) => {
+                let place = caller.pipe.as_ref().map(|pipe| (pipe.life.host, pipe.session));
+                format!("d{} is {:?}, in session {place:?}: {}", self.id, caller.id, thread.describe())
+            }
+            None => format!("d{} has never been welcomed", self.id),
+        }
+    }
+
+    pub fn handle(&mut self, event: DriverEvent, cx: &mut Context) {
+        match event {
+            DriverEvent::Connected(mut pipe) if self.is_gone => pipe.send(Upload::End { for_good: false }, cx),
+            _ if self.is_gone => {}
+            DriverEvent::Redial => {
+                let host = self.hint.take().unwrap_or_else(|| cx.rng.below(self.nodes));
+                let resume = self.running.as_ref().map(|(caller, _)| caller.id);
+                cx.after_about(cx.costs.session_latency, Event::Dial { host, driver: self.id, resume });
+            }
+            DriverEvent::Connected(pipe) => self.greeting = Some(pipe),
+            DriverEvent::Heard(session, _) | DriverEvent::Broken(session) if !self.is_in(session) => {}
+            DriverEvent::Heard(_, delivery) => match self.greeting.take() {
+                Some(pipe) => self.greeted(pipe, &delivery.reply, cx),
+                None => self.hear(&delivery, cx),
+            },
+            DriverEvent::Broken(_) => self.drop_session(cx),
+            DriverEvent::Computed => {
+                self.running.iter_mut().for_each(|(_, thread)| thread.computed());
+                self.advance(cx);
+            }
+        }
+    }
+
+    fn is_in(&self, session: SessionId) -> bool {
+        let welcomed = self.running.as_ref().and_then(|(caller, _)| caller.pipe.as_ref());
+        self.greeting.as_ref().or(welcomed).is_some_and(|pipe| pipe.session == session)
+    }
+
+    fn greeted(&mut self, pipe: Pipe, reply: &Reply, cx: &mut Context) {
+        match (reply, &mut self.running) {
+            (Reply::Redirect(peer), _) => {
+                self.hint = peer.map(|peer| host_at(peer.address));
+                self.greeting = Some(pipe);
+                self.drop_session(cx);
+            }
+            (Reply::Welcome { caller: id, .. }, None) => {
+                cx.oracle.admitted(*id);
+                let thread = Thread::script(self.script, Memory::new(cx.rng.word(), &[]), *id);
+                self.running = Some((Caller::new(*id, pipe), thread));
+                self.advance(cx);
+            }
+            (Reply::Welcome { caller: id, applied, .. }, Some((caller, thread))) if *id == caller.id => {
+                cx.tell(Detail::Faults, format_args!("d{} resumes at n{}", self.id, pipe.life.host));
+                caller.resume(pipe, *applied, cx);
+                thread.ask_again(caller, cx);
+            }
+            _ => cx.oracle.flag(Promise::Contract, format!("d{} was greeted with {reply:?}", self.id)),
+        }
+    }
+
+    fn hear(&mut self, delivery: &Delivery, cx: &mut Context) {
+        let Some((caller, thread)) = &mut self.running else { return };
+        if let Reply::Saved(number) = delivery.reply {
+            caller.saved(number, cx);
+        }
+        if thread.hear(delivery, caller, cx) {
+            self.advance(cx);
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        let Some((caller, thread)) = &mut self.running else { return };
+        match thread.run(caller, cx) {
+            Pause::Blocked => {}
+            Pause::Computing(time) => cx.after(time, Event::Driver(self.id, DriverEvent::Computed)),
+            Pause::Done | Pause::Crashed => self.leave(true, cx),
+        }
+    }
+
+    /// The connection breaks, and the driver looks for its shard again.
+    pub fn drop_session(&mut self, cx: &mut Context) {
+        if self.hang_up(false, cx) {
+            cx.after_about(REDIAL_PAUSE, Event::Driver(self.id, DriverEvent::Redial));
+        }
+    }
+
+    fn hang_up(&mut self, for_good: bool, cx: &mut Context) -> bool {
+        let pipe = self.greeting.take().or_else(|| self.running.as_mut()?.0.pipe.take());
+        pipe.map(|mut pipe| pipe.send(Upload::End { for_good }, cx)).is_some()
+    }
+
+    /// The driver ends or dies. Unless `noticed`, its node cannot tell that from a broken connection.
+    pub fn leave(&mut self, noticed: bool, cx: &mut Context) {
+        if std::mem::replace(&mut self.is_gone, true) {
+            return;
+        }
+        cx.tell(Detail::Faults, format_args!("d{} is gone", self.id));
+        self.hang_up(noticed, cx);
+        if let Some((caller, thread)) = &self.running {
+            for object in thread.memory.refs().into_iter().filter(|object| !object.is_actor()) {
+                cx.oracle.write_down(object, caller.is_sure_of(object), cx.agenda.now());
+            }
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Drivers and workers, as [`upwell_protocol::session`] describes them. They share no code with the real ones.
+
+mod caller;
+mod driver;
+mod memory;
+mod pipe;
+mod thread;
+mod worker;
+
+pub use driver::{Driver, DriverEvent};
+pub use pipe::{Delivery, Pipe, Upload};
+pub use worker::Worker;

@@ -1,0 +1,67 @@
+//! The connection between a client and its node.
+
+use bytes::Bytes;
+use upwell_protocol::session::{Reply, Request};
+use upwell_protocol::{BlobId, Body, Failure, ObjectId, SessionId, Time, Value, codec};
+
+use crate::cluster::HostEvent;
+use crate::context::{Context, Event, Life};
+use crate::oracle::{Oracle, Promise};
+use crate::workload::{Datum, Outcome, digest_of};
+
+#[derive(Clone, Debug)]
+pub enum Upload {
+    Blob(BlobId, Bytes),
+    Request(Box<Request>),
+    End { for_good: bool },
+}
+
+pub struct Delivery {
+    pub reply: Reply,
+    pub loans: Vec<(BlobId, Bytes)>,
+}
+
+/// The client's end.
+pub struct Pipe {
+    pub life: Life,
+    pub session: SessionId,
+    last_upload: Time,
+}
+
+impl Pipe {
+    pub fn new(life: Life, session: SessionId) -> Self {
+        Pipe { life, session, last_upload: Time(0) }
+    }
+
+    pub fn send(&mut self, upload: Upload, cx: &mut Context) {
+        cx.in_order(&mut self.last_upload, Event::Host(self.life, HostEvent::FromClient(self.session, upload)));
+    }
+}
+
+impl Delivery {
+    pub fn payload(&self, value: &Value, oracle: &mut Oracle) -> Result<Bytes, Failure> {
+        match &value.body {
+            Body::Inline(bytes) => Ok(bytes.clone()),
+            Body::Failure(failure) => Err(failure.clone()),
+            Body::Blob(blob) => {
+                let (_, bytes) = self.loans.iter().find(|(id, _)| *id == blob.id).ok_or(Failure::Lost)?;
+                if digest_of(bytes) != blob.digest {
+                    oracle.flag(Promise::OneValue, format!("{:?} has other bytes than it was made with", blob.id));
+                }
+                Ok(bytes.clone())
+            }
+        }
+    }
+
+    pub fn outcome(&self, object: ObjectId, value: &Value, oracle: &mut Oracle) -> Outcome {
+        let bytes = self.payload(value, oracle)?;
+        if oracle.is_answered_by_engine(object) {
+            return Ok(Datum { number: 0, inner: bytes.first_chunk().copied().map(ObjectId::from_bytes) });
+        }
+        let datum = codec::decode_first::<Datum>(&bytes).map(|(datum, _)| datum).unwrap_or_default();
+        if value.refs != datum.inner.as_slice() {
+            oracle.flag(Promise::OneValue, format!("{object:?} came with the refs {:?} for {datum:?}", value.refs));
+        }
+        Ok(datum)
+    }
+}

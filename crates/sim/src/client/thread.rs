@@ -1,0 +1,338 @@
+//! The interpreter: one run of one function, on a driver or a worker.
+
+use bytes::Bytes;
+use upwell_protocol::session::{Op, Reply, Run};
+use upwell_protocol::{
+    ActorOptions, CallerId, Demand, Duration, Kind, Name, ObjectId, Placement, Resources, Spec, TaskId, UNIT, Value,
+};
+
+use super::caller::{Caller, padded};
+use super::memory::Memory;
+use super::pipe::Delivery;
+use crate::context::Context;
+use crate::oracle::{Origin, Promise, Reading};
+use crate::rng::mix;
+use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, Outcome, digest_of};
+
+/// Small enough that a run's actors can never take the last core from its tasks.
+const ACTOR_CPU: i64 = UNIT / 500;
+const CRASHER_RETRIES: u32 = 2;
+
+/// Why a thread has stopped running.
+pub enum Pause {
+    Blocked,
+    Computing(Duration),
+    Crashed,
+    Done,
+}
+
+#[derive(Debug)]
+enum Awaited {
+    Computation,
+    Saved(u64),
+    /// What this proposal stands for. It filled the slots from `first_slot` on.
+    Identity {
+        number: u64,
+        proposed: TaskId,
+        first_slot: usize,
+    },
+    Answer {
+        number: u64,
+        question: Op,
+        opens: bool,
+    },
+}
+
+pub struct Thread {
+    pub function: FunctionId,
+    /// `None` for a driver's script.
+    pub step: Option<TaskId>,
+    pub memory: Memory,
+    /// What a declared step has read. The engine may show it values that are not yet saved.
+    pub readings: Vec<Reading>,
+    driver: CallerId,
+    declared: bool,
+    implied: bool,
+    replaying: bool,
+    batch_depth: u32,
+    next: usize,
+    awaited: Option<Awaited>,
+}
+
+impl Thread {
+    pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
+        let (step, readings, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
+        Thread { function, step, memory, readings, driver, declared, implied, replaying, batch_depth, next, awaited }
+    }
+
+    pub fn step(function: FunctionId, memory: Memory, run: &Run) -> Self {
+        let Run { spec, implied, replaying, .. } = run;
+        let (step, declared) = (Some(spec.id), spec.deterministic);
+        let script = Thread::script(function, memory, spec.driver);
+        Thread { step, declared, implied: *implied, replaying: *replaying, ..script }
+    }
+
+    pub fn describe(&self) -> String {
+        format!("{:?} at instruction {} of {:?} awaits {:?}", self.step, self.next, self.function, self.awaited)
+    }
+
+    pub fn run(&mut self, caller: &mut Caller, cx: &mut Context) -> Pause {
+        let library = cx.library.clone();
+        while self.awaited.is_none() {
+            let Some(instruction) = library[self.function].body.get(self.next) else { return Pause::Done };
+            self.next += 1;
+            if let Some(pause) = self.execute(instruction, caller, cx) {
+                return pause;
+            }
+        }
+        Pause::Blocked
+    }
+
+    fn execute(&mut self, instruction: &Instruction, caller: &mut Caller, cx: &mut Context) -> Option<Pause> {
+        let memory = &mut self.memory;
+        match instruction {
+            Instruction::Compute(time) => {
+                self.awaited = Some(Awaited::Computation);
+                return Some(Pause::Computing(*time));
+            }
+            Instruction::Unseeded => memory.learn(cx.rng.word()),
+            Instruction::Crash => return Some(Pause::Crashed),
+
+            Instruction::Put { large, export } => {
+                let inner = export.and_then(|slot| memory.slots[slot]);
+                self.put(inner, *large, caller, cx);
+            }
+            Instruction::Task(invocation, placement) => {
+                let kind = Kind::Task(demand(UNIT, *placement, invocation.function, cx));
+                self.invoke(Some(kind), invocation, cx.library[invocation.function].returns(), caller, cx);
+            }
+            Instruction::Actor(invocation, placement, name) => {
+                let name = name.clone().map(|key| Name { key, handle: Bytes::new() });
+                let (returns, options) = (u32::from(name.is_some()), ActorOptions { detached: name.is_some(), name });
+                let kind = Kind::Actor(demand(ACTOR_CPU, *placement, invocation.function, cx), Box::new(options));
+                self.invoke(Some(kind), invocation, returns, caller, cx);
+            }
+            Instruction::Call(actor, invocation) => {
+                let kind = memory.slots[*actor].map(Kind::Call);
+                self.invoke(kind, invocation, 1, caller, cx);
+            }
+            Instruction::Kill { actor, restart } => match memory.slots[*actor] {
+                Some(actor) => self.order(Kind::Kill { actor, restart: *restart }, caller, cx),
+                None => memory.slots.push(None),
+            },
+            Instruction::Lookup(name) => self.order(Kind::Lookup(name.clone()), caller, cx),
+
+            Instruction::Get(slots) => {
+                let objects = memory.objects(slots);
+                if !objects.is_empty() {
+                    self.ask(Op::Get(objects), false, caller, cx);
+                }
+            }
+            Instruction::Open(slot) => match memory.slots[*slot] {
+                Some(object) => self.ask(Op::Get(vec![object]), true, caller, cx),
+                None => memory.slots.push(None),
+            },
+            Instruction::Wait { slots, count, timeout } => {
+                let objects = memory.objects(slots);
+                let count = (*count).min(objects.len() as u32);
+                if count > 0 {
+                    self.ask(Op::Wait { objects, count, timeout: *timeout }, false, caller, cx);
+                }
+            }
+            Instruction::Glance(slot) => {
+                let number = caller.send(self.step, false, Op::Get(vec![memory.slots[*slot]?]), cx);
+                caller.send(self.step, false, Op::Abandon(number), cx);
+            }
+
+            Instruction::Recall(object) => {
+                memory.slots.push(Some(*object));
+                caller.send(self.step, false, Op::Hold(vec![*object]), cx);
+            }
+            Instruction::Pin(slot) => {
+                let object = memory.slots[*slot]?;
+                self.awaited = Some(Awaited::Saved(caller.send(self.step, true, Op::Pin(object), cx)));
+            }
+            Instruction::Release(slot) => {
+                let object = memory.slots[*slot].take().filter(|object| !memory.slots.contains(&Some(*object)))?;
+                caller.send(None, false, Op::Release(vec![object]), cx);
+            }
+            Instruction::Keep(slot) => memory.kept = memory.slots[*slot],
+            Instruction::BeginBatch => self.batch_depth += 1,
+            Instruction::EndBatch => {
+                self.batch_depth -= 1;
+                if self.must_confirm() {
+                    self.awaited = Some(Awaited::Saved(caller.send(self.step, true, Op::Flush, cx)));
+                }
+            }
+        }
+        None
+    }
+
+    fn token(&self) -> u64 {
+        mix(self.memory.number, self.next as u64)
+    }
+
+    fn must_confirm(&self) -> bool {
+        !self.implied && self.batch_depth == 0
+    }
+
+    fn put(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
+        let (id, datum) = (caller.name(), Datum { number: self.token(), inner });
+        let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
+        cx.oracle.put(id, self.step, digest, datum);
+        self.propose(Op::Put { id, value, digest }, id, vec![id.result(0)], caller, cx);
+    }
+
+    fn invoke(&mut self, kind: Option<Kind>, call: &Invocation, returns: u32, caller: &mut Caller, cx: &mut Context) {
+        let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))));
+        let (Some(kind), Some(refs)) = (kind, self.memory.all_objects(&call.refs)) else {
+            return self.memory.slots.extend(std::iter::repeat_n(None, creates));
+        };
+        let (function, token) = (call.function, self.token());
+        let follows = if let Kind::Call(actor) = kind { self.memory.last_calls.insert(actor, token) } else { None };
+        let arguments = Arguments { function, token, follows };
+        let mut needs = self.memory.objects(&call.needs);
+        let digest = digest_of(&(&kind, arguments, &needs, &refs));
+
+        // A method's code comes with its actor.
+        if kind_has_code(&kind) {
+            needs.insert(0, caller.code(function, cx));
+        }
+        let id = caller.name();
+        if matches!(kind, Kind::Actor(..)) && returns == 1 {
+            needs.push(id.result(0));
+        }
+        let (label, args, deterministic) =
+            (format!("f{}", function.0), padded(&arguments, cx), cx.library[function].declared);
+        let spec = Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic };
+        self.submit(spec, Origin { step: self.step, digest, token, function: Some(function) }, caller, cx);
+    }
+
+    /// Submits something that the engine carries out by itself.
+    fn order(&mut self, kind: Kind, caller: &mut Caller, cx: &mut Context) {
+        let origin =
+            Origin { step: self.step, digest: digest_of(&(&kind, self.token())), token: self.token(), function: None };
+        let (label, args, needs, refs, deterministic) = Default::default();
+        let spec =
+            Spec { id: caller.name(), driver: self.driver, kind, label, args, needs, refs, returns: 1, deterministic };
+        self.submit(spec, origin, caller, cx);
+    }
+
+    fn submit(&mut self, spec: Spec, origin: Origin, caller: &mut Caller, cx: &mut Context) {
+        let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor());
+        let (id, digest, creates) = (spec.id, origin.digest, handle.into_iter().chain(spec.results()).collect());
+        cx.oracle.submitted(spec.clone(), origin);
+        self.propose(Op::Submit { spec, digest }, id, creates, caller, cx);
+    }
+
+    fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
+        let (first_slot, confirm) = (self.memory.slots.len(), self.must_confirm());
+        self.memory.slots.extend(creates.into_iter().map(Some));
+        let number = caller.send(self.step, confirm, op, cx);
+        if self.replaying {
+            self.awaited = Some(Awaited::Identity { number, proposed, first_slot });
+        } else if confirm {
+            self.awaited = Some(Awaited::Saved(number));
+        }
+    }
+
+    fn ask(&mut self, question: Op, opens: bool, caller: &mut Caller, cx: &mut Context) {
+        let number = caller.send(self.step, false, question.clone(), cx);
+        self.awaited = Some(Awaited::Answer { number, question, opens });
+    }
+
+    pub fn ask_again(&mut self, caller: &mut Caller, cx: &mut Context) {
+        if let Some(Awaited::Answer { number, question, .. }) = &mut self.awaited {
+            *number = caller.send(self.step, false, question.clone(), cx);
+        }
+    }
+
+    pub fn computed(&mut self) {
+        self.awaited = None;
+    }
+
+    /// Whether this is what the thread was waiting for.
+    pub fn hear(&mut self, delivery: &Delivery, caller: &mut Caller, cx: &mut Context) -> bool {
+        match (self.awaited.take(), &delivery.reply) {
+            (Some(Awaited::Saved(awaited)), Reply::Saved(number)) if awaited <= *number => self.implied = self.declared,
+            (
+                Some(Awaited::Identity { number: awaited, proposed, first_slot }),
+                Reply::Identity { number, id, replaying },
+            ) if awaited == *number => {
+                self.replaying = *replaying;
+                self.memory.slots[first_slot..].iter_mut().flatten().for_each(|object| object.task = *id);
+                if *id != proposed {
+                    caller.withdraw(awaited);
+                }
+                cx.oracle.identified(proposed, *id, self.declared);
+            }
+            (
+                Some(Awaited::Answer { number: awaited, question: Op::Get(objects), opens }),
+                Reply::Values { number, values },
+            ) if awaited == *number => {
+                let outcomes = self.read(&objects, values, delivery, cx);
+                outcomes.iter().for_each(|outcome| self.memory.learn_outcome(outcome));
+                if opens {
+                    self.take_up(objects[0], &outcomes[0], caller, cx);
+                }
+            }
+            (Some(Awaited::Answer { number: awaited, question, .. }), Reply::Ready { number, indices })
+                if awaited == *number =>
+            {
+                if !answers(indices, &question) {
+                    cx.oracle.flag(Promise::Contract, format!("{indices:?} is no answer to {question:?}"));
+                }
+                indices.iter().for_each(|index| self.memory.learn(u64::from(*index)));
+            }
+            (awaited, _) => {
+                self.awaited = awaited;
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn read(
+        &mut self,
+        objects: &[ObjectId],
+        values: &[Value],
+        delivery: &Delivery,
+        cx: &mut Context,
+    ) -> Vec<Outcome> {
+        assert_eq!(objects.len(), values.len(), "the node answered {objects:?} with {values:?}");
+        let read_one = |(object, value): (&ObjectId, &Value)| {
+            let reading = Reading { object: *object, outcome: delivery.outcome(*object, value, &mut cx.oracle) };
+            if self.declared {
+                cx.oracle.glimpsed(&reading);
+                self.readings.push(reading.clone());
+            } else {
+                cx.oracle.shown(&reading);
+            }
+            reading.outcome
+        };
+        objects.iter().zip(values).map(read_one).collect()
+    }
+
+    fn take_up(&mut self, wrapper: ObjectId, outcome: &Outcome, caller: &mut Caller, cx: &mut Context) {
+        let inner = outcome.as_ref().ok().and_then(|datum| datum.inner);
+        self.memory.slots.push(inner);
+        if let Some(inner) = inner.filter(|_| self.step.is_none() || cx.oracle.is_answered_by_engine(wrapper)) {
+            caller.send(self.step, false, Op::Hold(vec![inner]), cx);
+        }
+    }
+}
+
+fn kind_has_code(kind: &Kind) -> bool {
+    matches!(kind, Kind::Task(_) | Kind::Actor(..))
+}
+
+fn demand(cpu: i64, placement: Placement, function: FunctionId, cx: &Context) -> Demand {
+    let max_retries = if cx.library[function].crashes() { CRASHER_RETRIES } else { cx.library.max_retries };
+    Demand { resources: Resources { cpu, ..Resources::default() }, placement, max_retries }
+}
+
+fn answers(indices: &[u32], question: &Op) -> bool {
+    let Op::Wait { objects, count, timeout } = question else { return false };
+    let is_enough = indices.len() == *count as usize || (timeout.is_some() && indices.len() < *count as usize);
+    is_enough && indices.is_sorted_by(|a, b| a < b) && indices.iter().all(|index| (*index as usize) < objects.len())
+}

@@ -1,0 +1,219 @@
+//! A worker process: some tasks stacked on each other, or one actor.
+
+use std::collections::VecDeque;
+
+use upwell_protocol::session::{Finish, Op, Reply, Run};
+use upwell_protocol::{Failure, Kind, SessionId, TaskId, Value, codec};
+
+use super::caller::Caller;
+use super::memory::{ActorState, Memory};
+use super::pipe::{Delivery, Pipe, Upload};
+use super::thread::{Pause, Thread};
+use crate::cluster::HostEvent;
+use crate::context::{Context, Event, Life};
+use crate::oracle::{Applied, Product, Promise};
+use crate::rng::mix;
+use crate::workload::{Arguments, Checkpoints, Datum, digest_of};
+
+pub struct Worker {
+    life: Life,
+    session: SessionId,
+    /// Until the welcome.
+    pipe: Option<Pipe>,
+    /// From the welcome until the process dies.
+    work: Option<Work>,
+}
+
+struct Work {
+    caller: Caller,
+    steps: Vec<Step>,
+    actor: Option<ActorState>,
+    /// An actor's orders, while it is busy with an earlier one.
+    orders: VecDeque<Delivery>,
+}
+
+struct Step {
+    run: Run,
+    token: u64,
+    thread: Thread,
+    /// The failure among its needed values, if there is one. It then ends with that, without running.
+    doom: Option<Failure>,
+    is_runnable: bool,
+}
+
+impl Worker {
+    pub fn new(pipe: Pipe) -> Self {
+        Worker { life: pipe.life, session: pipe.session, pipe: Some(pipe), work: None }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| work.steps.is_empty() && work.actor.is_none())
+    }
+
+    pub fn describe(&self) -> impl Iterator<Item = String> {
+        let steps = self.work.iter().flat_map(|work| &work.steps);
+        steps.map(|step| format!("n{} s{} {}", self.life.host, self.session.0, step.thread.describe()))
+    }
+
+    pub fn crash(&mut self, cx: &mut Context) {
+        if let Some(mut pipe) = self.pipe.take().or(self.work.take().and_then(|work| work.caller.pipe)) {
+            pipe.send(Upload::End { for_good: true }, cx);
+        }
+    }
+
+    pub fn hear(&mut self, delivery: Delivery, cx: &mut Context) {
+        if let Some(pipe) = self.pipe.take() {
+            let Reply::Welcome { caller, .. } = delivery.reply else {
+                return cx.oracle.flag(Promise::Contract, format!("{:?} came before a welcome", delivery.reply));
+            };
+            cx.oracle.admitted(caller);
+            let (steps, actor, orders) = Default::default();
+            self.work = Some(Work { caller: Caller::new(caller, pipe), steps, actor, orders });
+        } else if let Some(work) = &mut self.work {
+            work.hear(delivery, self.life, cx);
+            self.advance(cx);
+        }
+    }
+
+    pub fn computed(&mut self, id: TaskId, cx: &mut Context) {
+        if let Some(step) = self.work.iter_mut().flat_map(|work| &mut work.steps).find(|step| step.run.spec.id == id) {
+            step.thread.computed();
+            step.is_runnable = true;
+            self.advance(cx);
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        while let Some(work) = &mut self.work {
+            let Some(index) = work.steps.iter().position(|step| step.is_runnable) else {
+                match work.orders.pop_front_if(|_| work.steps.is_empty()) {
+                    Some(order) => work.obey(&order, self.life, cx),
+                    None => return,
+                }
+                continue;
+            };
+            let step = &mut work.steps[index];
+            step.is_runnable = false;
+            match if step.doom.is_some() { Pause::Done } else { step.thread.run(&mut work.caller, cx) } {
+                Pause::Blocked => {}
+                Pause::Computing(time) => {
+                    cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, step.run.spec.id)));
+                }
+                Pause::Crashed => self.crash(cx),
+                Pause::Done => {
+                    let step = work.steps.remove(index);
+                    work.finish(step, cx);
+                }
+            }
+        }
+    }
+}
+
+impl Work {
+    fn hear(&mut self, delivery: Delivery, life: Life, cx: &mut Context) {
+        match &delivery.reply {
+            Reply::Run(run) if matches!(run.spec.kind, Kind::Task(_)) => self.obey(&delivery, life, cx),
+            Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
+            reply => {
+                if let Reply::Saved(number) = reply {
+                    self.caller.saved(*number, cx);
+                }
+                for step in &mut self.steps {
+                    step.is_runnable |= step.thread.hear(&delivery, &mut self.caller, cx);
+                }
+            }
+        }
+    }
+
+    fn obey(&mut self, order: &Delivery, life: Life, cx: &mut Context) {
+        match &order.reply {
+            Reply::Run(run) => self.begin(run, order, life, cx),
+            Reply::Restore { spec, checkpoint } => {
+                let bytes = order.payload(checkpoint, &mut cx.oracle);
+                self.actor = bytes.ok().and_then(|bytes| Some(codec::decode_first(&bytes).ok()?.0));
+                if self.actor.is_none() {
+                    cx.oracle.flag(Promise::ActorCalls, format!("{:?} is to be restored from {checkpoint:?}", spec.id));
+                }
+            }
+            _ => {
+                let checkpoint = self.checkpoint(cx);
+                self.caller.send(None, false, Op::Checkpoint(checkpoint), cx);
+            }
+        }
+    }
+
+    fn begin(&mut self, run: &Run, delivery: &Delivery, life: Life, cx: &mut Context) {
+        let spec = &run.spec;
+        let (Arguments { function, token, follows }, _) =
+            codec::decode_first(&spec.args).expect("arguments are intact");
+        cx.oracle.started(run, life.host);
+        let memory = match (&spec.kind, &self.actor) {
+            (Kind::Call(_), Some(actor)) => {
+                cx.oracle.applying(spec.id, follows, &actor.applied);
+                let mut memory = actor.memory.clone();
+                memory.slots.push(memory.kept);
+                memory.learn(token);
+                memory
+            }
+            // The constructor has failed, and this worker is on its way out.
+            (Kind::Call(actor), None) if cx.oracle.is_doomed(*actor) => return,
+            (Kind::Task(_) | Kind::Actor(..), None) => Memory::new(token, &spec.refs),
+            _ => return cx.oracle.flag(Promise::Contract, format!("{spec:?} was sent to the wrong kind of worker")),
+        };
+        let mut thread = Thread::step(function, memory, run);
+        let outcomes = thread.read(&spec.needs, &run.values, delivery, cx);
+        outcomes.iter().for_each(|outcome| thread.memory.learn_outcome(outcome));
+        let doom = outcomes.into_iter().find_map(Result::err);
+        self.steps.push(Step { run: run.clone(), token, thread, doom, is_runnable: true });
+    }
+
+    fn finish(&mut self, step: Step, cx: &mut Context) {
+        let Step { run: Run { spec, finished, .. }, token, thread, doom, .. } = step;
+        let library = cx.library.clone();
+        let function = &library[thread.function];
+        let Thread { mut memory, readings, .. } = thread;
+        let inner = function.export.and_then(|slot| *memory.slots.get(slot)?);
+        let number = memory.number;
+        let mut returns = spec.returns;
+
+        match (&spec.kind, &doom, &mut self.actor) {
+            (Kind::Actor(..), Some(failure), _) => {
+                cx.oracle.doom(spec.id.actor());
+                self.caller.send(Some(spec.id), false, Op::Exit { reason: failure.to_string() }, cx);
+                return;
+            }
+            (Kind::Actor(..), None, _) => {
+                memory.slots.truncate(spec.refs.len());
+                self.actor = Some(ActorState { class: thread.function, memory, applied: Vec::new() });
+                returns = 0;
+            }
+            (Kind::Call(_), _, Some(actor)) => {
+                memory.slots.truncate(actor.memory.slots.len());
+                actor.memory = memory;
+                actor.applied.push(Applied { token, state: number });
+            }
+            _ => {}
+        }
+
+        let outcome = |index| doom.clone().map_or(Ok(Datum { number: mix(number, u64::from(index)), inner }), Err);
+        let outcomes: Vec<_> = (0..returns).map(outcome).collect();
+        let sealed_already = if finished { outcomes.len() } else { 0 };
+        let results = outcomes[sealed_already..].iter().map(|outcome| match outcome {
+            Ok(datum) => self.caller.pack(datum, Vec::from_iter(datum.inner), function.large, cx),
+            Err(failure) => Value::from(failure.clone()),
+        });
+        let (results, digest) = (results.collect(), digest_of(&outcomes));
+        let saves = matches!(spec.kind, Kind::Actor(..)) || function.checkpoints == Checkpoints::WithEveryReply;
+        let checkpoint = if saves { self.checkpoint(cx) } else { None };
+
+        let applied = self.actor.as_ref().map(|actor| actor.applied.clone()).unwrap_or_default();
+        cx.oracle.finished(spec.id, Product { outcomes, readings, applied });
+        self.caller.send(Some(spec.id), false, Op::Finish(Finish { results, digest, checkpoint }), cx);
+    }
+
+    fn checkpoint(&mut self, cx: &Context) -> Option<Value> {
+        let actor = self.actor.as_ref()?;
+        let class = &cx.library[actor.class];
+        (class.checkpoints != Checkpoints::Never).then(|| self.caller.pack(actor, actor.memory.refs(), class.large, cx))
+    }
+}

@@ -1,0 +1,163 @@
+//! A disk that keeps exactly the promises of [`DiskOp`], and no more.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Files, Volume};
+
+use crate::rng::Rng;
+
+const MAX_TRAILING_ZEROS: usize = 600;
+
+/// What happens to a disk while its node is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Emptied,
+    /// It is swapped for the copy that was last taken of it.
+    Old,
+    FlippedBits,
+}
+
+type Folder = BTreeMap<String, Vec<u8>>;
+
+#[derive(Clone, Default)]
+struct Drive {
+    lasting: Folder,
+    unsynced: VecDeque<DiskOp>,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    drives: [Drive; 2],
+    pub blobs: BTreeMap<BlobId, Bytes>,
+    /// Blobs whose bytes no longer match their checksums, which nobody has noticed yet.
+    pub rotten: Vec<BlobId>,
+}
+
+fn apply(folder: &mut Folder, op: DiskOp) {
+    match op {
+        DiskOp::Append { file, bytes } => folder.entry(file).or_default().extend_from_slice(&bytes),
+        DiskOp::Replace { file, bytes } => drop(folder.insert(file, bytes.to_vec())),
+        DiskOp::Remove { file } => drop(folder.remove(&file)),
+        DiskOp::Sync { .. } => {}
+    }
+}
+
+impl Drive {
+    fn lose_power(&mut self, rng: &mut Rng) {
+        let survival_percent = rng.pick(&[0, 50, 90]);
+        // An append that was lost still took its place in the file, so any later one lands beyond a hole.
+        let mut holes: BTreeMap<String, usize> = BTreeMap::new();
+        for op in self.unsynced.drain(..) {
+            let survives = rng.percent(survival_percent);
+            match op {
+                DiskOp::Append { file, bytes } => {
+                    let torn_bytes = if rng.percent(30) { rng.within(0..=bytes.len()) } else { 0 };
+                    let kept_bytes = if survives { bytes.len() } else { torn_bytes };
+                    let hole_bytes = holes.entry(file.clone()).or_default();
+                    if kept_bytes > 0 {
+                        let contents = self.lasting.entry(file).or_default();
+                        contents.resize(contents.len() + std::mem::take(hole_bytes), 0);
+                        contents.extend_from_slice(&bytes[..kept_bytes]);
+                    }
+                    *hole_bytes += bytes.len() - kept_bytes;
+                }
+                op if survives => apply(&mut self.lasting, op),
+                _ => {}
+            }
+        }
+    }
+
+    /// What a process that starts now finds. Starting syncs whatever an earlier process left in the page cache.
+    fn mount(&mut self) -> Files {
+        self.unsynced.drain(..).for_each(|op| apply(&mut self.lasting, op));
+        self.lasting.iter().map(|(name, bytes)| (name.clone(), Bytes::from(bytes.clone()))).collect()
+    }
+}
+
+impl Disk {
+    pub fn write(&mut self, volume: Volume, op: DiskOp) {
+        self.drives[volume as usize].unsynced.push_back(op);
+    }
+
+    /// Completes the oldest sync that was asked for.
+    pub fn sync(&mut self, volume: Volume) {
+        let drive = &mut self.drives[volume as usize];
+        while let Some(op) = drive.unsynced.pop_front().filter(|op| !matches!(op, DiskOp::Sync { .. })) {
+            apply(&mut drive.lasting, op);
+        }
+    }
+
+    /// The process is gone, with the operations that it had queued but not yet made.
+    pub fn lose_queues(&mut self, rng: &mut Rng) {
+        for drive in &mut self.drives {
+            drive.unsynced.truncate(rng.within(0..=drive.unsynced.len()));
+        }
+    }
+
+    pub fn lose_power(&mut self, rng: &mut Rng) {
+        self.drives.iter_mut().for_each(|drive| drive.lose_power(rng));
+    }
+
+    /// Files that were appended to may have been given room in advance.
+    pub fn pad(&mut self, volume: Volume, file: &str, rng: &mut Rng) {
+        if let Some(contents) = self.drives[volume as usize].lasting.get_mut(file) {
+            contents.resize(contents.len() + rng.within(0..=MAX_TRAILING_ZEROS), 0);
+        }
+    }
+
+    pub fn flip_bits(&mut self, rng: &mut Rng) {
+        let files = self.drives.iter_mut().flat_map(|drive| drive.lasting.values_mut());
+        for contents in files.filter(|contents| !contents.is_empty()) {
+            if rng.percent(50) {
+                let at = rng.below(contents.len());
+                contents[at] ^= 1 << rng.below(8);
+            }
+        }
+        self.rotten.extend(self.blobs.keys().filter(|_| rng.percent(30)));
+    }
+
+    pub fn settle(&mut self) {
+        self.drives.iter_mut().for_each(|drive| drop(drive.mount()));
+    }
+
+    pub fn mount(&mut self) -> DiskImage {
+        DiskImage {
+            log: self.drives[Volume::Log as usize].mount(),
+            coordinator: self.drives[Volume::Coordinator as usize].mount(),
+            blobs: self.blobs.keys().copied().collect(),
+        }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.drives.iter().flat_map(|drive| drive.lasting.values()).map(Vec::len).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn append(bytes: &'static [u8]) -> DiskOp {
+        DiskOp::Append { file: "a".into(), bytes: Bytes::from_static(bytes) }
+    }
+
+    #[test]
+    fn a_power_loss_spares_what_was_synced_and_may_tear_or_hole_the_rest() {
+        let outcomes: Vec<Bytes> = (0..300)
+            .map(|seed| {
+                let mut disk = Disk::default();
+                for op in [append(b"ab"), DiskOp::Sync { ticket: 1 }, append(b"cd"), append(b"ef")] {
+                    disk.write(Volume::Log, op);
+                }
+                disk.sync(Volume::Log);
+                disk.lose_power(&mut Rng::new(seed, "test"));
+                disk.mount().log["a"].clone()
+            })
+            .collect();
+        assert!(outcomes.iter().all(|bytes| bytes.starts_with(b"ab")));
+        for expected in [&b"ab"[..], b"abc", b"abcdef", b"ab\0\0ef"] {
+            assert!(outcomes.iter().any(|bytes| bytes == expected), "{expected:?} never happened");
+        }
+    }
+}

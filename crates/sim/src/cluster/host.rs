@@ -1,0 +1,200 @@
+//! A node across all of its lives: what is still there when the process is not.
+
+use upwell_node::Config;
+use upwell_protocol::{
+    CallerId, Charter, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time,
+};
+
+use super::disk::{Damage, Disk};
+use super::network::{Cargo, Packet, address_of};
+use super::process::{Exit, HostEvent, Process};
+use crate::client::DriverEvent;
+use crate::context::{Context, DriverId, Event, HostId, Life};
+use crate::setup::Setup;
+use crate::trace::Detail;
+
+/// How long a driver takes to give up on a machine that has fallen silent.
+const DRIVER_PATIENCE: Duration = Duration::from_secs(1);
+const RESTART_TIME: Duration = Duration::from_millis(20);
+/// How long it takes to repair a disk that has failed a write.
+const REPAIR_TIME: Duration = Duration::from_secs(1);
+const MAX_CONTACTS: usize = 8;
+
+pub struct Host {
+    pub id: HostId,
+    pub machine: usize,
+    pub process: Option<Process>,
+    /// The node is not part of the cluster: it has yet to join, or it is gone for good.
+    pub absent: bool,
+    powered: bool,
+    lives: u32,
+    /// While the process is frozen: until when, and what is waiting for it.
+    frozen: Option<(Time, Vec<HostEvent>)>,
+    disk: Disk,
+    old_disk: Disk,
+    charter: Charter,
+    cpus: u32,
+    cluster_size: usize,
+}
+
+impl Host {
+    pub fn new(id: HostId, setup: &Setup) -> Self {
+        Host {
+            id,
+            machine: setup.machines[id],
+            process: None,
+            absent: id >= setup.machines.len() - setup.latecomers,
+            powered: true,
+            lives: 0,
+            frozen: None,
+            disk: Disk::default(),
+            old_disk: Disk::default(),
+            charter: setup.charter,
+            cpus: setup.cpus_per_node,
+            cluster_size: setup.machines.len(),
+        }
+    }
+
+    /// `None` unless the node could answer just now.
+    pub fn status(&self) -> Option<Status> {
+        self.process.as_ref().filter(|_| self.frozen.is_none()).map(Process::status)
+    }
+
+    pub fn disk_bytes(&self) -> usize {
+        self.disk.used_bytes()
+    }
+
+    pub fn blob_count(&self) -> usize {
+        self.process.as_ref().map_or(0, Process::blob_count).max(self.disk.blobs.len())
+    }
+
+    pub fn describe(&self) -> Vec<String> {
+        let Some(process) = &self.process else { return vec![format!("n{} is down", self.id)] };
+        let Status { view, leader, ready, counts, .. } = process.status();
+        let Counts { jobs, objects, blobs, letters, workers, .. } = counts;
+        let (id, stored, disk_bytes) = (self.id, self.blob_count(), self.disk_bytes());
+        let view = view.map(|view| (view.version, view.voters));
+        let summary = format!(
+            "n{id} ready {ready}, leader {leader:?}, view {view:?}: {jobs} jobs, {objects} objects, \
+             {blobs} blobs ({stored} stored), {letters} letters, {workers} workers, {disk_bytes} bytes on disk"
+        );
+        [summary].into_iter().chain(process.describe_workers()).collect()
+    }
+
+    pub fn boot(&mut self, cx: &mut Context) {
+        if self.absent || self.process.is_some() {
+            return;
+        }
+        self.powered = true;
+        self.lives += 1;
+        let incarnation = Incarnation(cx.rng.word());
+        let peer = Peer { node: NodeId(self.id as u32), incarnation, address: address_of(self.id) };
+        let machine = format!("machine-{}", self.machine);
+        let config = Config {
+            info: NodeInfo { peer, machine, rack: None, resources: Resources::cpus(self.cpus) },
+            found: (self.id == 0 && self.lives == 1).then_some(self.charter),
+            contacts: self.others().take(MAX_CONTACTS).map(address_of).collect(),
+            seed: cx.rng.word(),
+        };
+        cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
+        self.process = Some(Process::start(Life { host: self.id, number: self.lives }, config, &mut self.disk, cx));
+    }
+
+    fn others(&self) -> impl Iterator<Item = HostId> + use<> {
+        let id = self.id;
+        (0..self.cluster_size).filter(move |other| *other != id)
+    }
+
+    pub fn receive(&mut self, packet: Packet, cx: &mut Context) {
+        match &self.process {
+            Some(process) => self.handle(process.life, HostEvent::Packet(packet), cx),
+            None if self.powered && matches!(packet.cargo, Cargo::Message(..) | Cargo::Blob(..)) => {
+                cx.transmit(Packet { from: self.id, to: packet.from, cargo: Cargo::Refusal });
+            }
+            None => {}
+        }
+    }
+
+    pub fn answer(&mut self, driver: DriverId, resume: Option<CallerId>, cx: &mut Context) {
+        match &self.process {
+            Some(process) if self.frozen.is_none() => self.handle(process.life, HostEvent::Dialled(driver, resume), cx),
+            _ => cx.after_about(DRIVER_PATIENCE / 10, Event::Driver(driver, DriverEvent::Redial)),
+        }
+    }
+
+    pub fn handle(&mut self, life: Life, event: HostEvent, cx: &mut Context) {
+        let Some(process) = self.process.as_mut().filter(|process| process.life == life) else { return };
+        if let Some((_, waiting)) = self.frozen.take_if(|(until, _)| *until <= cx.now()) {
+            // Whether a waking node first sees its timers or its inputs is a race, so try both.
+            let polls_first = cx.rng.percent(50);
+            let (first, rest): (Vec<_>, Vec<_>) =
+                waiting.into_iter().partition(|event| polls_first == matches!(event, HostEvent::Poll));
+            return first.into_iter().chain(rest).chain([event]).for_each(|event| self.handle(life, event, cx));
+        }
+        if let Some((_, waiting)) = &mut self.frozen {
+            return waiting.push(event);
+        }
+        match process.handle(event, &mut self.disk, cx) {
+            Ok(()) => {}
+            Err(Exit::Restart) => {
+                self.disk.settle();
+                self.kill(cx);
+                cx.after_about(RESTART_TIME, Event::Boot(self.id));
+            }
+            Err(Exit::DiskFailed) => {
+                cx.tell(Detail::Faults, format_args!("n{} stops, since its disk failed a write", self.id));
+                self.disk.lose_power(&mut cx.rng);
+                self.kill(cx);
+                cx.after_about(REPAIR_TIME, Event::Boot(self.id));
+            }
+        }
+    }
+
+    pub fn freeze(&mut self, until: Time, cx: &mut Context) {
+        if let Some(process) = &self.process {
+            self.frozen.get_or_insert_default().0 = until;
+            cx.agenda.add(until, Event::Host(process.life, HostEvent::Thaw));
+        }
+    }
+
+    pub fn reset_connections(&self, cx: &mut Context) {
+        self.others().for_each(|to| cx.transmit(Packet { from: self.id, to, cargo: Cargo::Reset }));
+    }
+
+    /// The process dies, and its machine says so to whoever asks.
+    pub fn kill(&mut self, cx: &mut Context) {
+        if self.process.is_some() {
+            self.disk.lose_queues(&mut cx.rng);
+            self.reset_connections(cx);
+            self.end_process(Duration::ZERO, cx);
+        }
+    }
+
+    /// The machine falls silent.
+    pub fn power_off(&mut self, cx: &mut Context) {
+        self.powered = false;
+        self.disk.lose_power(&mut cx.rng);
+        let silence = cx.rng.around(DRIVER_PATIENCE);
+        self.end_process(silence, cx);
+    }
+
+    fn end_process(&mut self, silence: Duration, cx: &mut Context) {
+        self.frozen = None;
+        if let Some(process) = self.process.take() {
+            process.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
+            process.end(silence, cx);
+        }
+    }
+
+    pub fn back_up_disk(&mut self) {
+        self.old_disk = self.disk.clone();
+    }
+
+    pub fn damage_disk(&mut self, damage: Damage, cx: &mut Context) {
+        match damage {
+            Damage::Emptied => self.disk = Disk::default(),
+            Damage::Old => self.disk = self.old_disk.clone(),
+            Damage::FlippedBits => self.disk.flip_bits(&mut cx.rng),
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! The world around each node: its process, its disk and the network.
+
+mod blobs;
+mod disk;
+mod host;
+mod network;
+mod process;
+
+pub use disk::Damage;
+pub use host::Host;
+pub use network::{Cut, Network, Noise, Packet, host_at};
+pub use process::HostEvent;

@@ -1,0 +1,362 @@
+//! One life of a node: the real [`Node`], and all that the runtime would do for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use upwell_node::{Config, Input, Node, Output};
+use upwell_protocol::session::Reply;
+use upwell_protocol::{BlobId, CallerId, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
+
+use super::blobs::Blobs;
+use super::disk::Disk;
+use super::network::{Cargo, Packet, address_of, host_at};
+use crate::client::{Delivery, DriverEvent, Pipe, Upload, Worker};
+use crate::context::{Context, DriverId, Event, Life};
+use crate::oracle::Promise;
+use crate::trace::Detail;
+
+/// A node that is overdue this often in a row, with no input, would spin a real core.
+const MAX_IDLE_POLLS: u32 = 1_000;
+
+pub enum HostEvent {
+    Packet(Packet),
+    Poll,
+    Thaw,
+    Synced(Volume, u64),
+    BlobWritten(BlobId, u64),
+    BlobCopied(BlobId, Bytes),
+    Dialled(DriverId, Option<CallerId>),
+    WorkerUp,
+    FromClient(SessionId, Upload),
+    ToWorker(SessionId, Delivery),
+    Computed(SessionId, TaskId),
+}
+
+enum Client {
+    Worker(Box<Worker>),
+    Driver(DriverId),
+}
+
+struct Session {
+    client: Client,
+    last_reply: Time,
+}
+
+/// Why a process ends by itself.
+pub enum Exit {
+    Restart,
+    DiskFailed,
+}
+
+pub struct Process {
+    pub life: Life,
+    pub peer: Peer,
+    node: Node,
+    /// How far the node's clock is ahead of the true one.
+    clock_offset: Duration,
+    next_poll: Option<Time>,
+    idle_polls: u32,
+    blobs: Blobs,
+    sessions: BTreeMap<SessionId, Session>,
+    /// When each volume's latest sync completes.
+    disk_busy_until: [Time; 2],
+    /// The files that this life found, and those that it has appended to.
+    found: BTreeSet<(Volume, String)>,
+    pub appended: BTreeSet<(Volume, String)>,
+    disk_is_failing: bool,
+}
+
+impl Process {
+    pub fn start(life: Life, config: Config, disk: &mut Disk, cx: &mut Context) -> Self {
+        let image = disk.mount();
+        let volumes = [(Volume::Log, &image.log), (Volume::Coordinator, &image.coordinator)];
+        let found = volumes.iter().flat_map(|(volume, files)| files.keys().map(|name| (*volume, name.clone())));
+        let clock_offset = cx.rng.span_ms(1..=1_000_000_000);
+        let mut process = Process {
+            life,
+            peer: config.info.peer,
+            found: found.collect(),
+            node: Node::new(config, image, cx.now() + clock_offset),
+            clock_offset,
+            next_poll: None,
+            idle_polls: 0,
+            blobs: Blobs::default(),
+            sessions: BTreeMap::new(),
+            disk_busy_until: [cx.now(); 2],
+            appended: BTreeSet::new(),
+            disk_is_failing: false,
+        };
+        for blob in std::mem::take(&mut disk.rotten) {
+            if disk.blobs.remove(&blob).is_some() {
+                process.input(Input::BlobDamaged(blob), cx);
+            }
+        }
+        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone()));
+        process.poll_by(cx.now(), cx);
+        process
+    }
+
+    pub fn status(&self) -> Status {
+        self.node.status()
+    }
+
+    pub fn blob_count(&self) -> usize {
+        self.blobs.len()
+    }
+
+    pub fn workers(&mut self) -> impl Iterator<Item = &mut Worker> {
+        self.sessions.values_mut().filter_map(|session| match &mut session.client {
+            Client::Worker(worker) => Some(&mut **worker),
+            Client::Driver(_) => None,
+        })
+    }
+
+    pub fn describe_workers(&self) -> impl Iterator<Item = String> {
+        let workers = self.sessions.values().filter_map(|session| match &session.client {
+            Client::Worker(worker) => Some(worker),
+            Client::Driver(_) => None,
+        });
+        workers.flat_map(|worker| worker.describe())
+    }
+
+    pub fn jump_clock(&mut self, by: Duration, cx: &mut Context) {
+        self.clock_offset += by;
+        self.poll_by(cx.now(), cx);
+    }
+
+    pub fn fail_disk(&mut self) {
+        self.disk_is_failing = true;
+    }
+
+    pub fn stall_disk(&mut self, until: Time) {
+        self.disk_busy_until = self.disk_busy_until.map(|busy_until| busy_until.max(until));
+    }
+
+    /// Drivers find out after `silence`. Workers just vanish.
+    pub fn end(self, silence: Duration, cx: &mut Context) {
+        for (id, session) in self.sessions {
+            if let Client::Driver(driver) = session.client {
+                let at = (cx.now() + silence).max(session.last_reply);
+                cx.agenda.add(at, Event::Driver(driver, DriverEvent::Broken(id)));
+            }
+        }
+    }
+
+    pub fn handle(&mut self, event: HostEvent, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
+        match event {
+            HostEvent::Packet(packet) => self.receive(packet, cx),
+            HostEvent::Poll if self.next_poll.is_some_and(|due| due <= cx.now()) => return self.poll(disk, cx),
+            HostEvent::Poll | HostEvent::Thaw => {}
+            HostEvent::Synced(..) | HostEvent::BlobWritten(..) if self.disk_is_failing => return Err(Exit::DiskFailed),
+            HostEvent::Synced(volume, ticket) => {
+                disk.sync(volume);
+                self.input(Input::Synced { volume, ticket }, cx);
+            }
+            HostEvent::BlobWritten(blob, ticket) => {
+                if let Some(bytes) = self.blobs.end_persisting(blob, ticket) {
+                    disk.blobs.insert(blob, bytes);
+                    self.input(Input::BlobPersisted(blob), cx);
+                }
+            }
+            HostEvent::BlobCopied(blob, bytes) => self.store(blob, bytes, cx),
+            HostEvent::Dialled(driver, resume) => {
+                let session = cx.new_session();
+                let mut last_reply = cx.now();
+                cx.in_order(
+                    &mut last_reply,
+                    Event::Driver(driver, DriverEvent::Connected(Pipe::new(self.life, session))),
+                );
+                self.sessions.insert(session, Session { client: Client::Driver(driver), last_reply });
+                self.input(Input::DriverArrived { session, resume }, cx);
+            }
+            HostEvent::WorkerUp => {
+                let session = cx.new_session();
+                let client = Client::Worker(Box::new(Worker::new(Pipe::new(self.life, session))));
+                self.sessions.insert(session, Session { client, last_reply: cx.now() });
+                self.input(Input::WorkerStarted(session), cx);
+            }
+            HostEvent::FromClient(session, upload) => self.accept(session, upload, cx),
+            HostEvent::ToWorker(session, delivery) => {
+                if let Some(worker) = self.worker(session) {
+                    worker.hear(delivery, cx);
+                }
+            }
+            HostEvent::Computed(session, step) => {
+                if let Some(worker) = self.worker(session) {
+                    worker.computed(step, cx);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn worker(&mut self, session: SessionId) -> Option<&mut Worker> {
+        match &mut self.sessions.get_mut(&session)?.client {
+            Client::Worker(worker) => Some(worker),
+            Client::Driver(_) => None,
+        }
+    }
+
+    fn receive(&mut self, packet: Packet, cx: &mut Context) {
+        match packet.cargo {
+            Cargo::Message(from, message) => self.input(Input::Message { from, message }, cx),
+            Cargo::Blob(blob, bytes) => self.store(blob, bytes, cx),
+            Cargo::Refusal => self.input(Input::Refused(address_of(packet.from)), cx),
+            Cargo::Reset => self.input(Input::Disconnected(address_of(packet.from)), cx),
+        }
+    }
+
+    fn accept(&mut self, session: SessionId, upload: Upload, cx: &mut Context) {
+        if !self.sessions.contains_key(&session) {
+            return;
+        }
+        match upload {
+            Upload::Blob(blob, bytes) => self.store(blob, bytes, cx),
+            Upload::Request(request) => {
+                cx.activity.requests += 1;
+                cx.activity.busiest = self.life.host;
+                self.input(Input::Request { session, request: *request }, cx);
+            }
+            Upload::End { for_good } => {
+                self.sessions.remove(&session);
+                self.input(Input::Closed { session, for_good }, cx);
+            }
+        }
+    }
+
+    fn store(&mut self, blob: BlobId, bytes: Bytes, cx: &mut Context) {
+        self.blobs.store(blob, bytes);
+        self.input(Input::BlobStored(blob), cx);
+    }
+
+    fn input(&mut self, input: Input, cx: &mut Context) {
+        let host = self.life.host;
+        match &input {
+            Input::Message { from, message } => {
+                cx.tell(Detail::Everything, format_args!("n{host} <- n{} {message:?}", from.node.0));
+            }
+            Input::Request { session, request } => {
+                cx.tell(Detail::Sessions, format_args!("n{host} <- s{} {request:?}", session.0));
+            }
+            Input::Synced { .. } | Input::Refused(_) | Input::Disconnected(_) => {
+                cx.tell(Detail::Everything, format_args!("n{host} <- {input:?}"));
+            }
+            _ => cx.tell(Detail::Sessions, format_args!("n{host} <- {input:?}")),
+        }
+        self.node.handle(cx.now() + self.clock_offset, input);
+        self.idle_polls = 0;
+        let due = cx.now() + cx.rng.around(cx.costs.turn);
+        self.poll_by(due, cx);
+    }
+
+    fn poll_by(&mut self, due: Time, cx: &mut Context) {
+        if self.next_poll.is_none_or(|next| due < next) {
+            self.next_poll = Some(due);
+            cx.agenda.add(due, Event::Host(self.life, HostEvent::Poll));
+        }
+    }
+
+    fn poll(&mut self, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
+        let clock = cx.now() + self.clock_offset;
+        let mut outputs = Vec::new();
+        self.node.poll(clock, &mut outputs);
+        outputs.into_iter().try_for_each(|output| self.perform(output, disk, cx))?;
+
+        self.next_poll = None;
+        if let Some(deadline) = self.node.deadline() {
+            self.idle_polls = if deadline <= clock { self.idle_polls + 1 } else { 0 };
+            if self.idle_polls > MAX_IDLE_POLLS {
+                cx.oracle.flag(Promise::Contract, format!("the deadline of n{} stays in the past", self.life.host));
+            }
+            self.poll_by(cx.now() + (deadline - clock), cx);
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, output: Output, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
+        let host = self.life.host;
+        match &output {
+            Output::Send { .. } => {}
+            Output::Reply { session, reply } => {
+                cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
+            }
+            Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
+            Output::Restart { reason } => cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}")),
+            _ => cx.tell(Detail::Sessions, format_args!("n{host} -> {output:?}")),
+        }
+        match output {
+            Output::Send { to, message } => self.send(host_at(to), Cargo::Message(self.peer, message), cx),
+            Output::Disk(volume, op) => self.write(volume, op, disk, cx),
+            Output::SendBlob { to, blob } => {
+                if let Some(bytes) = self.blobs.read(blob, "send", &mut cx.oracle) {
+                    self.send(host_at(to), Cargo::Blob(blob, bytes), cx);
+                }
+            }
+            Output::PersistBlob(blob) => {
+                self.blobs.read(blob, "persist", &mut cx.oracle);
+                let at = self.disk_busy_until[Volume::Log as usize].max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
+                let written = HostEvent::BlobWritten(blob, self.blobs.begin_persisting(blob));
+                cx.agenda.add(at, Event::Host(self.life, written));
+            }
+            Output::CopyBlob { from, to } => {
+                if let Some(bytes) = self.blobs.read(from, "copy", &mut cx.oracle) {
+                    cx.after_about(cx.costs.turn, Event::Host(self.life, HostEvent::BlobCopied(to, bytes)));
+                }
+            }
+            Output::RemoveBlob(blob) => {
+                self.blobs.remove(blob);
+                disk.blobs.remove(&blob);
+            }
+            Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
+            Output::Reply { session, reply } => self.reply(session, reply, cx),
+            Output::Close(id) => {
+                if let Some(Session { client: Client::Driver(driver), mut last_reply }) = self.sessions.remove(&id) {
+                    cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
+                }
+            }
+            Output::Restart { .. } => return Err(Exit::Restart),
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, to: usize, cargo: Cargo, cx: &mut Context) {
+        if to == self.life.host {
+            cx.oracle.flag(Promise::Contract, format!("n{to} sent itself {cargo:?}"));
+        }
+        cx.transmit(Packet { from: self.life.host, to, cargo });
+    }
+
+    fn write(&mut self, volume: Volume, op: DiskOp, disk: &mut Disk, cx: &mut Context) {
+        match &op {
+            DiskOp::Append { file, .. } => {
+                let key = (volume, file.clone());
+                if self.found.contains(&key) {
+                    cx.oracle.flag(Promise::Contract, format!("{file} was found at start-up, and then appended to"));
+                }
+                self.appended.insert(key);
+            }
+            DiskOp::Remove { file } | DiskOp::Replace { file, .. } => {
+                self.found.remove(&(volume, file.clone()));
+                self.appended.remove(&(volume, file.clone()));
+            }
+            DiskOp::Sync { ticket } => {
+                let busy_until = &mut self.disk_busy_until[volume as usize];
+                *busy_until = (cx.now() + cx.rng.around(cx.costs.sync)).max(*busy_until);
+                cx.agenda.add(*busy_until, Event::Host(self.life, HostEvent::Synced(volume, *ticket)));
+            }
+        }
+        disk.write(volume, op);
+    }
+
+    fn reply(&mut self, id: SessionId, reply: Reply, cx: &mut Context) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let blobs = reply.values().iter().filter_map(|value| value.blob());
+        let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
+        let delivery = Delivery { loans: loans.collect(), reply };
+        let event = match session.client {
+            Client::Worker(_) => Event::Host(self.life, HostEvent::ToWorker(id, delivery)),
+            Client::Driver(driver) => Event::Driver(driver, DriverEvent::Heard(id, Box::new(delivery))),
+        };
+        cx.in_order(&mut session.last_reply, event);
+    }
+}

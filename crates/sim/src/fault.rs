@@ -1,0 +1,59 @@
+//! Everything that can be done to a cluster.
+
+use upwell_protocol::Duration;
+
+use crate::cluster::{Cut, Damage, Noise};
+use crate::context::{DriverId, HostId};
+
+/// Each fault ends by itself, after the time that it names.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Each of the node's workers dies with this chance.
+    CrashWorkers {
+        host: HostId,
+        percent: usize,
+    },
+    Stop {
+        hosts: Vec<HostId>,
+        how: Death,
+        damage: Option<Damage>,
+        downtime: Duration,
+    },
+    /// The nodes never return.
+    Destroy {
+        hosts: Vec<HostId>,
+        how: Death,
+    },
+    /// The node's next sync fails, and takes the unsynced writes with it.
+    FailDisk(HostId),
+    StallDisk(HostId, Duration),
+    /// Takes the copy that [`Damage::Old`] puts back.
+    BackUpDisks,
+    Freeze(Vec<HostId>, Duration),
+    JumpClock(HostId, Duration),
+    Partition(Vec<Cut>, Duration),
+    Noise(Noise, Duration),
+    ResetConnections(HostId),
+    BreakSession(DriverId),
+    KillDriver {
+        driver: DriverId,
+        noticed: bool,
+    },
+    Join(HostId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// Connections are refused, and what was written stays written.
+    Killed,
+    /// There is only silence, and only what was synced is sure to stay.
+    PowerLost,
+}
+
+impl Fault {
+    /// Nothing passes between the two sides, either way.
+    pub fn split(one: Vec<HostId>, other: Vec<HostId>, flap: Option<Duration>, span: Duration) -> Self {
+        let there = Cut { from: one.clone(), to: other.clone(), flap };
+        Fault::Partition(vec![there, Cut { from: other, to: one, flap }], span)
+    }
+}

@@ -1,0 +1,72 @@
+//! Runs seeds, and tells the story of the first that fails.
+
+use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
+
+use clap::{Parser, ValueEnum};
+use upwell_sim::{Detail, Report, run_seed, run_seeds};
+
+/// Runs simulated clusters through random faults, and checks every promise.
+#[derive(Parser)]
+struct Options {
+    /// One seed, or a range such as 0..1000.
+    #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Tell the story of each seed, whether it fails or not.
+    #[arg(long, num_args = 0..=1, default_missing_value = "sessions")]
+    trace: Option<Level>,
+    /// Defaults to one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Level {
+    /// Faults, and the lives of nodes and drivers.
+    Faults,
+    /// Also requests, replies and blobs.
+    Sessions,
+    /// Also messages between nodes, and disks.
+    Everything,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
+    match text.split_once("..") {
+        Some((start, end)) => Ok(start.parse()?..end.parse()?),
+        None => text.parse().map(|seed| seed..seed + 1),
+    }
+}
+
+/// Says whether the seed passed.
+fn tell(seed: u64, level: Level) -> bool {
+    let detail = match level {
+        Level::Faults => Detail::Faults,
+        Level::Sessions => Detail::Sessions,
+        Level::Everything => Detail::Everything,
+    };
+    let Report { verdict, simulation, .. } = run_seed(seed, detail);
+    let (trace, events, seconds) = (simulation.trace(), simulation.events(), simulation.now().0 as f64 / 1e6);
+    let requests = simulation.activity().requests;
+    print!("{}", trace.story());
+    println!("seed {seed}: {seconds} s, {events} events, {requests} requests, trace {:016x}", trace.hash());
+    verdict.inspect_err(|violation| println!("{violation}")).is_ok()
+}
+
+fn main() -> ExitCode {
+    let Options { seeds, trace, threads } = Options::parse();
+    let failures = if let Some(level) = trace {
+        seeds.filter(|seed| !tell(*seed, level)).count()
+    } else {
+        let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+        let failures = run_seeds(seeds.clone(), threads);
+        for (seed, violation) in &failures {
+            println!("seed {seed}: {}", violation.to_string().lines().next().unwrap_or_default());
+        }
+        if let Some((seed, _)) = failures.first() {
+            println!("\nThe story of seed {seed}. For more, use --seeds {seed} --trace.");
+            tell(*seed, Level::Faults);
+        }
+        println!("{} of {} seeds failed", failures.len(), seeds.count());
+        failures.len()
+    };
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

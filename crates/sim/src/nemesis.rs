@@ -1,0 +1,254 @@
+//! Chooses faults, up to the very edge of what the design promises to survive.
+//!
+//! The edge is this: a fault that destroys data strikes one machine, and only when every shard has all its copies.
+
+use upwell_protocol::{Durability, Duration, NodeId, View};
+
+use crate::cluster::{Cut, Damage, Noise};
+use crate::context::HostId;
+use crate::fault::{Death, Fault};
+use crate::oracle::{Promise, Violation};
+use crate::rng::Rng;
+use crate::setup::Setup;
+use crate::simulation::Simulation;
+
+/// No fault begins later than this after the first, so that a gone driver's refs outlast them all.
+const LONGEST_TORMENT: Duration = Duration::from_secs(15);
+const LONGEST_FAULT_MS: usize = 5_000;
+/// Nothing outside the coordinator shows whether a voter has caught up, so it is given this long to.
+const VOTER_CATCH_UP: Duration = Duration::from_millis(1_500);
+pub const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    CrashWorkers,
+    KillNode,
+    KillSeveral,
+    PowerOffMachine,
+    PowerOffEverything,
+    DamageDisk,
+    DestroyMachine,
+    FailDisk,
+    StallDisk,
+    Freeze,
+    JumpClock,
+    Isolate,
+    CutOneWay,
+    CutOneLink,
+    Flap,
+    Noise,
+    ResetConnections,
+    BreakSession,
+    KillDriver,
+}
+
+pub struct Nemesis {
+    rng: Rng,
+    /// Each run has only a few kinds of fault, so that they come often enough to meet each other.
+    kinds: Vec<Kind>,
+    /// A disk has been damaged, and the cluster has not been seen whole since.
+    is_wounded: bool,
+}
+
+impl Kind {
+    const ALL: [Kind; 19] = {
+        use Kind::*;
+        [
+            CrashWorkers,
+            KillNode,
+            KillSeveral,
+            PowerOffMachine,
+            PowerOffEverything,
+            DamageDisk,
+            DestroyMachine,
+            FailDisk,
+            StallDisk,
+            Freeze,
+            JumpClock,
+            Isolate,
+            CutOneWay,
+            CutOneLink,
+            Flap,
+            Noise,
+            ResetConnections,
+            BreakSession,
+            KillDriver,
+        ]
+    };
+
+    fn is_survivable(self, setup: &Setup) -> bool {
+        use Kind::*;
+        let is_on_disk = setup.charter.durability == Durability::Disk;
+        let has_copies = setup.charter.copies > 1;
+        match self {
+            CrashWorkers | StallDisk | BreakSession | KillDriver | ResetConnections => true,
+            KillSeveral | PowerOffEverything | FailDisk => is_on_disk,
+            DamageDisk | DestroyMachine => has_copies,
+            // Even a fault that only makes a node restart loses its shard, if that is nowhere but in its memory.
+            _ => is_on_disk || has_copies,
+        }
+    }
+
+    fn destroys_data(self, setup: &Setup) -> bool {
+        match self {
+            Kind::DamageDisk | Kind::DestroyMachine => true,
+            Kind::KillNode | Kind::PowerOffMachine => setup.charter.durability != Durability::Disk,
+            _ => false,
+        }
+    }
+}
+
+impl Nemesis {
+    pub fn draw(setup: &Setup) -> Self {
+        let mut rng = Rng::new(setup.seed, "faults");
+        let possible: Vec<_> = Kind::ALL.into_iter().filter(|kind| kind.is_survivable(setup)).collect();
+        let mut kinds: Vec<_> = (0..rng.pick(&[1, 2, 3, 5, 8])).map(|_| rng.pick(&possible)).collect();
+        kinds.extend(Some(Kind::KillNode).filter(|kind| possible.contains(kind) && rng.percent(40)));
+        Nemesis { rng, kinds, is_wounded: false }
+    }
+
+    pub fn crashes_workers(&self) -> bool {
+        self.kinds.contains(&Kind::CrashWorkers)
+    }
+
+    pub fn torment(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
+        let end = sim.now() + LONGEST_TORMENT;
+        let nodes = sim.setup.machines.len();
+        let mut latecomers = nodes - sim.setup.latecomers..nodes;
+        for _ in 0..self.rng.pick(&[1, 2, 4, 8, 16]) {
+            let kind = self.rng.pick(&self.kinds);
+            if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
+                self.let_heal(sim)?;
+            }
+            if self.kinds.contains(&Kind::DamageDisk) && self.rng.percent(50) {
+                sim.strike(Fault::BackUpDisks);
+            }
+            self.bide(sim)?;
+            if sim.now() > end {
+                break;
+            }
+            self.is_wounded |= kind.destroys_data(&sim.setup);
+            if let Some(fault) = self.invent(kind, sim) {
+                sim.strike(fault);
+            }
+            if kind == Kind::DestroyMachine {
+                // Until it is replaced, losing the other copies as well would leave the shard waiting for it for ever.
+                self.kinds.retain(|kind| !matches!(kind, Kind::DestroyMachine));
+                self.let_heal(sim)?;
+                if self.kinds.is_empty() || !voters_are_all_alive(sim) {
+                    break;
+                }
+            }
+            if self.rng.percent(40) {
+                latecomers.next().into_iter().for_each(|host| sim.strike(Fault::Join(host)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a busy moment, for the middle of a recovery, or for no particular time.
+    fn bide(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
+        if self.rng.percent(60) {
+            let requests = sim.activity().requests + self.rng.within(1..=40) as u64;
+            sim.run_until(Duration::from_secs(3), |sim| sim.activity().requests >= requests)?;
+            sim.run_for(self.rng.around(sim.setup.costs.latency + sim.setup.costs.sync) * self.rng.pick(&[0, 1, 2, 4]))
+        } else {
+            sim.run_for(self.rng.span_ms(4..=3_000))
+        }
+    }
+
+    fn let_heal(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
+        sim.run_for(sim.calm_from() - sim.now())?;
+        loop {
+            sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
+            if !sim.wait_for(VOTER_CATCH_UP, |sim| !sim.is_whole())? {
+                self.is_wounded = false;
+                return Ok(());
+            }
+        }
+    }
+
+    fn invent(&mut self, kind: Kind, sim: &Simulation) -> Option<Fault> {
+        let everyone: Vec<_> = sim.members().map(|host| host.id).collect();
+        let host = self.target(&everyone, sim);
+        let machines = &sim.setup.machines;
+        let (machine, others): (Vec<_>, Vec<_>) = everyone.iter().partition(|id| machines[**id] == machines[host]);
+        let shortest_ms = self.rng.pick(&[10, 600, 600]);
+        let span = self.rng.span_ms(shortest_ms..=LONGEST_FAULT_MS);
+        let how = self.rng.pick(&[Death::Killed, Death::PowerLost]);
+        let stop = |hosts, how, damage| Fault::Stop { hosts, how, damage, downtime: span };
+        let (side, rest): (Vec<_>, Vec<_>) = everyone.iter().partition(|id| **id == host || self.rng.percent(25));
+        Some(match kind {
+            Kind::CrashWorkers => Fault::CrashWorkers { host, percent: self.rng.pick(&[30, 100]) },
+            Kind::KillNode => stop(vec![host], Death::Killed, None),
+            Kind::KillSeveral => stop(if self.rng.percent(25) { everyone } else { side }, Death::Killed, None),
+            Kind::PowerOffMachine => stop(machine, Death::PowerLost, None),
+            Kind::PowerOffEverything => stop(everyone, Death::PowerLost, None),
+            Kind::DamageDisk => {
+                stop(machine, how, Some(self.rng.pick(&[Damage::Emptied, Damage::Old, Damage::FlippedBits])))
+            }
+            Kind::DestroyMachine => {
+                let is_spare = others.iter().any(|id| machines[*id] != machines[others[0]]);
+                is_spare.then_some(Fault::Destroy { hosts: machine, how })?
+            }
+            Kind::FailDisk => Fault::FailDisk(host),
+            Kind::StallDisk => Fault::StallDisk(host, span),
+            Kind::Freeze => Fault::Freeze(if self.rng.percent(70) { vec![host] } else { side }, span),
+            Kind::JumpClock => Fault::JumpClock(host, span / 2),
+            Kind::Isolate => Fault::split(side, rest, None, span),
+            Kind::CutOneWay => {
+                let (from, to) = if self.rng.percent(50) { (side, rest) } else { (rest, side) };
+                Fault::Partition(vec![Cut { from, to, flap: None }], span)
+            }
+            Kind::CutOneLink => Fault::split(vec![host], vec![self.rng.try_pick(&rest)?], None, span),
+            Kind::Flap => Fault::split(side, rest, Some(self.rng.span_ms(50..=1_600)), span),
+            Kind::Noise => {
+                let mut percent = || self.rng.pick(&[0, 2, 10, 40]);
+                let (loss_percent, repeat_percent, delay_percent) = (percent(), percent(), percent());
+                let delay = self.rng.span_ms(5..=3_000);
+                Fault::Noise(Noise { loss_percent, repeat_percent, delay_percent, delay }, 2 * span)
+            }
+            Kind::ResetConnections => Fault::ResetConnections(host),
+            Kind::BreakSession => Fault::BreakSession(self.rng.try_pick(&sim.living_drivers())?),
+            Kind::KillDriver => {
+                Fault::KillDriver { driver: self.rng.try_pick(&sim.living_drivers())?, noticed: self.rng.percent(50) }
+            }
+        })
+    }
+
+    /// A node that matters just now, more often than not.
+    fn target(&mut self, everyone: &[HostId], sim: &Simulation) -> HostId {
+        let status = sim.statuses().max_by_key(|status| status.view.as_ref().map(|view| view.version));
+        let (leader, view) = status.map_or((None, None), |status| (status.leader, status.view));
+        let busiest = NodeId(sim.activity().busiest as u32);
+        let candidates = match (self.rng.below(8), view) {
+            (0, _) => Vec::from_iter(leader),
+            (1, Some(view)) => view.schedulers,
+            (2, Some(view)) => hosts_of_displaced_shards(&view),
+            (3, Some(view)) => view
+                .shards
+                .get(&busiest.shard())
+                .iter()
+                .flat_map(|shard| &shard.backups)
+                .map(|peer| peer.node)
+                .collect(),
+            (4..=6, _) => vec![busiest],
+            _ => Vec::new(),
+        };
+        let chosen = self.rng.try_pick(&candidates).map(|node| node.0 as HostId);
+        chosen.filter(|host| everyone.contains(host)).unwrap_or_else(|| self.rng.pick(everyone))
+    }
+}
+
+fn hosts_of_displaced_shards(view: &View) -> Vec<NodeId> {
+    view.shards
+        .keys()
+        .filter_map(|shard| view.primary(*shard).map(|peer| peer.node).filter(|node| *node != shard.home()))
+        .collect()
+}
+
+fn voters_are_all_alive(sim: &Simulation) -> bool {
+    sim.statuses()
+        .filter_map(|status| status.view)
+        .all(|view| view.voters.iter().all(|voter| view.living(*voter).is_some()))
+}

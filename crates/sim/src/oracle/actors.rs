@@ -1,0 +1,125 @@
+//! What each actor must have applied, and who has each name.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, Kind, Map, Set, Spec, TaskId};
+
+use super::{Origin, Promise, Violation};
+
+/// One call in an actor's past, and the state that it left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    pub token: u64,
+    pub state: u64,
+}
+
+#[derive(Default)]
+pub struct Actors {
+    /// The past of the furthest reply that has been shown. Every other reply must lie along it.
+    acknowledged: Map<ActorId, Vec<Applied>>,
+    /// The tokens of the saved calls that each step has made to each actor, over all of its attempts.
+    saved_calls: Map<(TaskId, ActorId), Vec<u64>>,
+    /// Those that there were when each call was made. A fork's calls queue behind them.
+    behind: Map<TaskId, Vec<u64>>,
+    /// Someone has tried to end these.
+    doomed: Set<ActorId>,
+    claims: BTreeMap<ActorId, String>,
+    winners: Map<String, Vec<ActorId>>,
+    /// The actors that were known to have won the name when each lookup was made.
+    lookups: Map<TaskId, Vec<ActorId>>,
+}
+
+impl Actors {
+    pub fn submitted(&mut self, spec: &Spec, step: Option<TaskId>) {
+        match &spec.kind {
+            Kind::Call(actor) => {
+                let earlier = step.and_then(|step| self.saved_calls.get(&(step, *actor)));
+                self.behind.extend(earlier.map(|tokens| (spec.id, tokens.clone())));
+            }
+            Kind::Actor(_, options) => self.claims.extend(options.name.clone().map(|name| (spec.id.actor(), name.key))),
+            Kind::Kill { actor, restart: false } => self.doom(*actor),
+            Kind::Lookup(name) => self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone()))),
+            Kind::Task(_) | Kind::Kill { .. } => {}
+        }
+    }
+
+    pub fn saved(&mut self, spec: &Spec, origin: &Origin) {
+        if let (Kind::Call(actor), Some(step)) = (&spec.kind, origin.step) {
+            self.saved_calls.entry((step, *actor)).or_default().push(origin.token);
+        }
+    }
+
+    pub fn applying(&self, call: TaskId, token: u64, follows: Option<u64>, past: &[Applied]) -> Result<(), Violation> {
+        let has = |token: u64| past.iter().any(|applied| applied.token == token);
+        if has(token) {
+            return Promise::ActorCalls.broken(format!("{call:?} is applied to a state that has it already"));
+        }
+        let mut earlier = follows.iter().chain(self.behind.get(&call).into_iter().flatten());
+        if earlier.any(|earlier| *earlier != token && !has(*earlier)) {
+            return Promise::ActorCalls.broken(format!("{call:?} is applied before an earlier call of its caller"));
+        }
+        Ok(())
+    }
+
+    pub fn acknowledge(&mut self, actor: ActorId, past: &[Applied]) -> Result<(), Violation> {
+        let known = self.acknowledged.entry(actor).or_default();
+        if let Some(index) = known.iter().zip(past).position(|(known, new)| known != new) {
+            let (known, new) = (known[index], past[index]);
+            return Promise::ActorCalls.broken(format!("call {index} of {actor:?} was {known:?}, and is now {new:?}"));
+        }
+        known.extend(past.iter().skip(known.len()));
+        Ok(())
+    }
+
+    pub fn acknowledged_calls(&self) -> usize {
+        self.acknowledged.values().map(Vec::len).sum()
+    }
+
+    pub fn doom(&mut self, actor: ActorId) {
+        self.doomed.insert(actor);
+    }
+
+    pub fn is_doomed(&self, actor: ActorId) -> bool {
+        self.doomed.contains(&actor) || self.claims.get(&actor).is_some_and(|name| self.has_lost(actor, name))
+    }
+
+    /// Whether an actor may have failed to get its name.
+    fn has_lost(&self, actor: ActorId, name: &str) -> bool {
+        self.has_rival(actor, name) && !self.winners.get(name).is_some_and(|winners| winners.contains(&actor))
+    }
+
+    pub fn has_rival(&self, actor: ActorId, name: &str) -> bool {
+        self.claims.iter().any(|(rival, claimed)| *rival != actor && claimed == name)
+    }
+
+    pub fn won_name(&mut self, actor: ActorId) -> Result<(), Violation> {
+        let Some(name) = self.claims.get(&actor) else { return Ok(()) };
+        let winners = self.winners.entry(name.clone()).or_default();
+        if !winners.contains(&actor) {
+            winners.push(actor);
+        }
+        match winners.iter().filter(|winner| !self.doomed.contains(winner)).count() {
+            0 | 1 => Ok(()),
+            _ => Promise::Names.broken(format!("{winners:?} all have the name {name:?}")),
+        }
+    }
+
+    pub fn found(&mut self, name: &str, actor: Option<ActorId>) -> Result<(), Violation> {
+        match actor.filter(|actor| self.claims.get(actor).is_some_and(|claimed| claimed == name)) {
+            Some(actor) => self.won_name(actor),
+            None => Promise::Names.broken(format!("a lookup of {name:?} found {actor:?}, which never claimed it")),
+        }
+    }
+
+    pub fn may_find_nothing(&self, lookup: TaskId) -> bool {
+        self.lookups.get(&lookup).into_iter().flatten().all(|winner| self.doomed.contains(winner))
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        let mut names: Vec<_> = self.claims.values().cloned().collect();
+        names.sort();
+        names.dedup();
+        names
+    }
+}

@@ -1,0 +1,88 @@
+//! Every submission and put that was ever proposed, and what each attempt at it made.
+
+use upwell_protocol::{Digest, Kind, Map, ObjectId, Spec, TaskId};
+
+use super::{Applied, Promise, Violation};
+use crate::workload::{FunctionId, Outcome};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// The step that proposed it, or `None` for a driver.
+    pub step: Option<TaskId>,
+    pub digest: Digest,
+    pub token: u64,
+    pub function: Option<FunctionId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub object: ObjectId,
+    pub outcome: Outcome,
+}
+
+/// What one attempt made, and from what.
+#[derive(Clone, Debug)]
+pub struct Product {
+    pub outcomes: Vec<Outcome>,
+    pub readings: Vec<Reading>,
+    /// For a call: all that its actor had applied when it replied.
+    pub applied: Vec<Applied>,
+}
+
+pub struct Entry {
+    /// `None` for a put.
+    pub spec: Option<Spec>,
+    pub origin: Origin,
+    pub products: Vec<Product>,
+    is_saved: bool,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    entries: Map<TaskId, Entry>,
+    saved_by_token: Map<u64, TaskId>,
+}
+
+impl Entry {
+    pub fn new(spec: Option<Spec>, origin: Origin) -> Self {
+        Entry { spec, origin, products: Vec::new(), is_saved: false }
+    }
+}
+
+impl Ledger {
+    pub fn enter(&mut self, id: TaskId, entry: Entry) {
+        self.entries.insert(id, entry);
+    }
+
+    pub fn get(&self, id: TaskId) -> Option<&Entry> {
+        self.entries.get(&id)
+    }
+
+    pub fn kind(&self, id: TaskId) -> Option<&Kind> {
+        Some(&self.get(id)?.spec.as_ref()?.kind)
+    }
+
+    /// A step that runs again must find what it has already submitted.
+    pub fn saved(&mut self, id: TaskId) -> Result<(), Violation> {
+        let Some(entry) = self.entries.get_mut(&id) else { return Ok(()) };
+        entry.is_saved = true;
+        match *self.saved_by_token.entry(entry.origin.token).or_insert(id) {
+            first if first == id => Ok(()),
+            first => Promise::OneValue.broken(format!("one submission was saved twice, as {first:?} and as {id:?}")),
+        }
+    }
+
+    pub fn finished(&mut self, id: TaskId, product: Product) {
+        self.entries.entry(id).and_modify(|entry| entry.products.push(product));
+    }
+
+    /// The latest attempt that made what was read.
+    pub fn product(&self, Reading { object, outcome }: &Reading) -> Option<&Product> {
+        let products = &self.get(object.task)?.products;
+        products.iter().rfind(|product| product.outcomes.get(object.index as usize) == Some(outcome))
+    }
+
+    pub fn saved_but_unfinished(&self) -> impl Iterator<Item = &Spec> {
+        self.entries.values().filter(|entry| entry.is_saved && entry.products.is_empty()).flat_map(|entry| &entry.spec)
+    }
+}

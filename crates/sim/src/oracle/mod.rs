@@ -1,0 +1,258 @@
+//! The judge. It hears all that clients send and get, knows nothing of the engine's insides, and keeps the first
+//! promise that it sees broken.
+//!
+//! A value is *shown* when a driver or an undeclared step reads it. A declared step only *glimpses* values, since
+//! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is.
+
+mod actors;
+mod ledger;
+mod violation;
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use upwell_protocol::session::Run;
+use upwell_protocol::{ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, Spec, TaskId, Time};
+
+pub use actors::Applied;
+pub use ledger::{Origin, Product, Reading};
+pub use violation::{Promise, Violation};
+
+use crate::context::HostId;
+use crate::workload::{Datum, FunctionId, Library, Outcome};
+use actors::Actors;
+use ledger::{Entry, Ledger};
+
+pub struct Oracle {
+    library: Rc<Library>,
+    ledger: Ledger,
+    actors: Actors,
+    callers: Set<CallerId>,
+    shown: Map<ObjectId, Outcome>,
+    /// IDs that another driver may read, and when each was written down.
+    written_down: BTreeMap<ObjectId, Time>,
+    /// IDs that nothing is known to hold.
+    may_expire: Set<ObjectId>,
+    /// A function has been caught making a false claim to be deterministic.
+    has_liar: bool,
+    /// The host of each start of each function.
+    starts: Map<usize, Vec<HostId>>,
+    failures_shown: Vec<Failure>,
+    violation: Option<Violation>,
+}
+
+impl Oracle {
+    pub(crate) fn new(library: Rc<Library>) -> Self {
+        let (ledger, actors, callers, shown, written_down, may_expire) = Default::default();
+        let (has_liar, starts, failures_shown, violation) = Default::default();
+        Oracle {
+            library,
+            ledger,
+            actors,
+            callers,
+            shown,
+            written_down,
+            may_expire,
+            has_liar,
+            starts,
+            failures_shown,
+            violation,
+        }
+    }
+
+    pub fn starts_of(&self, function: FunctionId) -> &[HostId] {
+        self.starts.get(&function.0).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn failures_shown(&self) -> &[Failure] {
+        &self.failures_shown
+    }
+
+    pub fn values_shown(&self) -> usize {
+        self.shown.len()
+    }
+
+    /// How many calls all actors are known to have applied.
+    pub fn acknowledged_calls(&self) -> usize {
+        self.actors.acknowledged_calls()
+    }
+
+    pub(crate) fn violation(&self) -> Option<&Violation> {
+        self.violation.as_ref()
+    }
+
+    pub(crate) fn flag(&mut self, promise: Promise, evidence: String) {
+        self.violation.get_or_insert(Violation { promise, evidence });
+    }
+
+    fn judge(&mut self, verdict: Result<(), Violation>) {
+        self.violation = self.violation.take().or(verdict.err());
+    }
+
+    pub(crate) fn admitted(&mut self, caller: CallerId) {
+        if !self.callers.insert(caller) {
+            self.flag(Promise::OneValue, format!("two processes were named {caller:?}"));
+        }
+    }
+
+    pub(crate) fn put(&mut self, id: TaskId, step: Option<TaskId>, digest: Digest, datum: Datum) {
+        let mut entry = Entry::new(None, Origin { step, digest, token: datum.number, function: None });
+        entry.products.push(Product { outcomes: vec![Ok(datum)], readings: Vec::new(), applied: Vec::new() });
+        self.ledger.enter(id, entry);
+    }
+
+    pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
+        self.actors.submitted(&spec, origin.step);
+        self.ledger.enter(spec.id, Entry::new(Some(spec), origin));
+    }
+
+    pub(crate) fn saved(&mut self, id: TaskId) {
+        let verdict = self.ledger.saved(id);
+        self.judge(verdict);
+        if let Some(Entry { spec: Some(spec), origin, .. }) = self.ledger.get(id) {
+            self.actors.saved(spec, origin);
+        }
+    }
+
+    /// A replaying step proposed one ID, and was told to use `given`.
+    pub(crate) fn identified(&mut self, proposed: TaskId, given: TaskId, by_declared_step: bool) {
+        let question = |id| self.ledger.get(id).map(|entry| (entry.origin.step, entry.origin.digest));
+        if question(proposed) != question(given) {
+            self.flag(Promise::OneValue, format!("{proposed:?} was given the ID of another question, {given:?}"));
+        } else if !by_declared_step {
+            self.saved(given);
+        }
+    }
+
+    pub(crate) fn started(&mut self, run: &Run, host: HostId) {
+        let spec = &run.spec;
+        let same = |asked: &Spec| (&asked.args, &asked.needs, &asked.refs) == (&spec.args, &spec.needs, &spec.refs);
+        let Some(entry) = self.ledger.get(spec.id).filter(|entry| entry.spec.as_ref().is_some_and(same)) else {
+            return self.flag(Promise::Contract, format!("nobody submitted {spec:?}"));
+        };
+        if let Some(function) = entry.origin.function {
+            self.has_liar |= self.library[function].lies() && !entry.products.is_empty();
+            self.starts.entry(function.0).or_default().push(host);
+        }
+        if run.implied && !spec.deterministic {
+            self.flag(Promise::Contract, format!("{:?} is undeclared, but was run as implied", spec.id));
+        }
+    }
+
+    /// An actor whose state has `applied` in it is about to apply `call`.
+    pub(crate) fn applying(&mut self, call: TaskId, follows: Option<u64>, applied: &[Applied]) {
+        if let Some(entry) = self.ledger.get(call) {
+            self.judge(self.actors.applying(call, entry.origin.token, follows, applied));
+        }
+    }
+
+    pub(crate) fn finished(&mut self, id: TaskId, product: Product) {
+        self.ledger.finished(id, product);
+    }
+
+    pub(crate) fn doom(&mut self, actor: ActorId) {
+        self.actors.doom(actor);
+    }
+
+    pub(crate) fn is_doomed(&self, actor: ActorId) -> bool {
+        self.actors.is_doomed(actor)
+    }
+
+    /// Kills, lookups and claims of names have results that no program made.
+    pub(crate) fn is_answered_by_engine(&self, object: ObjectId) -> bool {
+        matches!(self.ledger.kind(object.task), Some(Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_)))
+    }
+
+    /// Whatever is read must be what that very submission made, or an error that it has earned.
+    pub(crate) fn glimpsed(&mut self, reading: &Reading) {
+        let Reading { object, outcome } = reading;
+        match outcome {
+            _ if self.ledger.product(reading).is_some() => {}
+            Ok(_) if self.is_answered_by_engine(*object) => {}
+            Ok(datum) => self.flag(Promise::OneValue, format!("{object:?} read as {datum:?}, which it never made")),
+            Err(failure) if self.is_earned(*object, failure) => {}
+            Err(Failure::Expired) => self.flag(Promise::HeldValues, format!("{object:?} expired while it was held")),
+            Err(failure) => self.flag(Promise::Completion, format!("{object:?} failed for no reason: {failure:?}")),
+        }
+    }
+
+    fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
+        match (failure, self.ledger.kind(object.task)) {
+            (Failure::Expired, _) => self.may_expire.contains(&object),
+            (Failure::Diverged { .. }, _) => self.has_liar,
+            (Failure::WorkerCrashed { .. }, _) => self.crashes(object.task),
+            (Failure::Unschedulable { .. }, Some(kind)) => has_hard_affinity(kind),
+            (Failure::ActorDied { .. }, Some(Kind::Call(actor))) => self.actors.is_doomed(*actor),
+            (Failure::NameTaken(name), Some(Kind::Actor(..))) => self.actors.has_rival(object.task.actor(), name),
+            (Failure::NameUnknown(_), Some(Kind::Lookup(_))) => self.actors.may_find_nothing(object.task),
+            _ => false,
+        }
+    }
+
+    fn crashes(&self, id: TaskId) -> bool {
+        self.ledger.get(id).and_then(|entry| entry.origin.function).is_some_and(|id| self.library[id].crashes())
+    }
+
+    pub(crate) fn shown(&mut self, reading: &Reading) {
+        self.glimpsed(reading);
+        let mut readings = vec![reading.clone()];
+        while let Some(reading) = readings.pop() {
+            let Reading { object, outcome } = &reading;
+            self.failures_shown.extend(outcome.clone().err());
+            // Neither stands in for a value, and both were judged when they were glimpsed.
+            if matches!(outcome, Err(Failure::Expired | Failure::Diverged { .. })) {
+                continue;
+            }
+            if let Some(before) = self.shown.get(object) {
+                if before != outcome {
+                    self.flag(Promise::OneValue, format!("{object:?} read as {before:?}, and then as {outcome:?}"));
+                }
+                continue;
+            }
+            self.shown.insert(*object, outcome.clone());
+            let product = self.ledger.product(&reading);
+            readings.extend(product.iter().flat_map(|product| product.readings.clone()));
+            let verdict = match (self.ledger.kind(object.task), product, outcome) {
+                (Some(Kind::Call(actor)), Some(product), _) => self.actors.acknowledge(*actor, &product.applied),
+                (Some(Kind::Actor(..)), _, Ok(_)) => self.actors.won_name(object.task.actor()),
+                (Some(Kind::Lookup(name)), _, Ok(datum)) => self.actors.found(name, datum.inner),
+                _ => Ok(()),
+            };
+            self.judge(verdict);
+        }
+    }
+
+    /// Unless it is `held`, the ID comes from a submission whose outcome its caller never learnt.
+    pub(crate) fn write_down(&mut self, object: ObjectId, held: bool, now: Time) {
+        if held {
+            self.may_expire.remove(&object);
+        } else if !self.written_down.contains_key(&object) {
+            self.may_expire.insert(object);
+        }
+        self.written_down.entry(object).or_insert(now);
+    }
+
+    pub(crate) fn written_down_since(&self, time: Time) -> Vec<ObjectId> {
+        self.written_down.iter().filter(|(_, at)| **at >= time).map(|(object, _)| *object).collect()
+    }
+
+    pub(crate) fn retention_passed(&mut self) {
+        self.may_expire.extend(self.written_down.keys());
+    }
+
+    pub(crate) fn names(&self) -> Vec<String> {
+        self.actors.names()
+    }
+
+    /// Saved tasks and calls that have not run to their end, and have no excuse.
+    pub(crate) fn outstanding(&self) -> impl Iterator<Item = &Spec> {
+        self.ledger.saved_but_unfinished().filter(|spec| match &spec.kind {
+            Kind::Task(_) => !has_hard_affinity(&spec.kind) && !self.crashes(spec.id),
+            Kind::Call(actor) => !self.actors.is_doomed(*actor),
+            Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_) => false,
+        })
+    }
+}
+
+fn has_hard_affinity(kind: &Kind) -> bool {
+    matches!(kind, Kind::Task(demand) if matches!(demand.placement, Placement::Node { soft: false, .. }))
+}

@@ -1,0 +1,38 @@
+//! The ways in which a run can fail.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Promise {
+    #[error("P1, a saved submission gets its result")]
+    Completion,
+    #[error("P2, every read gives the same value")]
+    OneValue,
+    #[error("P3, an actor applies each call once and in order")]
+    ActorCalls,
+    #[error("P4, no submission is silently dropped")]
+    NeverDropped,
+    #[error("a name has one living actor")]
+    Names,
+    #[error("nothing is collected while it is held")]
+    HeldValues,
+    #[error("all is collected in the end")]
+    Collection,
+    #[error("the cluster recovers")]
+    Recovery,
+    #[error("a node keeps its contracts with its runtime and its clients")]
+    Contract,
+    #[error("nothing panics")]
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("broken: {promise}: {evidence}")]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+impl Promise {
+    pub(crate) fn broken(self, evidence: String) -> Result<(), Violation> {
+        Err(Violation { promise: self, evidence })
+    }
+}

@@ -1,0 +1,63 @@
+//! One seed from start to end, and many seeds at once.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Mutex, atomic::AtomicU64, atomic::Ordering};
+use std::{ops::Range, thread};
+
+use crate::audit::audit;
+use crate::nemesis::{Nemesis, RECOVERY_LIMIT};
+use crate::oracle::{Promise, Violation};
+use crate::rng::Rng;
+use crate::setup::Setup;
+use crate::simulation::Simulation;
+use crate::trace::Detail;
+use crate::workload::Workload;
+
+pub struct Report {
+    pub seed: u64,
+    pub verdict: Result<(), Violation>,
+    /// As the run left it.
+    pub simulation: Simulation,
+}
+
+/// Draws a cluster, a workload and faults from the seed, and judges what happens.
+pub fn run_seed(seed: u64, detail: Detail) -> Report {
+    let setup = Setup::draw(seed);
+    let (nodes, mut nemesis) = (setup.machines.len(), Nemesis::draw(&setup));
+    let Workload { library, scripts } = Workload::draw(seed, nodes, nemesis.crashes_workers());
+    let mut simulation = Simulation::new(setup, library, detail);
+    let verdict = catching_panics(|| {
+        let (sim, mut rng) = (&mut simulation, Rng::new(seed, "drivers"));
+        sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
+        for script in scripts {
+            sim.start_driver(script, rng.below(nodes));
+        }
+        nemesis.torment(sim)?;
+        audit(sim)
+    });
+    Report { seed, verdict, simulation }
+}
+
+fn catching_panics(run: impl FnOnce() -> Result<(), Violation>) -> Result<(), Violation> {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Promise::NoPanic.broken(message.unwrap_or("no message").to_owned())
+    })
+}
+
+/// The seeds that fail, in order.
+pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Vec<(u64, Violation)> {
+    let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(Vec::new()));
+    let work = || {
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|seed| *seed < seeds.end)
+        {
+            if let Err(violation) = run_seed(seed, Detail::Nothing).verdict {
+                failures.lock().expect("nothing panics with the lock").push((seed, violation));
+            }
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut failures = failures.into_inner().expect("nothing panics with the lock");
+    failures.sort_by_key(|(seed, _)| *seed);
+    failures
+}

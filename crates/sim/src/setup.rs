@@ -1,0 +1,75 @@
+//! The cluster that a run starts with, and what things cost in it.
+
+use upwell_protocol::{Charter, Durability, Duration};
+
+use crate::rng::Rng;
+
+/// Longer than the faults, the clock jumps and the recovery of any run together.
+const RETENTION_S: u32 = 90;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub charter: Charter,
+    /// The machine of each node. Node 0 founds the cluster.
+    pub machines: Vec<usize>,
+    /// How many of the last nodes stay off until they are told to join.
+    pub latecomers: usize,
+    pub cpus_per_node: u32,
+    pub costs: Costs,
+}
+
+/// Typical times. Each use is drawn from around them.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// One way, between nodes.
+    pub latency: Duration,
+    pub bandwidth_bytes_per_us: u64,
+    /// One way, between a node and a client.
+    pub session_latency: Duration,
+    pub sync: Duration,
+    /// From an input to the poll that follows it. Inputs that arrive meanwhile share that poll.
+    pub turn: Duration,
+    pub worker_start: Duration,
+}
+
+impl Setup {
+    /// One node on each of `machines` machines, with three copies on disk.
+    pub fn plain(seed: u64, machines: usize) -> Self {
+        let mut rng = Rng::new(seed, "costs");
+        let mut micros = |choices: &[u64]| Duration::from_micros(rng.pick(choices));
+        Setup {
+            seed,
+            charter: Charter { durability: Durability::Disk, copies: 3, retention_s: RETENTION_S },
+            machines: (0..machines).collect(),
+            latecomers: 0,
+            cpus_per_node: 2,
+            costs: Costs {
+                latency: micros(&[50, 500, 2_000, 8_000]),
+                bandwidth_bytes_per_us: 200,
+                session_latency: micros(&[20, 200, 1_000]),
+                sync: micros(&[100, 1_000, 10_000]),
+                turn: micros(&[5, 50, 500]),
+                worker_start: micros(&[1_000, 30_000, 200_000]),
+            },
+        }
+    }
+
+    pub fn draw(seed: u64) -> Self {
+        let mut rng = Rng::new(seed, "setup");
+        let machines = rng.pick(&[1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6]);
+        let mut setup = Setup::plain(seed, machines);
+        if rng.percent(30) {
+            setup.machines.extend((0..rng.within(1..=2)).map(|_| rng.below(machines)));
+        }
+        if machines == 1 {
+            setup.charter.copies = 1;
+            setup.charter.durability = rng.pick(&[Durability::Disk, Durability::Disk, Durability::None]);
+        } else if rng.percent(12) {
+            setup.charter.durability = Durability::Memory;
+        }
+        setup.latecomers = usize::from(setup.machines.len() > 3 && rng.percent(15));
+        setup.cpus_per_node = rng.pick(&[2, 2, 4]);
+        setup
+    }
+}

@@ -1,0 +1,260 @@
+//! A whole cluster with its clients, which can be run forward and struck with faults.
+
+use std::{collections::BTreeSet, fmt::Write, rc::Rc};
+
+use upwell_protocol::{Duration, Peer, Status, Time, View};
+
+use crate::client::Driver;
+use crate::cluster::Host;
+use crate::context::{Activity, Context, DriverId, Event, HostId};
+use crate::fault::{Death, Fault};
+use crate::oracle::{Oracle, Promise, Violation};
+use crate::setup::Setup;
+use crate::trace::{Detail, Trace};
+use crate::workload::{Function, FunctionId, Library};
+
+/// How often a condition that is costly to check is checked.
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A run that needs more events than this for each node has a storm in it.
+const MAX_EVENTS_PER_NODE: u64 = 2_000_000;
+const MAX_SPECS_LISTED: usize = 8;
+
+pub struct Simulation {
+    pub setup: Setup,
+    hosts: Vec<Host>,
+    drivers: Vec<Driver>,
+    cx: Context,
+    events: u64,
+    /// When the last of the faults so far ends.
+    calm_from: Time,
+    clock_jumps: Duration,
+}
+
+impl Simulation {
+    pub fn new(setup: Setup, library: Library, detail: Detail) -> Self {
+        let mut cx = Context::new(&setup, library, detail);
+        cx.tell(Detail::Faults, format_args!("{setup:?}"));
+        let hosts: Vec<_> = (0..setup.machines.len()).map(|id| Host::new(id, &setup)).collect();
+        hosts.iter().for_each(|host| cx.after_about(Duration::from_millis(50), Event::Boot(host.id)));
+        let (drivers, events, calm_from, clock_jumps) = Default::default();
+        Simulation { setup, hosts, drivers, cx, events, calm_from, clock_jumps }
+    }
+
+    pub fn now(&self) -> Time {
+        self.cx.now()
+    }
+
+    pub fn calm_from(&self) -> Time {
+        self.calm_from
+    }
+
+    /// The sum of every jump of every clock.
+    pub fn clock_jumps(&self) -> Duration {
+        self.clock_jumps
+    }
+
+    pub fn events(&self) -> u64 {
+        self.events
+    }
+
+    pub fn activity(&self) -> Activity {
+        self.cx.activity
+    }
+
+    pub fn oracle(&self) -> &Oracle {
+        &self.cx.oracle
+    }
+
+    pub(crate) fn oracle_mut(&mut self) -> &mut Oracle {
+        &mut self.cx.oracle
+    }
+
+    pub fn trace(&self) -> &Trace {
+        &self.cx.trace
+    }
+
+    pub fn note(&mut self, what: &str) {
+        self.cx.tell(Detail::Faults, format_args!("{what}"));
+    }
+
+    /// The nodes that are part of the cluster, whether they are up or not.
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| !host.absent)
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.members().filter_map(Host::status)
+    }
+
+    pub fn living_drivers(&self) -> Vec<DriverId> {
+        (0..self.drivers.len()).filter(|driver| !self.drivers[*driver].is_gone).collect()
+    }
+
+    pub fn add_script(&mut self, script: Function) -> FunctionId {
+        Rc::make_mut(&mut self.cx.library).add(script)
+    }
+
+    pub fn start_driver(&mut self, script: FunctionId, host: HostId) -> DriverId {
+        self.drivers.push(Driver::start(self.drivers.len(), script, host, self.hosts.len(), &mut self.cx));
+        self.drivers.len() - 1
+    }
+
+    /// Runs until `done`, which is checked after each event, or for `span`. Says whether it was the former.
+    pub fn run_until(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> Result<bool, Violation> {
+        let limit = self.now() + span;
+        while !done(self) {
+            let Some(event) = self.cx.agenda.next(limit) else { return Ok(false) };
+            self.dispatch(event);
+            if let Some(violation) = self.cx.oracle.violation() {
+                return Err(violation.clone());
+            }
+            if self.events > MAX_EVENTS_PER_NODE * self.hosts.len() as u64 {
+                Promise::Recovery.broken(format!("there is no end to the events{}", self.describe()))?;
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Like [`Self::run_until`], but checks only now and then.
+    pub fn wait_for(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> Result<bool, Violation> {
+        let limit = self.now() + span;
+        while !done(self) {
+            if self.now() >= limit {
+                return Ok(false);
+            }
+            self.run_for(CHECK_INTERVAL)?;
+        }
+        Ok(true)
+    }
+
+    /// `promise` is broken unless `done` comes true within `span`.
+    pub fn require(&mut self, promise: Promise, span: Duration, done: impl Fn(&Self) -> bool) -> Result<(), Violation> {
+        if self.wait_for(span, done)? { Ok(()) } else { promise.broken(format!("after {span:?}{}", self.describe())) }
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        let cx = &mut self.cx;
+        self.events += 1;
+        cx.trace.absorb(cx.agenda.now().0);
+        match event {
+            Event::Boot(host) => self.hosts[host].boot(cx),
+            Event::Packet(packet) => self.hosts[packet.to].receive(packet, cx),
+            Event::Dial { host, driver, resume } => self.hosts[host].answer(driver, resume, cx),
+            Event::Host(life, event) => self.hosts[life.host].handle(life, event, cx),
+            Event::Driver(driver, event) => self.drivers[driver].handle(event, cx),
+        }
+    }
+
+    pub fn strike(&mut self, fault: Fault) {
+        let (now, cx) = (self.now(), &mut self.cx);
+        cx.tell(Detail::Faults, format_args!("FAULT {fault:?}"));
+        let mut lasting = |span: Duration| {
+            self.calm_from = self.calm_from.max(now + span);
+            now + span
+        };
+        let stop = |host: &mut Host, how, cx: &mut Context| match how {
+            Death::Killed => host.kill(cx),
+            Death::PowerLost => host.power_off(cx),
+        };
+        match fault {
+            Fault::CrashWorkers { host, percent } => {
+                for worker in self.hosts[host].process.iter_mut().flat_map(|process| process.workers()) {
+                    if cx.rng.percent(percent) {
+                        worker.crash(cx);
+                    }
+                }
+            }
+            Fault::Stop { hosts, how, damage, downtime } => {
+                for id in hosts {
+                    stop(&mut self.hosts[id], how, cx);
+                    damage.into_iter().for_each(|damage| self.hosts[id].damage_disk(damage, cx));
+                    let downtime = cx.rng.around(downtime);
+                    cx.agenda.add(lasting(downtime), Event::Boot(id));
+                }
+            }
+            Fault::Destroy { hosts, how } => {
+                for id in hosts {
+                    stop(&mut self.hosts[id], how, cx);
+                    self.hosts[id].absent = true;
+                }
+            }
+            Fault::FailDisk(host) => self.hosts[host].process.iter_mut().for_each(|process| process.fail_disk()),
+            Fault::StallDisk(host, span) => {
+                self.hosts[host].process.iter_mut().for_each(|process| process.stall_disk(lasting(span)));
+            }
+            Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),
+            Fault::Freeze(hosts, span) => hosts.into_iter().for_each(|id| self.hosts[id].freeze(lasting(span), cx)),
+            Fault::JumpClock(host, by) => {
+                self.clock_jumps += by;
+                self.hosts[host].process.iter_mut().for_each(|process| process.jump_clock(by, cx));
+            }
+            Fault::Partition(cuts, span) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, lasting(span))),
+            Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),
+            Fault::ResetConnections(host) => self.hosts[host].reset_connections(cx),
+            Fault::BreakSession(driver) => self.drivers[driver].drop_session(cx),
+            Fault::KillDriver { driver, noticed } => self.drivers[driver].leave(noticed, cx),
+            Fault::Join(host) => {
+                self.hosts[host].absent = false;
+                self.hosts[host].boot(cx);
+            }
+        }
+    }
+
+    /// A worker holds its code for as long as it lives, so nothing is fully collected until the idle ones are gone.
+    pub fn end_idle_workers(&mut self) {
+        let workers = self.hosts.iter_mut().flat_map(|host| &mut host.process).flat_map(|process| process.workers());
+        workers.filter(|worker| worker.is_idle()).for_each(|worker| worker.crash(&mut self.cx));
+    }
+
+    pub fn jump_all_clocks(&mut self, by: Duration) {
+        self.clock_jumps += by;
+        self.hosts
+            .iter_mut()
+            .flat_map(|host| &mut host.process)
+            .for_each(|process| process.jump_clock(by, &mut self.cx));
+    }
+
+    /// Every node is up and ready, and agrees that each shard has all the copies that there are machines for.
+    pub fn is_whole(&self) -> bool {
+        let peers: BTreeSet<Peer> = self.members().flat_map(|host| &host.process).map(|process| process.peer).collect();
+        let machines: BTreeSet<usize> = self.members().map(|host| host.machine).collect();
+        let copies = machines.len().min(self.setup.charter.copies.into());
+        let is_full = |view: &View| {
+            view.shards.values().all(|shard| {
+                let proven = shard.primary.iter().chain(&shard.backups);
+                shard.primary.is_some() && proven.filter(|peer| peers.contains(peer)).count() >= copies
+            })
+        };
+        self.members().all(|host| {
+            host.status().is_some_and(|status| {
+                status.ready && status.leader.is_some() && status.view.as_ref().is_some_and(is_full)
+            })
+        })
+    }
+
+    /// What everything is doing, for the story of a run that is stuck.
+    pub fn describe(&self) -> String {
+        let mut lines: Vec<_> = self.drivers.iter().filter(|driver| !driver.is_gone).map(Driver::describe).collect();
+        let outstanding = self.cx.oracle.outstanding().take(MAX_SPECS_LISTED);
+        lines.extend(
+            outstanding.map(|spec| format!("unfinished: {:?} {:?} needs {:?}", spec.id, spec.kind, spec.needs)),
+        );
+        lines.extend(self.members().flat_map(Host::describe));
+        let view = self.statuses().filter_map(|status| status.view).max_by_key(|view| view.version);
+        for (shard, config) in view.iter().flat_map(|view| &view.shards) {
+            let nodes = |peers: &[Peer]| peers.iter().map(|peer| peer.node.0).collect::<Vec<_>>();
+            let (primary, backups, learners) = (config.primary.as_slice(), &config.backups, &config.learners);
+            let (primary, backups, learners) = (nodes(primary), nodes(backups), nodes(learners));
+            let (epoch, last_proven) = (config.epoch, &config.last_proven);
+            lines.push(format!("{shard:?} {epoch:?} on {primary:?} {backups:?} {learners:?}, {last_proven:?}"));
+        }
+        lines.iter().fold(String::new(), |mut text, line| {
+            write!(text, "\n  {line}").expect("a string has room");
+            text
+        })
+    }
+}

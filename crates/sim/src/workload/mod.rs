@@ -1,0 +1,10 @@
+//! The programs that simulated drivers and workers run.
+
+mod datum;
+mod generator;
+mod program;
+pub mod scenes;
+
+pub use datum::{Arguments, BLOB_BYTES, Datum, Outcome, digest_of};
+pub use generator::Workload;
+pub use program::*;

@@ -1,0 +1,145 @@
+//! A tiny language that can say all that a user's program can say to the engine.
+//!
+//! A running function has one number, into which it mixes all that it learns, and a row of slots for refs and handles.
+//! Its submissions and its result depend on that number, so a difference anywhere shows in everything downstream.
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{Duration, ObjectId, Placement};
+
+/// A task's first slots are the refs nested in its arguments. A method's are those that its constructor was given,
+/// and then the one that it last kept. An instruction that names an empty slot does nothing, and fills none.
+pub type Slot = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionId(pub usize);
+
+/// A task, a constructor, a method or a driver's script.
+#[derive(Clone, Debug, Default)]
+pub struct Function {
+    pub body: Vec<Instruction>,
+    /// Claims to be deterministic. The claim is false if the body has [`Instruction::Unseeded`].
+    pub declared: bool,
+    /// Its results are blobs. For a constructor, its checkpoints are.
+    pub large: bool,
+    /// It has two results instead of one.
+    pub pair: bool,
+    /// The ref that its results contain.
+    pub export: Option<Slot>,
+    pub checkpoints: Checkpoints,
+}
+
+/// When an actor can be saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Checkpoints {
+    #[default]
+    OnRequest,
+    Never,
+    WithEveryReply,
+}
+
+#[derive(Clone, Debug)]
+pub struct Invocation {
+    pub function: FunctionId,
+    /// Top-level ref arguments.
+    pub needs: Vec<Slot>,
+    /// Nested refs and handles.
+    pub refs: Vec<Slot>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Instruction {
+    Compute(Duration),
+    /// Learns something that no other attempt will.
+    Unseeded,
+    Crash,
+
+    /// Adds a slot.
+    Put {
+        large: bool,
+        export: Option<Slot>,
+    },
+    /// Adds a slot for each result.
+    Task(Invocation, Placement),
+    /// Adds a slot for the handle. A named actor is detached, and adds another for whether its name was free.
+    Actor(Invocation, Placement, Option<String>),
+    /// Adds a slot.
+    Call(Slot, Invocation),
+    /// Adds a slot.
+    Kill {
+        actor: Slot,
+        restart: bool,
+    },
+    /// Adds a slot, which can be opened to give the handle.
+    Lookup(String),
+
+    Get(Vec<Slot>),
+    /// Gets a value, and adds a slot for the ref inside it.
+    Open(Slot),
+    Wait {
+        slots: Vec<Slot>,
+        count: u32,
+        timeout: Option<Duration>,
+    },
+    /// Asks for a value and gives up at once, as an interrupted driver does.
+    Glance(Slot),
+
+    /// Adds a slot for an ID that was written down.
+    Recall(ObjectId),
+    /// Writes the ID down, for another driver to read.
+    Pin(Slot),
+    /// Empties the slot.
+    Release(Slot),
+    /// Stores the ref in the actor's state.
+    Keep(Slot),
+    BeginBatch,
+    EndBatch,
+}
+
+/// All the code of a run.
+#[derive(Clone, Debug, Default)]
+pub struct Library {
+    functions: Vec<Function>,
+    /// For every task and actor, but those that crash on purpose.
+    pub max_retries: u32,
+    /// Added to every argument list and small value, to make logs grow.
+    pub padding_bytes: usize,
+}
+
+impl Function {
+    pub fn of(body: impl IntoIterator<Item = Instruction>) -> Self {
+        Function { body: body.into_iter().collect(), ..Function::default() }
+    }
+
+    pub fn returns(&self) -> u32 {
+        1 + u32::from(self.pair)
+    }
+
+    pub fn crashes(&self) -> bool {
+        self.body.iter().any(|instruction| matches!(instruction, Instruction::Crash))
+    }
+
+    pub fn lies(&self) -> bool {
+        self.declared && self.body.iter().any(|instruction| matches!(instruction, Instruction::Unseeded))
+    }
+}
+
+impl FunctionId {
+    pub fn with(self, needs: &[Slot], refs: &[Slot]) -> Invocation {
+        Invocation { function: self, needs: needs.to_vec(), refs: refs.to_vec() }
+    }
+}
+
+impl Library {
+    pub fn add(&mut self, function: Function) -> FunctionId {
+        self.functions.push(function);
+        FunctionId(self.functions.len() - 1)
+    }
+}
+
+impl std::ops::Index<FunctionId> for Library {
+    type Output = Function;
+
+    fn index(&self, id: FunctionId) -> &Function {
+        &self.functions[id.0]
+    }
+}

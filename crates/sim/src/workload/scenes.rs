@@ -1,0 +1,96 @@
+//! Scripts for the situations that a random program would seldom stumble into.
+
+use upwell_protocol::{Duration, Placement};
+
+use super::Instruction::*;
+use super::{Checkpoints, Function, FunctionId, Library};
+
+/// A script, and the function in it whose progress tells when to strike.
+#[derive(Clone, Copy, Debug)]
+pub struct Scene {
+    pub script: FunctionId,
+    pub star: FunctionId,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Rollout {
+    pub steps: usize,
+    pub step_time: Duration,
+    pub declared: bool,
+    /// Whether the rollout's actions depend on its arguments and replies alone.
+    pub seeded: bool,
+    pub checkpoints: Checkpoints,
+    pub placement: Placement,
+}
+
+/// A task steps a simulator, and then the driver steps it once more. The star is the step.
+pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
+    let Rollout { steps, step_time, declared, seeded, checkpoints, placement } = rollout;
+    let simulator = library.add(Function { declared, checkpoints, ..Function::default() });
+    let step = library.add(Function { declared, ..Function::of([Compute(step_time)]) });
+    let body = (1..=steps).flat_map(|reply| {
+        let explore = (!seeded && reply > 1).then_some(Unseeded);
+        explore.into_iter().chain([Call(0, step.with(&[], &[])), Get(vec![reply])])
+    });
+    let task = library.add(Function { declared: declared && seeded, ..Function::of(body) });
+    let script = library.add(Function::of([
+        Actor(simulator.with(&[], &[]), placement, None),
+        Task(task.with(&[], &[0]), Placement::Anywhere),
+        Get(vec![1]),
+        Call(0, step.with(&[], &[])),
+        Get(vec![2]),
+    ]));
+    Scene { script, star: step }
+}
+
+/// Each link's large result feeds the next. The driver keeps only the last, and reads it before and after a pause.
+pub fn chain(library: &mut Library, links: usize, link: Function, placement: Placement, pause: Duration) -> Scene {
+    let star = library.add(link);
+    let mut body = vec![Task(star.with(&[], &[]), placement)];
+    body.extend((1..links).flat_map(|next| [Task(star.with(&[next - 1], &[]), placement), Release(next - 1)]));
+    body.extend([Wait { slots: vec![links - 1], count: 1, timeout: None }, Compute(pause), Get(vec![links - 1])]);
+    Scene { script: library.add(Function::of(body)), star }
+}
+
+/// A task reads a result where it was made. After a pause, the driver and another task read it too.
+pub fn reread(library: &mut Library, maker: Function, placement: Placement, pause: Duration) -> Scene {
+    let (maker, star) = (library.add(maker), library.add(Function::default()));
+    let script = library.add(Function::of([
+        Task(maker.with(&[], &[]), placement),
+        Task(star.with(&[0], &[]), placement),
+        Get(vec![1]),
+        Compute(pause),
+        Task(star.with(&[0], &[]), Placement::Spread),
+        Get(vec![0, 2]),
+    ]));
+    Scene { script, star }
+}
+
+/// Claims the name, finds whoever has it and calls that actor. The star is the method.
+pub fn named_actor(library: &mut Library, name: &str, pause: Duration, kill: bool) -> Scene {
+    let (class, star) = (library.add(Function::default()), library.add(Function::default()));
+    let mut body = vec![
+        Actor(class.with(&[], &[]), Placement::Spread, Some(name.to_owned())),
+        Get(vec![1]),
+        Compute(pause),
+        Lookup(name.to_owned()),
+        Open(2),
+        Call(3, star.with(&[], &[])),
+        Call(0, star.with(&[], &[])),
+        Get(vec![4, 5]),
+    ];
+    body.extend(kill.then_some([Kill { actor: 3, restart: false }, Get(vec![6])]).into_iter().flatten());
+    Scene { script: library.add(Function::of(body)), star }
+}
+
+/// A task that takes its worker down every time, and another that needs its result.
+pub fn crasher(library: &mut Library) -> Scene {
+    let star = library.add(Function::of([Compute(Duration::from_millis(5)), Crash]));
+    let heir = library.add(Function::default());
+    let body = [
+        Task(star.with(&[], &[]), Placement::Spread),
+        Task(heir.with(&[0], &[]), Placement::Anywhere),
+        Get(vec![0, 1]),
+    ];
+    Scene { script: library.add(Function::of(body)), star }
+}
