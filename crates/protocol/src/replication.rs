@@ -1,6 +1,94 @@
 //! What the copies of a shard say to each other.
+//!
+//! A primary feeds each *follower* (a backup or a learner) three streams: entries, the chunks of a snapshot, and orders
+//! about blobs. A follower takes each in order, and answers with a [`Receipt`]. A message with no payload asks for one.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::{BlobId, Epoch, Lsn, ShardId};
+
+/// The end of an entry. An epoch has one writer, so two logs that share a position are the same up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub epoch: Epoch,
+    /// Counts entries, as `lsn` counts records.
+    pub index: u64,
+    pub lsn: Lsn,
+}
+
+impl Position {
+    /// Where every log begins.
+    pub const ORIGIN: Self = Self { epoch: Epoch(0), index: 0, lsn: Lsn(0) };
+}
+
+/// A batch of encoded records. The first entry of each epoch is empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {}
+pub struct Entry {
+    pub at: Position,
+    pub records: Bytes,
+}
+
+/// Part of the snapshot that stands for the log up to `at`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub at: Position,
+    pub total_bytes: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Keep(BlobId),
+    /// The primary lacks this blob: do not fetch it, and do not sweep it.
+    Spare(BlobId),
+    Drop(BlobId),
+    /// Drop every blob of the shard that this stream has not named.
+    Sweep,
+}
+
+/// How much of a stream has arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub through: u64,
+    /// Something later was turned away, so what follows `through` must be sent again.
+    pub gap: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    /// The version of the shard's configuration at which the follower began to follow. A copy may be dropped and taken
+    /// on again within an epoch, and nothing said before that holds afterwards.
+    pub enrolment: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    ToFollower(ToFollower),
+    ToPrimary(ToPrimary),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToFollower {
+    /// Asks for [`ToPrimary::Hello`], whatever the enrolment.
+    Invite,
+    Entries { after: Position, entries: Vec<Entry> },
+    Chunk(Chunk),
+    /// `first` orders of `stream` came before these. A higher stream replaces a lower one.
+    Orders { stream: u64, first: u64, orders: Vec<Order> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToPrimary {
+    /// The follower's log: the position of its snapshot, then its last position in each epoch.
+    Hello { base: Position, epoch_ends: Vec<Position> },
+    /// `durable` is held as the charter asks. `version` is that of the latest configuration that the follower has seen.
+    Entries { receipt: Receipt, durable: Position, version: u64 },
+    Chunks { at: Position, receipt: Receipt },
+    /// `fetching` has the numbers, in rising order, of the orders that have arrived and are not yet carried out.
+    Orders { stream: u64, receipt: Receipt, fetching: Vec<u64> },
+}

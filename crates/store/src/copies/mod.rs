@@ -1,1 +1,224 @@
-//! Copies.
+//! Every copy of every shard's log that one node holds, as primary or as follower. Records are opaque bytes here.
+//!
+//! The coordinator decides who holds what, and [`Copies`] obeys its view. Four rules keep what is saved:
+//!
+//! 1. A record is saved once the primary, every backup, and every learner that may have become a backup has it. A copy
+//!    that is promoted stops following, so the old primary can save nothing more.
+//! 2. A new primary appends an empty entry, and nothing is saved until that entry is. So the log that ends in the
+//!    highest epoch, and is the longest of those, has every saved record.
+//! 3. A follower gives up an entry only for another that its primary has in the same place.
+//! 4. A snapshot is used only once all that it covers is saved, so it never has to be taken back.
+
+mod copy;
+mod disk;
+mod event;
+mod follower;
+mod holdings;
+mod limits;
+mod log;
+mod primary;
+#[cfg(test)]
+mod tests;
+mod timer;
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+
+use bytes::Bytes;
+use serde::Serialize;
+use upwell_protocol::{
+    BlobId, Durability, Files, Lsn, Peer, ShardChange, ShardId, Time, View, earliest, replication::Message,
+};
+
+use self::{copy::ShardCopy, disk::Wal, timer::Timer};
+pub use self::{event::Event, limits::Limits};
+
+/// What [`Copies::append`] returns to a caller that has yet to see its [`Event::Demoted`].
+const NEVER_SAVED: Lsn = Lsn(u64::MAX);
+
+/// The calls that only a primary can make do nothing on a shard that this node no longer leads.
+pub struct Copies {
+    me: Peer,
+    limits: Limits,
+    /// Unknown until the first view.
+    durability: Option<Durability>,
+    copies: BTreeMap<ShardId, ShardCopy>,
+    wal: Wal,
+    /// One for each shard that has no primary and is waiting to hear what this node has.
+    offers: Vec<ShardChange>,
+    offer_timer: Timer,
+    outbox: Vec<Event>,
+    due: Option<Time>,
+}
+
+impl Copies {
+    pub fn new(me: Peer, files: Files, blobs_on_disk: &[BlobId], now: Time) -> Self {
+        Self::with_limits(me, files, blobs_on_disk, now, Limits::default())
+    }
+
+    pub fn with_limits(me: Peer, files: Files, blobs_on_disk: &[BlobId], now: Time, limits: Limits) -> Self {
+        let (wal, logs) = Wal::open(files, limits);
+        let mut copies: BTreeMap<_, _> =
+            logs.into_iter().map(|(shard, log)| (shard, ShardCopy::recovered(shard, log, limits))).collect();
+        for &blob in blobs_on_disk {
+            copies.entry(blob.owner()).or_insert_with(|| ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
+        }
+        Self {
+            me,
+            limits,
+            durability: None,
+            copies,
+            wal,
+            offers: Vec::new(),
+            offer_timer: Timer::default(),
+            outbox: Vec::new(),
+            due: Some(now),
+        }
+    }
+
+    /// First called once this incarnation has joined. Views may skip versions.
+    pub fn handle_view(&mut self, now: Time, view: &Arc<View>) {
+        let (me, charter) = (self.me, view.charter);
+        self.durability = Some(charter.durability);
+        let mut offers = Vec::new();
+        for (&shard, config) in &view.shards {
+            // A view that lists an earlier life of this node has yet to learn that it needs this disk.
+            let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
+            let listed = holders.map(|peer| peer.node).any(|node| node == me.node);
+            if listed {
+                self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
+            }
+            if config.primary.is_none() && config.last_proven.contains(&me.node) {
+                let reach = self.copies.get(&shard).and_then(ShardCopy::reach);
+                offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach });
+            }
+            let Some(copy) = self.copies.get_mut(&shard) else { continue };
+            copy.configure(me, charter, config, &mut self.outbox);
+            let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= usize::from(charter.copies);
+            if !listed && at_full_strength {
+                copy.release_blobs(&mut self.outbox);
+                self.copies.remove(&shard);
+            }
+        }
+        // A damaged log that a shard is waiting for may be all that is left of it.
+        self.wal.spare_found_files(offers.iter().any(|offer| matches!(offer, ShardChange::Offer { reach: None, .. })));
+        if offers != self.offers {
+            self.outbox.extend(offers.iter().cloned().map(Event::Propose));
+            self.offers = offers;
+            self.offer_timer.reset();
+        }
+        self.due = Some(now);
+    }
+
+    /// A message that is ahead of this node's view is dropped: both ends speak up when the view arrives.
+    pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
+        if let Some(copy) = self.copies.get_mut(&message.shard) {
+            copy.handle_message(from, message, &mut self.outbox);
+            self.due = Some(now);
+        }
+    }
+
+    /// A hint that recent messages to `address` may be lost.
+    pub fn handle_disconnected(&mut self, now: Time, address: SocketAddr) {
+        self.copies.values_mut().for_each(|copy| copy.handle_disconnected(now, address));
+        self.due = Some(now);
+    }
+
+    pub fn handle_synced(&mut self, now: Time, ticket: u64) {
+        let synced = self.wal.handle_synced(now, ticket);
+        self.copies.values_mut().for_each(|copy| copy.scribe.handle_synced(synced));
+        self.due = Some(now);
+    }
+
+    /// Answers [`Event::Keep`].
+    pub fn handle_blob_kept(&mut self, now: Time, blob: BlobId) {
+        if let Some(copy) = self.copies.get_mut(&blob.owner()) {
+            copy.handle_blob_kept(blob);
+            self.due = Some(now);
+        }
+    }
+
+    /// Adds a record to the open batch.
+    pub fn append<R: Serialize>(&mut self, shard: ShardId, record: &R) -> Lsn {
+        let primary = self.copies.get_mut(&shard).and_then(ShardCopy::leading);
+        primary.map_or(NEVER_SAVED, |(primary, ..)| primary.append(record))
+    }
+
+    /// Sends and writes the open batch. A long one goes in parts, so a failure may keep only its first records.
+    pub fn flush(&mut self, now: Time, shard: ShardId) {
+        if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading)
+            && primary.flush(log)
+        {
+            self.due = Some(now);
+        }
+    }
+
+    pub fn wants_snapshot(&self, shard: ShardId) -> bool {
+        self.copies.get(&shard).is_some_and(ShardCopy::wants_snapshot)
+    }
+
+    /// Flushes. `tables` is the state after every record so far, and replaces them on all copies once they are saved.
+    pub fn snapshot(&mut self, now: Time, shard: ShardId, tables: Bytes) {
+        if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
+            primary.snapshot(log, tables);
+            self.due = Some(now);
+        }
+    }
+
+    /// Has every copy of the blob's shard keep it. Answered by [`Event::BlobCopied`], even if it is copied already.
+    pub fn keep_blob(&mut self, now: Time, blob: BlobId) {
+        if let Some((primary, _, holdings)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {
+            holdings.keep(blob, None, &mut self.outbox);
+            primary.keep_blob(blob);
+            self.due = Some(now);
+        }
+    }
+
+    /// Call only once the record that freed the blob is saved.
+    pub fn drop_blob(&mut self, now: Time, blob: BlobId) {
+        if let Some((primary, _, holdings)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {
+            holdings.release(blob, &mut self.outbox);
+            primary.drop_blob(blob);
+            self.due = Some(now);
+        }
+    }
+
+    /// Must follow each [`Event::Promoted`], with the blobs that the tables need. No learner is proven until it has.
+    pub fn adopt_blobs(&mut self, now: Time, shard: ShardId, blobs: Vec<BlobId>) {
+        if let Some((primary, _, holdings)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
+            primary.adopt_blobs(blobs, holdings);
+            self.due = Some(now);
+        }
+    }
+
+    /// Fires timers, and appends all that is to be done.
+    pub fn poll(&mut self, now: Time, events: &mut Vec<Event>) {
+        if self.due.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        let Some(durability) = self.durability else { return };
+        events.append(&mut self.outbox);
+        for copy in self.copies.values_mut() {
+            copy.poll(now, durability, &mut self.wal, events);
+        }
+        if self.offer_timer.fires(now, !self.offers.is_empty()) {
+            events.extend(self.offers.iter().cloned().map(Event::Propose));
+        }
+        if durability != Durability::None {
+            self.poll_disk(now, durability, events);
+        }
+        let copies = earliest(self.copies.values().map(ShardCopy::deadline));
+        self.due = earliest([copies, self.offer_timer.deadline(), self.wal.deadline()]);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.due
+    }
+
+    fn poll_disk(&mut self, now: Time, durability: Durability, events: &mut Vec<Event>) {
+        self.wal.write(now, durability, events);
+        let live_bytes = self.copies.values().map(ShardCopy::bytes).sum();
+        let horizon = self.wal.horizon(live_bytes);
+        self.copies.values_mut().for_each(|copy| copy.scribe.move_past(horizon));
+        self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
+    }
+}

@@ -1,0 +1,66 @@
+//! The unit of writing: a header and some encoded pieces, under one checksum.
+//!
+//! | Bytes | Field, little-endian |
+//! |---|---|
+//! | 4 | [`MAGIC`] |
+//! | 8 | xxh3 of all that follows, seeded with the frame's address, so that it is valid nowhere else |
+//! | 4 | The length of the payload |
+//! | 4 | The format's version |
+//! | 4 | [`Header::life`] |
+//! | 8 | [`Header::synced`] |
+//! | 1 | [`Header::ends_segment`] |
+
+use bytes::{Buf, BufMut};
+use upwell_protocol::codec::FORMAT_VERSION;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Address;
+
+const MAGIC: [u8; 4] = *b"UPWL";
+pub const HEADER_BYTES: usize = 33;
+const CHECKSUM: std::ops::Range<usize> = 4..12;
+
+#[derive(Clone, Copy)]
+pub struct Header {
+    /// The first segment that the writer wrote after it started.
+    pub life: u32,
+    /// All that this life wrote before this address had been synced. So a flaw there is damage, not a torn write.
+    pub synced: Address,
+    pub ends_segment: bool,
+}
+
+pub struct Frame<'a> {
+    pub header: Header,
+    pub version: u32,
+    pub payload: &'a [u8],
+}
+
+/// Fills in the header, for which `frame` has room at its start.
+pub fn finish(frame: &mut [u8], at: Address, header: Header) {
+    let payload_bytes = u32::try_from(frame.len() - HEADER_BYTES).expect("a frame is far smaller than 4 GB");
+    let mut fields = &mut frame[..HEADER_BYTES];
+    fields.put_slice(&MAGIC);
+    fields.put_u64_le(0);
+    fields.put_u32_le(payload_bytes);
+    fields.put_u32_le(FORMAT_VERSION);
+    fields.put_u32_le(header.life);
+    fields.put_u64_le(header.synced.to_bits());
+    fields.put_u8(header.ends_segment.into());
+    let checksum = xxh3_64_with_seed(&frame[CHECKSUM.end..], at.to_bits());
+    frame[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The frame at the start of `bytes`, if there is a sound one.
+pub fn read(bytes: &[u8], at: Address) -> Option<Frame<'_>> {
+    let mut fields = bytes.get(..HEADER_BYTES)?.strip_prefix(&MAGIC)?;
+    let checksum = fields.get_u64_le();
+    let frame = bytes.get(..HEADER_BYTES + fields.get_u32_le() as usize)?;
+    let version = fields.get_u32_le();
+    let header = Header {
+        life: fields.get_u32_le(),
+        synced: Address::from_bits(fields.get_u64_le()),
+        ends_segment: fields.get_u8() != 0,
+    };
+    let sound = checksum == xxh3_64_with_seed(&frame[CHECKSUM.end..], at.to_bits());
+    sound.then(|| Frame { header, version, payload: &frame[HEADER_BYTES..] })
+}

@@ -1,0 +1,54 @@
+//! One write-ahead log for all the copies on a node, so that one sync covers them all.
+//!
+//! The log is a series of segments, each a series of frames, each a series of [`Piece`]s. A copy's new entries are
+//! written as they come. Now and then the copy is also *rewritten*: its snapshot and entries are written out again, a
+//! little with each sync, and an anchor then declares that it needs nothing older. That one mechanism stores a new
+//! snapshot, moves an idle shard out of old segments, and makes what was found at start-up durable.
+
+mod frame;
+mod recovery;
+mod scribe;
+mod wal;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::ShardId;
+use upwell_protocol::replication::{Chunk, Entry, Position};
+
+pub use self::{scribe::Scribe, wal::Wal};
+
+/// A place in the write-ahead log. Addresses only rise, so they serve as the tickets of syncs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Address {
+    segment: u32,
+    offset: u32,
+}
+
+impl Address {
+    fn start_of(segment: u32) -> Self {
+        Self { segment, offset: 0 }
+    }
+
+    fn to_bits(self) -> u64 {
+        u64::from(self.segment) << 32 | u64::from(self.offset)
+    }
+
+    fn from_bits(bits: u64) -> Self {
+        Self { segment: (bits >> 32) as u32, offset: bits as u32 }
+    }
+}
+
+/// A rewrite is named by the address at which it began.
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Entry { shard: ShardId, after: Position, entry: Entry },
+    Chunk { shard: ShardId, rewrite: Address, chunk: Chunk },
+    Anchor { shard: ShardId, rewrite: Address },
+}
+
+fn segment_name(segment: u32) -> String {
+    format!("{segment:010}.wal")
+}
+
+fn segment_number(name: &str) -> Option<u32> {
+    name.strip_suffix(".wal")?.parse().ok()
+}

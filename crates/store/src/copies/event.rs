@@ -1,0 +1,66 @@
+//! What [`super::Copies`] asks of its node, and tells it.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use upwell_protocol::replication::{Body, Message, ToFollower, ToPrimary};
+use upwell_protocol::{BlobId, DiskOp, Epoch, Lsn, ShardChange, ShardId};
+
+#[derive(Debug)]
+pub enum Event {
+    Send {
+        to: SocketAddr,
+        message: Message,
+    },
+    Disk(DiskOp),
+    Propose(ShardChange),
+    /// This node is now primary. `batches` are concatenated encoded records that follow the snapshot, and `end` comes
+    /// after them. None of it counts as saved until [`Event::Saved`] says so, as it will even of an empty log.
+    Promoted {
+        shard: ShardId,
+        epoch: Epoch,
+        snapshot: Option<Bytes>,
+        batches: Vec<Bytes>,
+        end: Lsn,
+    },
+    Demoted {
+        shard: ShardId,
+    },
+    Saved {
+        shard: ShardId,
+        through: Lsn,
+    },
+    /// Every copy that saves wait for, this one too, has the blob as durably as the charter asks.
+    BlobCopied(BlobId),
+    /// Get the bytes (from `from`, unless they are here), persist them as the charter asks, hold them, and call
+    /// [`super::Copies::handle_blob_kept`]. Keep trying until [`Event::Unkeep`]. A later `Keep` updates `from`.
+    Keep {
+        blob: BlobId,
+        from: Option<SocketAddr>,
+    },
+    Unkeep(BlobId),
+}
+
+/// The addressing of the messages between a primary and one follower, from either end.
+#[derive(Clone, Copy)]
+pub(super) struct Channel {
+    pub to: SocketAddr,
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub enrolment: u64,
+}
+
+impl Channel {
+    pub fn tell_follower(self, body: ToFollower, events: &mut Vec<Event>) {
+        self.send(Body::ToFollower(body), events);
+    }
+
+    pub fn tell_primary(self, body: ToPrimary, events: &mut Vec<Event>) {
+        self.send(Body::ToPrimary(body), events);
+    }
+
+    fn send(self, body: Body, events: &mut Vec<Event>) {
+        let Self { to, shard, epoch, enrolment } = self;
+        events.push(Event::Send { to, message: Message { shard, epoch, enrolment, body } });
+    }
+}

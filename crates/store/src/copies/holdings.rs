@@ -1,0 +1,48 @@
+//! The blobs of one shard that the node holds for its copy.
+
+use std::net::SocketAddr;
+
+use upwell_protocol::{BlobId, Map};
+
+use super::Event;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holding {
+    Fetching { from: Option<SocketAddr> },
+    Kept,
+}
+
+#[derive(Default)]
+pub struct Holdings(Map<BlobId, Holding>);
+
+impl Holdings {
+    pub fn found(&mut self, blob: BlobId) {
+        self.0.insert(blob, Holding::Kept);
+    }
+
+    pub fn has(&self, blob: BlobId) -> bool {
+        self.0.get(&blob) == Some(&Holding::Kept)
+    }
+
+    pub fn keep(&mut self, blob: BlobId, from: Option<SocketAddr>, events: &mut Vec<Event>) {
+        let fetching = Holding::Fetching { from };
+        if !self.has(blob) && self.0.insert(blob, fetching) != Some(fetching) {
+            events.push(Event::Keep { blob, from });
+        }
+    }
+
+    /// Whether this is news of a blob that is still wanted.
+    pub fn handle_kept(&mut self, blob: BlobId) -> bool {
+        self.0.get_mut(&blob).is_some_and(|holding| std::mem::replace(holding, Holding::Kept) != Holding::Kept)
+    }
+
+    pub fn release(&mut self, blob: BlobId, events: &mut Vec<Event>) {
+        if self.0.remove(&blob).is_some() {
+            events.push(Event::Unkeep(blob));
+        }
+    }
+
+    pub fn retain(&mut self, needed: impl Fn(&BlobId) -> bool, events: &mut Vec<Event>) {
+        events.extend(self.0.extract_if(|blob, _| !needed(blob)).map(|(blob, _)| Event::Unkeep(blob)));
+    }
+}

@@ -1,0 +1,42 @@
+//! Sizes and waits.
+
+use upwell_protocol::Duration;
+
+/// The first wait for an answer before asking again. Later waits grow to [`LONGEST_RETRY`].
+pub const FIRST_RETRY: Duration = Duration::from_millis(50);
+pub const LONGEST_RETRY: Duration = Duration::from_millis(200);
+/// How long a copy that saves wait for may make no progress.
+pub const BACKUP_PATIENCE: Duration = Duration::from_secs(1);
+pub const LEARNER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a follower that answers may take over one blob, which can be gigabytes.
+pub const FETCH_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a primary looks for a blob that it lacks at one copy, before it tries the next.
+pub const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long writes gather when no save waits for the disk.
+pub const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(20);
+/// How long the disk is quiet before an empty frame records that all before it was synced.
+pub const SEAL_DELAY: Duration = Duration::from_millis(100);
+
+/// Orders about blobs that one follower may have unfinished.
+pub const ORDERS_IN_FLIGHT: usize = 256;
+/// Orders about older blobs are sent only below this number, which paces a learner and leaves room for new blobs.
+pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
+
+/// The sizes that a simulation shrinks, so that short runs reach chunking, snapshots and the removal of segments.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// An entry, a chunk and a message each end at about this size, so that none holds up other shards' saves.
+    pub message_bytes: usize,
+    /// Entries sent to a follower and not known to have arrived.
+    pub window_bytes: usize,
+    /// A shorter log is not worth a snapshot.
+    pub snapshot_after_bytes: usize,
+    pub segment_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { message_bytes: 128 << 10, window_bytes: 2 << 20, snapshot_after_bytes: 4 << 20, segment_bytes: 8 << 20 }
+    }
+}

@@ -1,0 +1,128 @@
+//! One copy of a shard's log, in memory.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use upwell_protocol::replication::{Chunk, Entry, Position};
+
+/// What an entry costs besides its records, in memory or in a frame, so that tiny ones count too.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+
+pub fn weight(entry: &Entry) -> usize {
+    entry.records.len() + ENTRY_OVERHEAD_BYTES
+}
+
+/// The tables as of a position.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub at: Position,
+    pub tables: Bytes,
+}
+
+impl Snapshot {
+    pub const EMPTY: Self = Self { at: Position::ORIGIN, tables: Bytes::new() };
+
+    pub fn chunk(&self, offset: usize, max_bytes: usize) -> Chunk {
+        let bytes = self.tables.slice(offset..self.tables.len().min(offset + max_bytes));
+        Chunk { at: self.at, total_bytes: self.tables.len() as u64, offset: offset as u64, bytes }
+    }
+}
+
+struct Slot {
+    entry: Entry,
+    /// The weight of all the entries before this one, from an arbitrary start.
+    offset: usize,
+}
+
+/// A snapshot, called the base, and the entries that follow it.
+pub struct Log {
+    base: Snapshot,
+    slots: VecDeque<Slot>,
+    first_unwritten: u64,
+}
+
+impl Log {
+    pub fn new(base: Snapshot) -> Self {
+        Self { base, slots: VecDeque::new(), first_unwritten: 0 }
+    }
+
+    pub fn base(&self) -> &Snapshot {
+        &self.base
+    }
+
+    pub fn tip(&self) -> Position {
+        self.slots.back().map_or(self.base.at, |slot| slot.entry.at)
+    }
+
+    /// `None` before the base and after the tip.
+    pub fn position(&self, index: u64) -> Option<Position> {
+        match index.checked_sub(self.base.at.index)? {
+            0 => Some(self.base.at),
+            count => self.slots.get(count as usize - 1).map(|slot| slot.entry.at),
+        }
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    pub fn entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.slots.range(self.slots_through(index)..).map(|slot| &slot.entry)
+    }
+
+    /// The weight of the entries that follow `index`.
+    pub fn bytes_after(&self, index: u64) -> usize {
+        self.slots.get(self.slots_through(index)).map_or(0, |slot| self.end_offset() - slot.offset)
+    }
+
+    /// Puts the entry in its place, and gives up whatever was there or later.
+    pub fn put(&mut self, entry: Entry) {
+        let previous = entry.at.index - 1;
+        assert!(self.position(previous).is_some(), "a log has no gaps, and its base is never taken back");
+        self.slots.truncate(self.slots_through(previous));
+        self.first_unwritten = self.first_unwritten.min(entry.at.index);
+        self.slots.push_back(Slot { offset: self.end_offset(), entry });
+    }
+
+    /// Makes the snapshot the base. Later entries stay if they follow from it.
+    pub fn rebase(&mut self, snapshot: Snapshot) {
+        if self.contains(snapshot.at) {
+            self.slots.drain(..self.slots_through(snapshot.at.index));
+            self.base = snapshot;
+        } else {
+            *self = Self::new(snapshot);
+        }
+    }
+
+    /// The last position of each epoch, from the base on.
+    pub fn epoch_ends(&self) -> Vec<Position> {
+        let mut ends = vec![self.base.at];
+        for slot in &self.slots {
+            ends.pop_if(|end| end.epoch == slot.entry.at.epoch);
+            ends.push(slot.entry.at);
+        }
+        ends
+    }
+
+    /// The last index at which both this log and the one described are known to agree.
+    pub fn agreement(&self, their_base: Position, their_epoch_ends: &[Position]) -> Option<u64> {
+        let shared = self.epoch_ends().into_iter().filter_map(|mine| {
+            their_epoch_ends.iter().find(|theirs| theirs.epoch == mine.epoch).map(|theirs| theirs.index.min(mine.index))
+        });
+        shared.max().filter(|&index| index >= their_base.index && index >= self.base.at.index)
+    }
+
+    /// The lowest index that has changed since the last call. If it is not past the base, all must be written anew.
+    pub fn take_first_unwritten(&mut self) -> u64 {
+        let next = self.tip().index + 1;
+        std::mem::replace(&mut self.first_unwritten, next)
+    }
+
+    fn slots_through(&self, index: u64) -> usize {
+        (index.saturating_sub(self.base.at.index) as usize).min(self.slots.len())
+    }
+
+    fn end_offset(&self) -> usize {
+        self.slots.back().map_or(0, |slot| slot.offset + weight(&slot.entry))
+    }
+}

@@ -1,0 +1,127 @@
+//! The blobs that a shard needs on every copy.
+
+use upwell_protocol::{BlobId, Map, Set, ShardConfig, Time};
+
+use crate::copies::{Event, holdings::Holdings, limits::SEARCH_INTERVAL};
+
+#[derive(Default)]
+pub struct Blobs {
+    /// Each with whether records may name it, which they may once it has been reported as copied.
+    needed: Map<BlobId, bool>,
+    /// Those that the node is waiting to hear about.
+    awaited: Set<BlobId>,
+    /// Those that may have become copied since the last look.
+    to_check: Vec<BlobId>,
+    stage: Stage,
+    /// Inherited blobs that this node lacks, as its disk has lost them. Another copy may have them still.
+    missing: Set<BlobId>,
+    searches: usize,
+    next_search: Option<Time>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    /// The node has not yet said which blobs the inherited tables need.
+    #[default]
+    Unknown,
+    /// It has, but another copy's log may still need others.
+    Adopted,
+    /// The inherited log is saved, so the others can go.
+    Swept,
+}
+
+impl Blobs {
+    pub fn all(&self) -> impl Iterator<Item = BlobId> {
+        self.needed.keys().copied()
+    }
+
+    pub fn is_needed(&self, blob: BlobId) -> bool {
+        self.needed.contains_key(&blob)
+    }
+
+    pub fn may_be_named(&self, blob: BlobId) -> bool {
+        self.needed.get(&blob) == Some(&true)
+    }
+
+    pub fn is_missing(&self, blob: BlobId) -> bool {
+        self.missing.contains(&blob)
+    }
+
+    pub fn are_known(&self) -> bool {
+        self.stage != Stage::Unknown
+    }
+
+    pub fn are_swept(&self) -> bool {
+        self.stage == Stage::Swept
+    }
+
+    /// Whether the followers have yet to be told to fetch it.
+    pub fn keep(&mut self, blob: BlobId) -> bool {
+        let new = !self.is_needed(blob) || self.missing.remove(&blob);
+        self.needed.entry(blob).or_insert(false);
+        self.awaited.insert(blob);
+        self.check(blob);
+        new
+    }
+
+    pub fn remove(&mut self, blob: BlobId) {
+        self.needed.remove(&blob);
+        self.awaited.remove(&blob);
+        self.missing.remove(&blob);
+    }
+
+    pub fn adopt(&mut self, blobs: &[BlobId], holdings: &Holdings) {
+        self.needed.extend(blobs.iter().map(|&blob| (blob, true)));
+        self.missing.extend(blobs.iter().filter(|&&blob| !holdings.has(blob)));
+        self.stage = Stage::Adopted;
+    }
+
+    /// Whether the blob had been missing.
+    pub fn handle_kept(&mut self, blob: BlobId) -> bool {
+        self.check(blob);
+        self.missing.remove(&blob)
+    }
+
+    pub fn check(&mut self, blob: BlobId) {
+        if self.awaited.contains(&blob) {
+            self.to_check.push(blob);
+        }
+    }
+
+    pub fn check_all(&mut self) {
+        self.to_check = self.awaited.iter().copied().collect();
+    }
+
+    pub fn report_copied(&mut self, is_everywhere: impl Fn(BlobId) -> bool, events: &mut Vec<Event>) {
+        for blob in self.to_check.drain(..) {
+            if is_everywhere(blob) && self.awaited.remove(&blob) {
+                self.needed.insert(blob, true);
+                events.push(Event::BlobCopied(blob));
+            }
+        }
+    }
+
+    /// Call only once the inherited log is saved.
+    pub fn sweep(&mut self, holdings: &mut Holdings, events: &mut Vec<Event>) {
+        if self.stage == Stage::Adopted {
+            self.stage = Stage::Swept;
+            holdings.retain(|&blob| self.is_needed(blob), events);
+        }
+    }
+
+    /// Looks for the missing blobs at each follower in turn.
+    pub fn search(&mut self, now: Time, config: &ShardConfig, holdings: &mut Holdings, events: &mut Vec<Event>) {
+        if self.missing.is_empty() {
+            self.next_search = None;
+        } else if self.next_search.is_none_or(|due| due <= now) {
+            let source = config.backups.iter().chain(&config.learners).cycle().nth(self.searches);
+            self.missing.iter().for_each(|&blob| holdings.keep(blob, source.map(|peer| peer.address), events));
+            self.searches += 1;
+            self.next_search = Some(now + SEARCH_INTERVAL);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.next_search
+    }
+}

@@ -1,0 +1,174 @@
+//! A primary's dealings with one follower: greeting it, bringing it up to date, and asking to have it proven or evicted.
+
+use upwell_protocol::replication::{Position, ToFollower, ToPrimary};
+use upwell_protocol::{BlobId, Peer, ShardChange, Time, earliest};
+
+use super::{Context, blobs::Blobs, feed::Feed, orders::Orders};
+use crate::copies::event::{Channel, Event};
+use crate::copies::limits::{BACKUP_PATIENCE, LEARNER_PATIENCE, OLD_ORDERS_IN_FLIGHT};
+use crate::copies::{log::Log, timer::Timer};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// Saves go on without it.
+    Learning,
+    /// A learner that is nearly there. Saves wait for it, so it closes the gap under any load and is then proven.
+    Closing,
+    Proven,
+}
+
+/// What a follower has been sent since its hello.
+struct Streams {
+    enrolment: u64,
+    feed: Feed,
+    orders: Orders,
+}
+
+pub struct Link {
+    pub peer: Peer,
+    standing: Standing,
+    invited: bool,
+    invite_timer: Timer,
+    streams: Option<Streams>,
+    proposal: Option<ShardChange>,
+    proposal_timer: Timer,
+}
+
+impl Link {
+    pub fn new(peer: Peer, proven: bool) -> Self {
+        Self {
+            peer,
+            standing: if proven { Standing::Proven } else { Standing::Learning },
+            invited: false,
+            invite_timer: Timer::default(),
+            streams: None,
+            proposal: None,
+            proposal_timer: Timer::default(),
+        }
+    }
+
+    /// Whether the link carries over to a new configuration, under which no earlier proposal can take effect. A
+    /// follower that may have been evicted and taken on again, in views that were skipped, starts afresh.
+    pub fn survives(&mut self, is_backup: bool, is_learner: bool) -> bool {
+        if is_backup {
+            self.standing = Standing::Proven;
+            return true;
+        }
+        is_learner && self.standing != Standing::Proven && !matches!(self.proposal, Some(ShardChange::Evict { .. }))
+    }
+
+    pub fn orders(&mut self) -> Option<&mut Orders> {
+        self.streams.as_mut().map(|streams| &mut streams.orders)
+    }
+
+    /// How far this follower lets saves go, unless they do not wait for it.
+    pub fn holds_up_saves_at(&self) -> Option<Position> {
+        let durable = self.streams.as_ref().map_or(Position::ORIGIN, |streams| streams.feed.durable);
+        (self.standing != Standing::Learning).then_some(durable)
+    }
+
+    pub fn holds_up_blob(&self, blob: BlobId) -> bool {
+        self.standing != Standing::Learning && self.streams.as_ref().is_none_or(|streams| streams.orders.lacks(blob))
+    }
+
+    pub fn has_yet_to_read(&self, index: u64) -> bool {
+        self.streams.as_ref().is_some_and(|streams| streams.feed.received() < index)
+    }
+
+    pub fn handle_hello(&mut self, enrolment: u64, agreement: Option<u64>, base: u64, stream: u64, blobs: &Blobs) {
+        if self.streams.as_ref().is_none_or(|streams| streams.enrolment < enrolment) {
+            let (feed, orders) = (Feed::new(agreement, base), Orders::new(stream, blobs));
+            self.streams = Some(Streams { enrolment, feed, orders });
+            if self.standing == Standing::Closing {
+                self.standing = Standing::Learning;
+            }
+        }
+    }
+
+    pub fn handle_receipt(&mut self, enrolment: u64, message: ToPrimary, log: &Log, blobs: &mut Blobs) {
+        let Some(Streams { feed, orders, .. }) = self.streams.as_mut().filter(|streams| streams.enrolment == enrolment)
+        else {
+            return;
+        };
+        match message {
+            ToPrimary::Hello { .. } => {}
+            ToPrimary::Entries { receipt, durable, version } => {
+                feed.handle_entries_receipt(receipt, durable, version, log);
+            }
+            ToPrimary::Chunks { at, receipt } => feed.handle_chunks_receipt(at, receipt),
+            ToPrimary::Orders { stream, receipt, fetching } => orders.handle_receipt(stream, receipt, &fetching, blobs),
+        }
+    }
+
+    pub fn hasten(&mut self, now: Time) {
+        self.invite_timer.hasten(now);
+        if let Some(Streams { feed, orders, .. }) = &mut self.streams {
+            feed.hasten(now);
+            orders.hasten(now);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, context: &Context, events: &mut Vec<Event>) {
+        let enrolment = self.streams.as_ref().map_or(0, |streams| streams.enrolment);
+        let channel = Channel { to: self.peer.address, shard: context.shard, epoch: context.config.epoch, enrolment };
+        if self.invite_timer.fires(now, self.streams.is_none()) || (!self.invited && self.streams.is_none()) {
+            self.invited = true;
+            channel.tell_follower(ToFollower::Invite, events);
+        }
+        if let Some(streams) = &mut self.streams {
+            streams.feed.poll(now, self.standing == Standing::Proven, context, channel, events);
+            streams.orders.poll(now, context, channel, events);
+            if self.standing == Standing::Learning && streams.are_close(context) {
+                self.standing = Standing::Closing;
+            }
+        }
+        let proposal = self.wanted_change(context);
+        let changed = proposal != self.proposal;
+        if changed {
+            self.proposal = proposal;
+            self.proposal_timer.reset();
+        }
+        if self.proposal_timer.fires(now, self.proposal.is_some()) || changed {
+            events.extend(self.proposal.clone().map(Event::Propose));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let streams = self.streams.iter().flat_map(|streams| [streams.feed.deadline(), streams.orders.deadline()]);
+        earliest(streams.chain([self.invite_timer.deadline(), self.proposal_timer.deadline()]))
+    }
+
+    fn wanted_change(&self, context: &Context) -> Option<ShardChange> {
+        let (shard, version) = (context.shard, context.config.version);
+        let patience = if self.standing == Standing::Learning { LEARNER_PATIENCE } else { BACKUP_PATIENCE };
+        let overdue = match &self.streams {
+            None => self.invite_timer.waited() >= patience,
+            Some(streams) => streams.feed.waited() >= patience || streams.orders.is_overdue(patience),
+        };
+        if overdue {
+            return Some(ShardChange::Evict { shard, version, copy: self.peer });
+        }
+        let complete = self.standing == Standing::Closing && self.streams.as_ref()?.are_complete(context);
+        complete.then_some(ShardChange::Prove { shard, version, learner: self.peer })
+    }
+}
+
+impl Streams {
+    fn are_close(&self, context: &Context) -> bool {
+        self.feed.durable >= context.opening.max(context.log.base().at)
+            && context.log.bytes_after(self.feed.durable.index) <= context.limits.window_bytes
+            && context.blobs.are_known()
+            && self.lacking_named_blobs(context).nth(OLD_ORDERS_IN_FLIGHT).is_none()
+    }
+
+    /// The version matters because a learner that was unlisted for a moment may have deleted what it acknowledged.
+    fn are_complete(&self, context: &Context) -> bool {
+        self.feed.version == context.config.version
+            && Some(self.feed.durable) >= context.saved
+            && self.lacking_named_blobs(context).next().is_none()
+    }
+
+    fn lacking_named_blobs(&self, context: &Context) -> impl Iterator<Item = BlobId> {
+        self.orders.lacking().filter(|&blob| context.blobs.may_be_named(blob))
+    }
+}

@@ -1,0 +1,241 @@
+//! The copy that writes a shard's log for one epoch, and decides what is saved.
+
+mod batch;
+mod blobs;
+mod cursor;
+mod feed;
+mod link;
+mod orders;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use bytes::Bytes;
+use serde::Serialize;
+use upwell_protocol::replication::{Entry, Position, ToPrimary};
+use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
+
+use self::{batch::Batch, blobs::Blobs, link::Link};
+use super::log::{Log, Snapshot};
+use super::{Event, Limits, holdings::Holdings};
+
+/// The log grows to this many times its last snapshot before the next, which bounds the cost of snapshots.
+const LOG_TO_SNAPSHOT_RATIO: usize = 2;
+/// A log grows to at most this many times its usual length for the sake of a learner that is still reading it.
+const GROWTH_FOR_LEARNERS: usize = 8;
+
+pub struct Primary {
+    shard: ShardId,
+    charter: Charter,
+    config: Arc<ShardConfig>,
+    limits: Limits,
+    /// The empty entry that opens this epoch.
+    opening: Position,
+    announced: bool,
+    batch: Batch,
+    /// `None` until the opening entry is saved.
+    saved: Option<Position>,
+    /// Waits to be saved, and then becomes the log's base.
+    snapshot: Option<Snapshot>,
+    blobs: Blobs,
+    links: Vec<Link>,
+    /// How many streams of orders have been started.
+    streams: u64,
+}
+
+/// What a link may know of its primary.
+struct Context<'a> {
+    shard: ShardId,
+    config: &'a ShardConfig,
+    limits: Limits,
+    log: &'a Log,
+    opening: Position,
+    saved: Option<Position>,
+    /// How far the primary's own copy is durable.
+    durable: Position,
+    blobs: &'a Blobs,
+    holdings: &'a Holdings,
+}
+
+impl Primary {
+    pub fn new(shard: ShardId, charter: Charter, config: &Arc<ShardConfig>, limits: Limits, log: &mut Log) -> Self {
+        let opening = Position { epoch: config.epoch, index: log.tip().index + 1, lsn: log.tip().lsn };
+        log.put(Entry { at: opening, records: Bytes::new() });
+        let mut primary = Self {
+            shard,
+            charter,
+            config: config.clone(),
+            limits,
+            opening,
+            announced: false,
+            batch: Batch::new(opening, limits.message_bytes),
+            saved: None,
+            snapshot: None,
+            blobs: Blobs::default(),
+            links: Vec::new(),
+            streams: 0,
+        };
+        primary.link_followers();
+        primary
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.config.epoch
+    }
+
+    pub fn is_announced(&self) -> bool {
+        self.announced
+    }
+
+    pub fn configure(&mut self, config: &Arc<ShardConfig>) {
+        if config.version != self.config.version {
+            self.config = config.clone();
+            self.link_followers();
+            self.blobs.check_all();
+        }
+    }
+
+    pub fn handle_message(&mut self, from: Peer, enrolment: u64, message: ToPrimary, log: &Log) {
+        // Until this node has seen that version, it cannot tell what became of its own proposals.
+        if enrolment > self.config.version {
+            return;
+        }
+        let Some(link) = self.links.iter_mut().find(|link| link.peer == from) else { return };
+        if let ToPrimary::Hello { base, epoch_ends } = &message {
+            self.streams += 1;
+            link.handle_hello(enrolment, log.agreement(*base, epoch_ends), base.index, self.streams, &self.blobs);
+        } else {
+            link.handle_receipt(enrolment, message, log, &mut self.blobs);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, now: Time, address: SocketAddr) {
+        self.links.iter_mut().filter(|link| link.peer.address == address).for_each(|link| link.hasten(now));
+    }
+
+    pub fn handle_blob_kept(&mut self, blob: BlobId) {
+        if self.blobs.handle_kept(blob) {
+            self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.keep(blob));
+        }
+    }
+
+    pub fn append<R: Serialize>(&mut self, record: &R) -> Lsn {
+        self.batch.append(record, self.charter.durability != Durability::None)
+    }
+
+    /// Whether there was anything to flush.
+    pub fn flush(&mut self, log: &mut Log) -> bool {
+        self.batch.flush(log)
+    }
+
+    pub fn wants_snapshot(&self, log: &Log) -> bool {
+        self.charter.durability != Durability::None
+            && self.announced
+            && self.snapshot.is_none()
+            && log.bytes_after(0) > self.usual_log_bytes(log)
+    }
+
+    pub fn snapshot(&mut self, log: &mut Log, tables: Bytes) {
+        self.flush(log);
+        if log.tip() != log.base().at && self.charter.durability != Durability::None {
+            self.snapshot = Some(Snapshot { at: log.tip(), tables });
+        }
+    }
+
+    pub fn keep_blob(&mut self, blob: BlobId) {
+        let new = self.blobs.keep(blob);
+        for orders in self.links.iter_mut().filter_map(Link::orders) {
+            if new || orders.lacks(blob) {
+                orders.keep(blob);
+            }
+        }
+    }
+
+    pub fn drop_blob(&mut self, blob: BlobId) {
+        self.blobs.remove(blob);
+        self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.drop(blob));
+    }
+
+    pub fn adopt_blobs(&mut self, blobs: Vec<BlobId>, holdings: &Holdings) {
+        self.blobs.adopt(&blobs, holdings);
+        self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.list(blobs.iter().copied()));
+    }
+
+    pub fn poll(&mut self, now: Time, durable: Position, log: &mut Log, holdings: &mut Holdings, out: &mut Vec<Event>) {
+        if !std::mem::replace(&mut self.announced, true) {
+            out.push(self.announcement(log));
+        }
+        if self.may_acknowledge() {
+            self.save(durable, out);
+            let links = &self.links;
+            let everywhere = |blob| holdings.has(blob) && links.iter().all(|link| !link.holds_up_blob(blob));
+            self.blobs.report_copied(everywhere, out);
+        }
+        if self.saved.is_some() {
+            self.blobs.sweep(holdings, out);
+        }
+        self.blobs.search(now, &self.config, holdings, out);
+        self.cut(log);
+        let Self { shard, limits, opening, saved, ref config, ref blobs, .. } = *self;
+        let context = Context { shard, config, limits, log, opening, saved, durable, blobs, holdings };
+        self.links.iter_mut().for_each(|link| link.poll(now, &context, out));
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest(self.links.iter().map(Link::deadline).chain([self.blobs.deadline()]))
+    }
+
+    fn link_followers(&mut self) {
+        if self.charter.durability == Durability::None {
+            return;
+        }
+        let ShardConfig { backups, learners, .. } = &*self.config;
+        self.links.retain_mut(|link| link.survives(backups.contains(&link.peer), learners.contains(&link.peer)));
+        for &peer in backups.iter().chain(learners) {
+            if self.links.iter().all(|link| link.peer != peer) {
+                self.links.push(Link::new(peer, backups.contains(&peer)));
+            }
+        }
+    }
+
+    fn announcement(&self, log: &Log) -> Event {
+        let base = log.base();
+        let batches = log.entries_after(0).map(|entry| entry.records.clone()).filter(|records| !records.is_empty());
+        Event::Promoted {
+            shard: self.shard,
+            epoch: self.epoch(),
+            snapshot: (base.at != Position::ORIGIN).then(|| base.tables.clone()),
+            batches: batches.collect(),
+            end: self.opening.lsn,
+        }
+    }
+
+    /// What only one machine has would not survive that machine.
+    fn may_acknowledge(&self) -> bool {
+        self.charter.copies == 1 || self.charter.durability == Durability::None || !self.config.backups.is_empty()
+    }
+
+    fn save(&mut self, durable: Position, events: &mut Vec<Event>) {
+        let everywhere = self.links.iter().filter_map(Link::holds_up_saves_at).fold(durable, Position::min);
+        if everywhere >= self.opening && Some(everywhere) > self.saved {
+            self.saved = Some(everywhere);
+            events.push(Event::Saved { shard: self.shard, through: everywhere.lsn });
+        }
+    }
+
+    fn cut(&mut self, log: &mut Log) {
+        if self.charter.durability == Durability::None {
+            log.rebase(Snapshot { at: log.tip(), tables: Bytes::new() });
+        }
+        let Some(at) = self.snapshot.as_ref().map(|snapshot| snapshot.at) else { return };
+        // Cutting what a learner has yet to read would send it back to the start, perhaps for ever.
+        let still_read = self.links.iter().any(|link| link.has_yet_to_read(at.index))
+            && log.bytes_after(0) < GROWTH_FOR_LEARNERS * self.usual_log_bytes(log);
+        if let Some(snapshot) = self.snapshot.take_if(|_| self.saved >= Some(at) && !still_read) {
+            log.rebase(snapshot);
+        }
+    }
+
+    fn usual_log_bytes(&self, log: &Log) -> usize {
+        self.limits.snapshot_after_bytes.max(LOG_TO_SNAPSHOT_RATIO * log.base().tables.len())
+    }
+}

@@ -1,0 +1,152 @@
+//! Tells one follower which blobs to keep and which to drop.
+
+use std::collections::VecDeque;
+
+use upwell_protocol::replication::{Order, Receipt, ToFollower};
+use upwell_protocol::{BlobId, Duration, Map, Time};
+
+use super::{Context, blobs::Blobs, cursor::Cursor};
+use crate::copies::event::{Channel, Event};
+use crate::copies::limits::{FETCH_PATIENCE, OLD_ORDERS_IN_FLIGHT, ORDERS_IN_FLIGHT};
+
+pub struct Orders {
+    stream: u64,
+    /// Blobs to speak of. What is said of each is decided when its turn comes, so the two queues cannot disagree.
+    new: VecDeque<BlobId>,
+    old: Vec<BlobId>,
+    swept: bool,
+    /// Those that the follower is not known to have, each with the number of its order once that is given.
+    lacking: Map<BlobId, Option<u64>>,
+    /// How many orders have been given.
+    given: u64,
+    unfinished: VecDeque<(u64, Order)>,
+    cursor: Cursor,
+}
+
+impl Orders {
+    pub fn new(stream: u64, blobs: &Blobs) -> Self {
+        let mut orders = Self {
+            stream,
+            new: VecDeque::new(),
+            old: Vec::new(),
+            swept: false,
+            lacking: Map::default(),
+            given: 0,
+            unfinished: VecDeque::new(),
+            cursor: Cursor::default(),
+        };
+        orders.list(blobs.all());
+        orders
+    }
+
+    /// Queues blobs that no one is waiting for.
+    pub fn list(&mut self, blobs: impl Iterator<Item = BlobId>) {
+        for blob in blobs {
+            self.lacking.entry(blob).or_default();
+            self.old.push(blob);
+        }
+    }
+
+    pub fn keep(&mut self, blob: BlobId) {
+        if self.lacking.entry(blob).or_default().is_none() {
+            self.new.push_back(blob);
+        }
+    }
+
+    pub fn drop(&mut self, blob: BlobId) {
+        self.lacking.remove(&blob);
+        self.new.push_back(blob);
+    }
+
+    pub fn lacks(&self, blob: BlobId) -> bool {
+        self.lacking.contains_key(&blob)
+    }
+
+    pub fn lacking(&self) -> impl ExactSizeIterator<Item = BlobId> {
+        self.lacking.keys().copied()
+    }
+
+    /// Whether the oldest unfinished order has taken too long. A follower that is fetching is given longer.
+    pub fn is_overdue(&self, patience: Duration) -> bool {
+        let fetching = self.unfinished.front().is_some_and(|&(number, _)| number <= self.cursor.received);
+        self.cursor.timer.waited() >= if fetching { FETCH_PATIENCE } else { patience }
+    }
+
+    pub fn handle_receipt(&mut self, stream: u64, receipt: Receipt, fetching: &[u64], blobs: &mut Blobs) {
+        if stream != self.stream {
+            return;
+        }
+        self.cursor.handle_receipt(receipt);
+        let oldest = self.unfinished.front().copied();
+        self.unfinished.retain(|&(number, order)| {
+            let finished = number <= receipt.through && fetching.binary_search(&number).is_err();
+            if let Order::Keep(blob) = order
+                && finished
+                && self.lacking.get(&blob) == Some(&Some(number))
+            {
+                self.lacking.remove(&blob);
+                blobs.check(blob);
+            }
+            !finished
+        });
+        if self.unfinished.front().copied() != oldest {
+            self.cursor.timer.reset();
+        }
+    }
+
+    pub fn hasten(&mut self, now: Time) {
+        self.cursor.timer.hasten(now);
+    }
+
+    pub fn poll(&mut self, now: Time, context: &Context, channel: Channel, events: &mut Vec<Event>) {
+        self.give_orders(context.blobs);
+        let first = self.cursor.sent;
+        if self.cursor.should_ask(now, !self.unfinished.is_empty()) || first < self.given {
+            let orders =
+                self.unfinished.iter().filter(|(number, _)| *number > first).map(|&(_, order)| order).collect();
+            channel.tell_follower(ToFollower::Orders { stream: self.stream, first, orders }, events);
+            self.cursor.sent = self.given;
+        }
+        if matches!(self.unfinished.front(), Some(&(_, Order::Keep(blob))) if !context.holdings.has(blob)) {
+            self.cursor.timer.excuse();
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.cursor.timer.deadline()
+    }
+
+    fn give_orders(&mut self, blobs: &Blobs) {
+        while self.unfinished.len() < ORDERS_IN_FLIGHT
+            && let Some(blob) = self.new.pop_front()
+        {
+            self.speak_of(blob, blobs);
+        }
+        while self.unfinished.len() < OLD_ORDERS_IN_FLIGHT
+            && let Some(blob) = self.old.pop()
+        {
+            self.speak_of(blob, blobs);
+        }
+        if !self.swept && blobs.are_swept() && self.new.is_empty() && self.old.is_empty() {
+            self.swept = true;
+            self.give(Order::Sweep);
+        }
+    }
+
+    fn speak_of(&mut self, blob: BlobId, blobs: &Blobs) {
+        if !blobs.is_needed(blob) {
+            self.give(Order::Drop(blob));
+        } else if blobs.is_missing(blob) {
+            self.lacking.remove(&blob);
+            self.give(Order::Spare(blob));
+        } else if self.lacking.get(&blob) == Some(&None) {
+            self.give(Order::Keep(blob));
+            self.lacking.insert(blob, Some(self.given));
+        }
+    }
+
+    fn give(&mut self, order: Order) {
+        self.given += 1;
+        self.unfinished.push_back((self.given, order));
+    }
+}

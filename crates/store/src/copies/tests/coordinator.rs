@@ -1,0 +1,167 @@
+//! The least that a coordinator must do, with none of its failure detection.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use upwell_protocol::{Charter, Epoch, Lsn, NodeId, Peer, ShardChange, ShardConfig, ShardId, View};
+
+struct Shard {
+    config: ShardConfig,
+    /// The proven copies when a save was last possible.
+    witnesses: Vec<NodeId>,
+    offers: BTreeMap<Peer, Option<(Epoch, Lsn)>>,
+}
+
+pub struct Coordinator {
+    pub charter: Charter,
+    pub living: Vec<Peer>,
+    pub version: u64,
+    pub evictions: Vec<Peer>,
+    shards: BTreeMap<ShardId, Shard>,
+}
+
+impl Coordinator {
+    pub fn new(charter: Charter, living: Vec<Peer>, shards: usize) -> Self {
+        let found = |&home: &Peer| {
+            let config = ShardConfig { epoch: Epoch(1), version: 1, primary: Some(home), ..ShardConfig::default() };
+            (home.node.shard(), Shard { config, witnesses: vec![home.node], offers: BTreeMap::new() })
+        };
+        let shards = living.iter().take(shards).map(found).collect();
+        let mut coordinator = Self { charter, living, version: 1, evictions: Vec::new(), shards };
+        coordinator.change_all(|_| {});
+        coordinator
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        Arc::new(View {
+            version: self.version,
+            charter: self.charter,
+            registry: ShardId(0),
+            members: BTreeMap::new(),
+            shards: self.shards.iter().map(|(&id, shard)| (id, Arc::new(shard.config.clone()))).collect(),
+            voters: Vec::new(),
+            schedulers: Vec::new(),
+        })
+    }
+
+    pub fn config(&self, shard: ShardId) -> &ShardConfig {
+        &self.shards[&shard].config
+    }
+
+    pub fn offers(&self, shard: ShardId) -> Vec<Option<(Epoch, Lsn)>> {
+        self.shards[&shard].offers.values().copied().collect()
+    }
+
+    pub fn is_at_full_strength(&self) -> bool {
+        let full = |config: &ShardConfig| config.primary.is_some() && config.backups.len() + 1 == self.copies();
+        self.shards.values().all(|shard| full(&shard.config))
+    }
+
+    pub fn join(&mut self, peer: Peer) {
+        self.declare_dead(peer.node);
+        self.living.push(peer);
+        self.change_all(|_| {});
+    }
+
+    pub fn declare_dead(&mut self, node: NodeId) {
+        self.living.retain(|peer| peer.node != node);
+        self.change_all(|shard| {
+            let config = &mut shard.config;
+            config.backups.retain(|peer| peer.node != node);
+            config.learners.retain(|peer| peer.node != node);
+            shard.offers.retain(|peer, _| peer.node != node);
+            if config.primary.take_if(|peer| peer.node == node).is_some() {
+                config.epoch.0 += 1;
+                config.primary = config.backups.pop();
+            }
+        });
+    }
+
+    /// Swaps each primary with a backup, as when a shard goes home.
+    pub fn hand_over(&mut self) {
+        self.change_all(|Shard { config, .. }| {
+            if let (Some(primary), Some(backup)) = (&mut config.primary, config.backups.first_mut()) {
+                std::mem::swap(primary, backup);
+                config.epoch.0 += 1;
+            }
+        });
+    }
+
+    pub fn handle(&mut self, change: ShardChange) {
+        let (ShardChange::Prove { shard, version, .. }
+        | ShardChange::Evict { shard, version, .. }
+        | ShardChange::Offer { shard, version, .. }) = change
+        else {
+            panic!("no copy proposes {change:?}")
+        };
+        if version != self.config(shard).version {
+            return;
+        }
+        if let ShardChange::Evict { copy, .. } = change {
+            self.evictions.push(copy);
+            self.living.sort_by_key(|&peer| peer == copy);
+        }
+        if matches!(change, ShardChange::Offer { from, .. } if !self.living.contains(&from)) {
+            return;
+        }
+        self.change(shard, |Shard { config, offers, .. }| match change {
+            ShardChange::Prove { learner, .. } => {
+                config.learners.retain(|&peer| peer != learner);
+                config.backups.push(learner);
+            }
+            ShardChange::Evict { copy, .. } => {
+                config.learners.retain(|&peer| peer != copy);
+                config.backups.retain(|&peer| peer != copy);
+            }
+            ShardChange::Salvage { .. } => {}
+            ShardChange::Offer { from, reach, .. } => {
+                offers.insert(from, reach);
+                let furthest = offers.iter().filter_map(|(&peer, &reach)| Some((reach?, peer))).max();
+                if let Some((_, peer)) = furthest.filter(|_| offers.len() == config.last_proven.len()) {
+                    config.epoch.0 += 1;
+                    config.primary = Some(peer);
+                    offers.clear();
+                }
+            }
+        });
+    }
+
+    fn copies(&self) -> usize {
+        self.charter.copies.into()
+    }
+
+    fn change_all(&mut self, change: impl Fn(&mut Shard)) {
+        self.shards.keys().copied().collect::<Vec<_>>().into_iter().for_each(|shard| self.change(shard, &change));
+    }
+
+    /// Recruits learners in a step of their own, so that an evicted copy that is taken on again is seen to have changed.
+    fn change(&mut self, id: ShardId, change: impl FnOnce(&mut Shard)) {
+        self.step(id, change);
+        self.step(id, |_| {});
+    }
+
+    fn step(&mut self, id: ShardId, change: impl FnOnce(&mut Shard)) {
+        let copies = self.copies();
+        let shard = self.shards.get_mut(&id).unwrap();
+        let before = shard.config.clone();
+        change(shard);
+        let config = &mut shard.config;
+        if let Some(primary) = config.primary {
+            config.last_proven.clear();
+            if !config.backups.is_empty() {
+                shard.witnesses = config.backups.iter().chain([&primary]).map(|peer| peer.node).collect();
+            }
+            let unlisted = |peer: &&Peer| **peer != primary && !config.backups.contains(peer);
+            let recruits = self.living.iter().filter(unlisted).filter(|peer| !config.learners.contains(peer));
+            let wanted = copies - 1 - config.backups.len() - config.learners.len();
+            let recruits: Vec<Peer> = recruits.take(if *config == before { wanted } else { 0 }).copied().collect();
+            config.learners.extend(recruits);
+        } else {
+            config.learners.clear();
+            config.last_proven = shard.witnesses.clone();
+        }
+        if *config != before {
+            config.version += 1;
+            self.version += 1;
+        }
+    }
+}

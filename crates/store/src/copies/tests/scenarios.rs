@@ -1,0 +1,217 @@
+//! One behaviour each.
+
+use upwell_protocol::{Durability, Duration, Lsn, NodeId, ShardId};
+
+use super::machine::Record;
+use super::world::World;
+
+const SHARD: ShardId = ShardId(0);
+
+/// Machine 0 leads the only shard, and machines 1 and 2 are its backups.
+fn three_copies(machines: u32) -> World {
+    World::new(0, machines, 1, 3, Durability::Disk)
+}
+
+fn write_and_settle(world: &mut World, rounds: usize) {
+    for _ in 0..rounds {
+        world.write();
+        world.run_for(1);
+    }
+    world.settle();
+}
+
+fn saved(world: &World) -> Lsn {
+    world.promises[&SHARD].lsn
+}
+
+#[test]
+fn a_shard_that_was_never_written_reports_its_empty_log_as_saved() {
+    assert_eq!(three_copies(3).machines[0].led[&SHARD].saved, Some(Lsn(0)));
+}
+
+#[test]
+fn a_save_costs_one_message_each_way_and_an_idle_shard_costs_nothing() {
+    let mut world = three_copies(3);
+    (world.messages, world.disk_ops) = (0, 0);
+    world.machines[0].append(world.now, SHARD, &Record::Filler(0, Vec::new()));
+    world.machines[0].copies.as_mut().unwrap().flush(world.now, SHARD);
+    world.run_until(|world| saved(world) == Lsn(1));
+    assert_eq!((world.messages, world.disk_ops), (2 * 2, 3 * 2));
+    world.settle();
+    let disk_ops = world.disk_ops;
+    world.run_for(60_000);
+    assert_eq!((world.messages, world.disk_ops), (2 * 2, disk_ops));
+}
+
+#[test]
+fn a_save_waits_for_every_disk_until_the_slow_backup_is_replaced() {
+    let mut world = three_copies(4);
+    world.machines[2].disk_hung = true;
+    world.write();
+    world.run_for(500);
+    assert_eq!(saved(&world), Lsn(0));
+    world.run_until(|world| saved(world) > Lsn(0) && world.coordinator.is_at_full_strength());
+    assert_eq!(world.coordinator.evictions, [world.machines[2].me]);
+}
+
+#[test]
+fn memory_durability_waits_for_no_disk() {
+    let mut world = World::new(0, 3, 1, 3, Durability::Memory);
+    world.machines.iter_mut().for_each(|machine| machine.disk_hung = true);
+    world.write();
+    world.run_until(|world| saved(world) > Lsn(0));
+}
+
+#[test]
+fn without_durability_nothing_is_written_or_retained() {
+    let mut world = World::new(0, 1, 1, 1, Durability::None);
+    world.write_blobs(1);
+    write_and_settle(&mut world, 500);
+    assert_eq!(world.disk_ops, 0);
+    assert_eq!(world.machines[0].copies.as_ref().unwrap().copies[&SHARD].bytes(), 0);
+}
+
+#[test]
+fn a_lone_copy_saves_nothing_and_copies_no_blob() {
+    let mut world = three_copies(3);
+    for at in [1, 2] {
+        world.lose_power(at);
+        world.coordinator.declare_dead(NodeId(at as u32));
+    }
+    world.run_for(100);
+    world.write();
+    world.write_blobs(1);
+    world.run_for(10_000);
+    assert_eq!((saved(&world), world.machines[0].led[&SHARD].copying.len()), (Lsn(0), 1));
+    world.restart(1);
+    world.run_until(|world| saved(world) > Lsn(0) && world.machines[0].led[&SHARD].copying.is_empty());
+}
+
+#[test]
+fn a_primary_that_was_paused_or_whose_disk_stalled_too_evicts_no_one() {
+    let mut world = three_copies(3);
+    world.write();
+    world.run_for(0);
+    world.machines[0].paused_until = world.now + Duration::from_secs(10);
+    world.settle();
+    world.machines.iter_mut().for_each(|machine| machine.disk_hung = true);
+    world.write();
+    world.run_for(10_000);
+    world.machines.iter_mut().for_each(|machine| machine.disk_hung = false);
+    world.settle();
+    assert_eq!(world.coordinator.evictions, []);
+}
+
+#[test]
+fn a_deposed_primary_gives_up_its_longer_log() {
+    let mut world = three_copies(3);
+    world.machines[0].cut_off = true;
+    (0..10).for_each(|_| world.write());
+    world.coordinator.hand_over();
+    world.run_for(10);
+    world.write();
+    world.machines[0].cut_off = false;
+    world.settle();
+    let before = saved(&world);
+    world.coordinator.hand_over();
+    world.settle();
+    assert_eq!((world.primary(SHARD), saved(&world)), (0, before));
+}
+
+#[test]
+fn an_empty_learner_is_proven_under_steady_load_with_all_the_blobs() {
+    let mut world = three_copies(4);
+    (0..100).for_each(|_| world.write_blobs(100));
+    write_and_settle(&mut world, 200);
+    world.lose_power(1);
+    world.coordinator.declare_dead(NodeId(1));
+    world.run_until(|world| {
+        for _ in 0..5 {
+            world.write();
+            world.run_for(1);
+        }
+        world.coordinator.is_at_full_strength()
+    });
+    assert_eq!(world.machines[3].disk.blobs.len(), 100);
+}
+
+#[test]
+fn after_losing_power_everywhere_the_furthest_disk_wins_over_an_old_and_an_empty_one() {
+    let mut world = three_copies(3);
+    write_and_settle(&mut world, 50);
+    let old = world.machines[0].disk.clone();
+    write_and_settle(&mut world, 50);
+    let before = saved(&world);
+    (0..3).for_each(|at| world.lose_power(at));
+    (world.machines[0].disk, world.machines[1].disk) = (old, Default::default());
+    (0..3).for_each(|at| world.restart(at));
+    world.settle();
+    assert_eq!((world.primary(SHARD), saved(&world)), (2, before));
+}
+
+#[test]
+fn the_only_copy_is_never_taken_for_a_shorter_log_wherever_a_bit_flips() {
+    let mut refusals = 0;
+    for seed in 0..300 {
+        let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
+        write_and_settle(&mut world, seed as usize % 60);
+        world.lose_power(0);
+        world.machines[0].disk.flip_a_bit(&mut world.dice);
+        let files = world.machines[0].disk.segments_in_use();
+        world.restart(0);
+        world.run_for(1_000);
+        if world.coordinator.config(SHARD).primary.is_none() {
+            assert_eq!(
+                (world.coordinator.offers(SHARD), world.machines[0].disk.segments_in_use()),
+                (vec![None], files)
+            );
+            refusals += 1;
+        }
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
+fn the_only_copy_survives_losing_power_at_any_moment() {
+    for seed in 0..30 {
+        let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
+        world.jitter_us = 3_000;
+        for _ in 0..3_000 {
+            world.write();
+            world.run_for(1);
+            if world.dice.percent(2) {
+                world.restart(0);
+            }
+        }
+        world.settle();
+    }
+}
+
+#[test]
+fn an_idle_shard_does_not_pin_old_segments() {
+    let mut world = World::new(0, 3, 2, 3, Durability::Disk);
+    write_and_settle(&mut world, 5);
+    for serial in 0..3_000 {
+        world.machines[1].append(world.now, ShardId(1), &Record::Filler(serial, vec![0; 100]));
+        world.machines[1].copies.as_mut().unwrap().flush(world.now, ShardId(1));
+        world.run_for(1);
+        assert!(world.machines.iter().all(|machine| machine.disk.segments_in_use() < 12));
+    }
+    (0..3).for_each(|at| world.lose_power(at));
+    (0..3).for_each(|at| world.restart(at));
+    world.settle();
+}
+
+#[test]
+fn a_copy_that_is_no_longer_listed_stays_until_the_shard_is_at_full_strength() {
+    let mut world = three_copies(4);
+    world.write_blobs(1);
+    world.settle();
+    world.machines[3].disk_hung = true;
+    world.restart(1);
+    world.run_for(500);
+    assert_eq!(world.machines[1].disk.blobs.len(), 1);
+    world.machines[3].disk_hung = false;
+    world.settle();
+    assert!(world.machines[1].disk.blobs.is_empty() && world.machines[1].copies.as_ref().unwrap().copies.is_empty());
+}
