@@ -1,1 +1,61 @@
-//! CLI.
+//! The `upwell` command.
+
+mod args;
+mod cluster;
+mod error;
+mod machine;
+mod node;
+mod ports;
+mod process;
+mod readiness;
+mod status;
+mod up;
+
+use std::io::{self, Write};
+use std::{ffi::OsString, fmt::Display, path::Path, path::PathBuf};
+
+use clap::Parser;
+
+use args::{Command, Verb};
+use cluster::{Cluster, FolderLock};
+use error::Error;
+
+/// Runs the command and returns its exit code. `args` starts with the program's name, as `sys.argv` does. `python` is
+/// the interpreter that has the `upwell` module: nodes and workers are started with it.
+pub fn main(args: Vec<OsString>, python: PathBuf) -> i32 {
+    let command = match Command::try_parse_from(args) {
+        Ok(command) => command,
+        Err(usage) => {
+            let _ = usage.print();
+            return usage.exit_code();
+        }
+    };
+    match run(command.verb, &python) {
+        Ok(()) => 0,
+        Err(error) => {
+            eprintln!("upwell: {error}");
+            1
+        }
+    }
+}
+
+fn run(verb: Verb, python: &Path) -> Result<(), Error> {
+    match verb {
+        Verb::Up(args) => up::up(&args, python),
+        Verb::Status(args) => status::status(&args),
+        Verb::Down(folder) => down(&folder.path()?),
+        Verb::Node(args) => node::node(*args, python),
+    }
+}
+
+fn down(dir: &Path) -> Result<(), Error> {
+    Cluster::open(dir)?;
+    let _lock = FolderLock::take(dir)?;
+    // An `up` that held the lock may have changed what is there.
+    Cluster::load(dir)?.map_or(Ok(()), |cluster| cluster.stop())
+}
+
+/// Prints a line. A reader that has gone away, as `head` does, is no reason to fail.
+fn say(text: impl Display) {
+    let _ = writeln!(io::stdout(), "{text}");
+}

@@ -1,0 +1,206 @@
+//! The command line, as its user writes it.
+
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
+
+use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
+use serde::{Deserialize, Serialize};
+use upwell_link::Address;
+use upwell_protocol::NodeId;
+
+use crate::error::{At, Error};
+use crate::machine;
+
+/// Runs Python tasks and actors on a cluster that keeps its answers right when machines die.
+#[derive(Parser)]
+#[command(name = "upwell", bin_name = "upwell", version)]
+pub struct Command {
+    #[command(subcommand)]
+    pub verb: Verb,
+}
+
+#[derive(Subcommand)]
+pub enum Verb {
+    /// Start a cluster on this machine, in the background, or restart its nodes that are down
+    Up(Up),
+    /// Show a cluster's nodes
+    Status(Status),
+    /// End a cluster that `up` started. Its folder stays, and `up` brings it back
+    Down(Folder),
+    /// Run one node in the foreground, for real machines
+    Node(Box<Node>),
+}
+
+#[derive(Args)]
+pub struct Folder {
+    /// The cluster's folder [default: ~/.upwell/cluster]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+impl Folder {
+    pub fn path(&self) -> Result<PathBuf, Error> {
+        let dir = self.dir.clone().unwrap_or_else(|| machine::home().join("cluster"));
+        std::path::absolute(&dir).at(&dir)
+    }
+}
+
+#[derive(Args)]
+pub struct Up {
+    #[command(flatten)]
+    pub folder: Folder,
+    /// How many nodes. Each counts as a machine of its own [default: 4]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub nodes: Option<u16>,
+    #[command(flatten)]
+    pub size: Size,
+    #[command(flatten)]
+    pub charter: Charter,
+    /// Print JSON, as `status` does
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Args)]
+pub struct Status {
+    #[command(flatten)]
+    pub folder: Folder,
+    /// Ask the cluster at this address, in place of the one in a folder
+    #[arg(long, conflicts_with = "dir")]
+    pub address: Option<Address>,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Args)]
+pub struct Node {
+    /// The address of the cluster to join. Without it, the node founds one
+    #[arg(long, value_name = "ADDRESS")]
+    pub join: Option<Address>,
+    /// Where the node keeps its data, on a disk of this machine's own [default: under ~/.upwell/nodes]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// [default: this machine's address, and the first free port from 7733]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// Where other machines reach this node, if not where it listens
+    #[arg(long, value_name = "IP:PORT")]
+    pub advertise: Option<SocketAddr>,
+    /// Nodes with the same label may fail together, so they never hold copies for each other [default: the host name]
+    #[arg(long, value_name = "LABEL")]
+    pub machine: Option<String>,
+    /// Copies are spread over racks
+    #[arg(long, value_name = "LABEL")]
+    pub rack: Option<String>,
+    /// The cluster's key. A founder creates it if it is missing [default: looked up in ~/.upwell/keys]
+    #[arg(long, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// Eight hexadecimal digits [default: the one that the folder remembers, or a random one]
+    #[arg(long)]
+    pub id: Option<NodeId>,
+    #[command(flatten)]
+    pub size: Size,
+    #[command(flatten)]
+    pub charter: Charter,
+
+    /// Founds the cluster whose address, chosen beforehand, is given by --join
+    #[arg(long, hide = true, requires = "join")]
+    pub found: bool,
+    /// The whole cluster of one script: no disk, no port, no copies
+    #[arg(long, hide = true, conflicts_with_all = ["join", "dir", "listen", "key_file", "durability", "copies"])]
+    pub embedded: bool,
+    /// The name of the Unix socket
+    #[arg(long, hide = true, value_name = "NAME")]
+    pub socket: Option<String>,
+    /// Ends when this process does
+    #[arg(long, hide = true, value_name = "PID")]
+    pub die_with: Option<u32>,
+}
+
+pub type Amounts = BTreeMap<String, f64>;
+
+#[derive(Args)]
+#[command(next_help_heading = "What a node has")]
+pub struct Size {
+    /// [default: those that this process may use, shared among the nodes]
+    #[arg(long, value_parser = amount)]
+    pub cpus: Option<f64>,
+    /// [default: this machine's for a lone node, and otherwise none]
+    #[arg(long, value_parser = amount)]
+    pub gpus: Option<f64>,
+    /// Custom resources, such as '{"licence": 2}'
+    #[arg(long, value_name = "JSON", value_parser = amounts)]
+    pub resources: Option<Amounts>,
+    /// The size of the object store, which spills to disk beyond it [default: 30% of memory, shared among the nodes]
+    #[arg(long, value_name = "BYTES", value_parser = value_parser!(u64).range(machine::STORE_BYTES))]
+    pub store_bytes: Option<u64>,
+}
+
+#[derive(Args, Default, PartialEq)]
+#[command(next_help_heading = "Fixed when a cluster is founded")]
+pub struct Charter {
+    /// When a submission counts as saved [default: disk]
+    #[arg(long)]
+    pub durability: Option<Durability>,
+    /// How many machines hold each record. Only with 1 does a lone machine do any work [default: 3, or all if fewer
+    /// are started by `up`]
+    #[arg(long, value_parser = value_parser!(u8).range(1..))]
+    pub copies: Option<u8>,
+    /// How long a gone driver's results stay readable [default: 3600]
+    #[arg(long, value_name = "SECONDS")]
+    pub retention_s: Option<u32>,
+}
+
+pub const DEFAULT_COPIES: u8 = 3;
+pub const DEFAULT_RETENTION_S: u32 = 3600;
+
+#[derive(Clone, Copy, Default, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Once every copy has synced it. Survives losing power everywhere
+    #[default]
+    Disk,
+    /// Once every copy has it in memory. Faster
+    Memory,
+}
+
+/// Large enough for memory in bytes, and small enough that amounts fit the scheduler's integers.
+const MAX_AMOUNT: f64 = 1e14;
+
+fn checked(amount: f64) -> Result<f64, String> {
+    if (0.0..=MAX_AMOUNT).contains(&amount) { Ok(amount) } else { Err(format!("expected 0 to {MAX_AMOUNT:e}")) }
+}
+
+fn amount(text: &str) -> Result<f64, String> {
+    checked(text.parse().map_err(|_| "expected a number")?)
+}
+
+fn amounts(text: &str) -> Result<Amounts, String> {
+    let amounts: Amounts =
+        serde_json::from_str(text).map_err(|error| format!("expected names and numbers: {error}"))?;
+    if amounts.contains_key("CPU") || amounts.contains_key("GPU") {
+        return Err("give CPUs and GPUs with --cpus and --gpus".to_owned());
+    }
+    amounts.into_iter().map(|(name, amount)| Ok((name, checked(amount)?))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn the_flags_do_not_contradict_each_other() {
+        Command::command().debug_assert();
+    }
+
+    #[test]
+    fn resources_must_be_names_with_sane_amounts() {
+        assert_eq!(amounts(r#"{"licence": 0.5}"#), Ok(Amounts::from([("licence".to_owned(), 0.5)])));
+        for text in ["[1]", r#"{"a": -1}"#, r#"{"a": "b"}"#, r#"{"CPU": 1}"#, r#"{"a": 1e30}"#] {
+            assert!(amounts(text).is_err(), "{text}");
+        }
+        assert!(amount("NaN").is_err());
+    }
+}

@@ -1,0 +1,220 @@
+//! A cluster on this machine, as its folder describes it.
+//!
+//! ```text
+//! cluster.json       how it was configured
+//! cluster.key        its secret
+//! node-K/            node K's disk, which may be lost
+//! run/node-K.json    the process that was last started as node K
+//! run/node-K.log     what it printed
+//! ```
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use upwell_link::{Address, Key};
+use upwell_protocol::NodeId;
+
+use crate::args::Durability;
+use crate::error::{At, Error};
+use crate::machine::Share;
+use crate::process::{self, Process};
+
+const SETTINGS_FILE: &str = "cluster.json";
+const KEY_FILE: &str = "cluster.key";
+const RUN_FOLDER: &str = "run";
+/// Any one living node of an address is enough, so a large cluster's need not list them all.
+const MAX_ADDRESS_ENDPOINTS: usize = 8;
+const LOG_TAIL_LINES: usize = 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Settings {
+    /// Node K listens on the Kth.
+    pub endpoints: Vec<SocketAddr>,
+    pub share: Share,
+    pub durability: Durability,
+    pub copies: u8,
+    pub retention_s: u32,
+    /// False until the first `up` has succeeded. Until then nobody has the address, so there is nothing to lose.
+    pub founded: bool,
+}
+
+pub struct Cluster {
+    pub dir: PathBuf,
+    pub settings: Settings,
+    pub key: Key,
+}
+
+/// Keeps other commands from changing the same cluster meanwhile.
+pub struct FolderLock {
+    _folder: File,
+}
+
+impl FolderLock {
+    pub fn take(dir: &Path) -> Result<Self, Error> {
+        create_private_folder(dir)?;
+        let folder = File::open(dir).at(dir)?;
+        folder.lock().at(dir)?;
+        Ok(FolderLock { _folder: folder })
+    }
+}
+
+impl Cluster {
+    pub fn create(dir: &Path, settings: Settings) -> Result<Self, Error> {
+        if !is_empty(dir) {
+            return Err(Error::FolderNotEmpty(dir.to_owned()));
+        }
+        let cluster = Cluster { dir: dir.to_owned(), settings, key: Key::generate() };
+        cluster.key.save(&dir.join(KEY_FILE))?;
+        cluster.save()?;
+        Ok(cluster)
+    }
+
+    pub fn load(dir: &Path) -> Result<Option<Self>, Error> {
+        let path = dir.join(SETTINGS_FILE);
+        let Some(text) = unless_missing(fs::read(&path)).at(&path)? else { return Ok(None) };
+        let settings = serde_json::from_slice(&text).at(&path)?;
+        Ok(Some(Cluster { dir: dir.to_owned(), settings, key: Key::load(&dir.join(KEY_FILE))? }))
+    }
+
+    pub fn open(dir: &Path) -> Result<Self, Error> {
+        Self::load(dir)?.ok_or_else(|| Error::NoCluster(dir.to_owned()))
+    }
+
+    pub fn save(&self) -> Result<(), Error> {
+        let path = self.dir.join(SETTINGS_FILE);
+        let draft = path.with_extension("new");
+        let write = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec_pretty(&self.settings)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.dir)?.sync_all()
+        };
+        write().at(&path)
+    }
+
+    pub fn address(&self) -> Address {
+        Address::new(self.settings.endpoints.iter().copied().take(MAX_ADDRESS_ENDPOINTS), &self.key)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = LocalNode<'_>> {
+        (1..).zip(&self.settings.endpoints).map(|(id, &endpoint)| LocalNode { cluster: self, id: NodeId(id), endpoint })
+    }
+
+    /// Ends every node, and takes back the one thing that `up` put outside the folder.
+    pub fn stop(&self) -> Result<(), Error> {
+        process::end(&self.nodes().filter_map(|node| node.process()).collect::<Vec<_>>())?;
+        let installed = self.key.fingerprint().path();
+        unless_missing(fs::remove_file(&installed)).at(&installed).map(drop)
+    }
+
+    /// Stops the cluster, and removes all that [`Cluster::create`] and its nodes wrote.
+    pub fn discard(self) -> Result<(), Error> {
+        self.stop()?;
+        for folder in self.nodes().map(|node| node.dir()).chain([self.dir.join(RUN_FOLDER)]) {
+            unless_missing(fs::remove_dir_all(&folder)).at(&folder)?;
+        }
+        [SETTINGS_FILE, KEY_FILE].iter().try_for_each(|name| fs::remove_file(self.dir.join(name)).at(&self.dir))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct LocalNode<'a> {
+    cluster: &'a Cluster,
+    pub id: NodeId,
+    pub endpoint: SocketAddr,
+}
+
+impl LocalNode<'_> {
+    /// Also its machine label, since each node stands for a machine.
+    pub fn name(&self) -> String {
+        format!("node-{}", self.id.0)
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.cluster.dir.join(self.name())
+    }
+
+    pub fn has_data(&self) -> bool {
+        !is_empty(&self.dir())
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.run_file("log")
+    }
+
+    pub fn log_tail(&self) -> String {
+        let log = fs::read(self.log()).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+
+    /// The process that was last started, which may be long gone.
+    pub fn process(&self) -> Option<Process> {
+        serde_json::from_slice(&fs::read(self.run_file("json")).ok()?).ok()
+    }
+
+    pub fn start(&self, python: &Path) -> Result<Child, Error> {
+        create_private_folder(&self.dir())?;
+        create_private_folder(&self.cluster.dir.join(RUN_FOLDER))?;
+        let log = OpenOptions::new().create(true).append(true).open(self.log()).at(&self.log())?;
+        let mut child = process::spawn_detached(&mut self.command(python), log).at(python)?;
+        let (path, draft) = (self.run_file("json"), self.run_file("new"));
+        let note = || fs::write(&draft, serde_json::to_vec(&Process::find(child.id()))?);
+        if let Err(error) = note().and_then(|()| fs::rename(&draft, &path)).at(&path) {
+            // `down` could never find it.
+            let _ = child.kill().and_then(|()| child.wait());
+            return Err(error);
+        }
+        Ok(child)
+    }
+
+    fn command(&self, python: &Path) -> Command {
+        let Settings { share, durability, copies, retention_s, founded, .. } = &self.cluster.settings;
+        let mut command = Command::new(python);
+        command.args(["-m", "upwell", "node", "--dir"]).arg(self.dir());
+        command.arg("--key-file").arg(self.cluster.dir.join(KEY_FILE)).args([
+            format!("--join={}", self.cluster.address()),
+            format!("--id={}", self.id),
+            format!("--listen={}", self.endpoint),
+            format!("--machine={}", self.name()),
+            format!("--cpus={}", share.cpus),
+            format!("--gpus={}", share.gpus),
+            format!("--resources={}", serde_json::json!(share.resources)),
+            format!("--store-bytes={}", share.store_bytes),
+        ]);
+        // Never on a restart: with an emptied folder, the node would found a second cluster under the same key.
+        if !founded && self.id == NodeId(1) {
+            let durability = durability.to_possible_value().expect("no durability is hidden");
+            command.args(["--found", "--durability", durability.get_name()]);
+            command.args([format!("--copies={copies}"), format!("--retention-s={retention_s}")]);
+        }
+        command
+    }
+
+    fn run_file(&self, extension: &str) -> PathBuf {
+        self.cluster.dir.join(RUN_FOLDER).join(self.name()).with_extension(extension)
+    }
+}
+
+fn create_private_folder(dir: &Path) -> Result<(), Error> {
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)
+}
+
+fn is_empty(dir: &Path) -> bool {
+    !fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

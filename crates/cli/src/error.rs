@@ -1,0 +1,41 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no cluster in {0}; `upwell up` starts one, and --dir names another folder")]
+    NoCluster(PathBuf),
+    #[error("{0} holds other files; give a new cluster a new or empty folder")]
+    FolderNotEmpty(PathBuf),
+    #[error("the cluster in {dir} was created with another --{flag}; leave the flag out to restart it as it was")]
+    Reconfigured { dir: PathBuf, flag: &'static str },
+    #[error("every node's folder in {0} is empty, so nothing is left to restart; delete it to start a new cluster")]
+    NothingLeft(PathBuf),
+    #[error("--durability, --copies and --retention-s are chosen by the node that founds a cluster, not with --join")]
+    CharterWhenJoining,
+    #[error("this machine has too few free ports for {0} more nodes")]
+    NoPorts(usize),
+    #[error("node {number} exited while starting. The end of its log:\n{log}")]
+    NodeExited { number: u32, log: String },
+    #[error("the cluster was not ready after {waited_s} s: {reason}")]
+    NotReady { waited_s: u64, reason: crate::readiness::Unready },
+    #[error("process {0} is still there after being killed; it may be stuck on a failing disk")]
+    Unkillable(u32),
+    #[error("cannot use {path}: {source}")]
+    File { path: PathBuf, source: io::Error },
+    #[error(transparent)]
+    Link(#[from] upwell_link::Error),
+    #[error(transparent)]
+    Runtime(#[from] upwell_runtime::Error),
+}
+
+/// Adds the path to a failure of the file system.
+pub trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|source| Error::File { path: path.to_owned(), source: source.into() })
+    }
+}

@@ -1,0 +1,132 @@
+//! `upwell node`: one node, in the foreground.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use upwell_link::{Address, KEY_FILE_VARIABLE, Key};
+use upwell_protocol::{Charter, Durability};
+use upwell_runtime::{Listening, Options};
+
+use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
+use crate::error::Error;
+use crate::machine::{self, Share};
+use crate::{ports, say};
+
+pub fn node(args: Node, python: &Path) -> Result<(), Error> {
+    if args.embedded { embedded(&args, python) } else { standalone(&args, python) }
+}
+
+fn embedded(args: &Node, python: &Path) -> Result<(), Error> {
+    let charter = Charter { durability: Durability::None, copies: 1, ..charter(&args.charter) };
+    let options = Options { found: Some(charter), ..common_options(args, Key::generate(), python) };
+    Ok(upwell_runtime::run(options, |listening| say(Address::Local(listening.socket)))?)
+}
+
+fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
+    let founds = args.join.is_none() || args.found;
+    if !founds && args.charter != args::Charter::default() {
+        return Err(Error::CharterWhenJoining);
+    }
+    let mut contacts = args.join.as_ref().map(Address::resolve).transpose()?.unwrap_or_default();
+    let own_ip = || machine::own_ip(contacts.first().copied());
+    let (listen, _claim) = match args.listen {
+        Some(listen) => (listen, None),
+        None => ports::for_lone_node(own_ip()).map(|claim| (claim.endpoint, Some(claim)))?,
+    };
+    let advertise = args.advertise.or_else(|| listen.ip().is_unspecified().then(|| SocketAddr::new(own_ip(), 0)));
+    contacts.retain(|contact| *contact != listen && Some(*contact) != advertise);
+
+    let (key, dir) = key_and_dir(args, listen.port())?;
+    let installed = args.join.is_none().then(|| key.install()).transpose()?;
+    let charter = charter(&args.charter);
+    let options = Options {
+        dir: Some(dir.clone()),
+        listen,
+        advertise,
+        found: founds.then_some(charter),
+        contacts,
+        ..common_options(args, key.clone(), python)
+    };
+    Ok(upwell_runtime::run(options, |listening| {
+        say(format_args!(
+            "Node {} listens on {}, with its data in {}",
+            listening.node,
+            listening.address,
+            dir.display()
+        ));
+        if let Some(key_file) = installed {
+            explain_joining(&listening, &key, &key_file, charter);
+        }
+    })?)
+}
+
+fn common_options(args: &Node, key: Key, python: &Path) -> Options {
+    let share = Share::new(&args.size, 1);
+    Options {
+        dir: None,
+        id: args.id,
+        listen: (Ipv4Addr::LOCALHOST, 0).into(),
+        advertise: None,
+        machine: args.machine.clone().unwrap_or_else(machine::host_name),
+        rack: args.rack.clone(),
+        resources: share.to_resources(),
+        found: None,
+        contacts: Vec::new(),
+        key,
+        store_bytes: share.store_bytes,
+        worker_command: vec![python.into(), "-m".into(), "upwell._worker".into()],
+        socket: args.socket.clone(),
+        die_with: args.die_with,
+    }
+}
+
+fn charter(args: &args::Charter) -> Charter {
+    Charter {
+        durability: match args.durability.unwrap_or_default() {
+            args::Durability::Disk => Durability::Disk,
+            args::Durability::Memory => Durability::Memory,
+        },
+        copies: args.copies.unwrap_or(DEFAULT_COPIES),
+        retention_s: args.retention_s.unwrap_or(DEFAULT_RETENTION_S),
+    }
+}
+
+fn key_and_dir(args: &Node, port: u16) -> Result<(Key, PathBuf), Error> {
+    // Machines may share a home folder, and one machine may have several nodes, of several clusters.
+    let dir = |suffix: &str| {
+        let usual = || machine::home().join("nodes").join(format!("{}-{port}{suffix}", machine::host_name()));
+        args.dir.clone().unwrap_or_else(usual)
+    };
+    let Some(address) = &args.join else {
+        // By default the key is lost with the disk, so that a founder that has forgotten its cluster cannot reach it.
+        let path = args.key_file.clone().unwrap_or_else(|| dir("").join("cluster.key"));
+        if !path.exists() {
+            Key::generate().save(&path)?;
+        }
+        return Ok((Key::load(&path)?, dir("")));
+    };
+    let key = args.key_file.as_deref().map_or_else(|| address.key(), Key::load)?;
+    if let &Address::Network { cluster: Some(theirs), .. } = address
+        && theirs != key.fingerprint()
+    {
+        return Err(upwell_link::Error::WrongKey { ours: key.fingerprint(), theirs }.into());
+    }
+    let dir = dir(&format!("-{}", key.fingerprint()));
+    Ok((key, dir))
+}
+
+fn explain_joining(listening: &Listening, key: &Key, key_file: &Path, charter: Charter) {
+    let address = Address::new([listening.address], key);
+    say(format_args!(
+        "Address: {address}\n\n\
+         To add a machine, copy the secret {} to it, and run there:\n\n    \
+         upwell node --join {address} --key-file FILE\n\n\
+         To use the cluster: upwell.init(address=\"{address}\")\n\
+         A driver on another machine needs the secret too, at the same place in its home or named by {KEY_FILE_VARIABLE}.\n\
+         If this node ever loses its data, restart it with --join and another node's address.",
+        key_file.display()
+    ));
+    if charter.copies > 1 {
+        say("No work is accepted until a second machine has joined. For a cluster of one machine, use --copies 1.");
+    }
+}

@@ -1,0 +1,188 @@
+//! `upwell status`: what the nodes that answer say, and what the process table says of the others.
+
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration};
+
+use serde::Serialize;
+use upwell_link::{Address, tls::Tls};
+use upwell_protocol::{Counts, NodeId, Status, UNIT, View};
+
+use crate::cluster::{Cluster, LocalNode};
+use crate::error::Error;
+use crate::{args, process, say};
+
+/// A node that takes longer than this counts as not alive.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub type Answers = BTreeMap<NodeId, Status>;
+
+pub fn status(args: &args::Status) -> Result<(), Error> {
+    let overview = match &args.address {
+        Some(address) => Overview::of_remote(address)?,
+        None => {
+            let cluster = Cluster::open(&args.folder.path()?)?;
+            Overview::of_local(&cluster, &ask_local_nodes(&cluster))
+        }
+    };
+    overview.print(args.json);
+    Ok(())
+}
+
+pub fn ask_local_nodes(cluster: &Cluster) -> Answers {
+    let running = |node: &LocalNode| node.process().is_some_and(|process| process.state() == process::State::Running);
+    let endpoints = cluster.nodes().filter(running).map(|node| node.endpoint);
+    ask(endpoints, &Tls::new(&cluster.key)).0
+}
+
+/// Also returns why some node did not answer, if one did not.
+fn ask(endpoints: impl IntoIterator<Item = SocketAddr>, tls: &Tls) -> (Answers, Option<upwell_link::Error>) {
+    let (mut answers, mut failure) = (Answers::new(), None);
+    for (_, answer) in upwell_client::survey(endpoints, tls, ANSWER_TIMEOUT) {
+        match answer {
+            Ok(report) => drop(answers.insert(report.status.node, report.status)),
+            Err(error) => failure = Some(error),
+        }
+    }
+    (answers, failure)
+}
+
+#[derive(Serialize)]
+pub struct Overview {
+    address: String,
+    nodes: Vec<Row>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    id: String,
+    /// Of the process that was last started. Like `dir` and `log`, it is known only for nodes that `up` started.
+    pid: Option<u32>,
+    machine: String,
+    dir: Option<PathBuf>,
+    log: Option<PathBuf>,
+    endpoint: SocketAddr,
+    cpus: f64,
+    alive: bool,
+    state: &'static str,
+    roles: Vec<&'static str>,
+    counts: Option<Counts>,
+}
+
+impl Overview {
+    pub fn of_local(cluster: &Cluster, answers: &Answers) -> Self {
+        let account = Account::new(answers);
+        let mut nodes: Vec<Row> = cluster.nodes().map(|node| account.local_row(node, cluster)).collect();
+        nodes.extend(account.member_rows(|id| cluster.nodes().all(|node| node.id != id)));
+        Overview { address: cluster.address().to_string(), nodes }
+    }
+
+    fn of_remote(address: &Address) -> Result<Self, Error> {
+        match ask(address.resolve()?, &Tls::new(&address.key()?)) {
+            (answers, Some(failure)) if answers.is_empty() => Err(failure.into()),
+            (answers, _) => {
+                Ok(Overview { address: address.to_string(), nodes: Account::new(&answers).member_rows(|_| true) })
+            }
+        }
+    }
+
+    pub fn print(&self, json: bool) {
+        if json {
+            return say(serde_json::json!(self));
+        }
+        let heading = ["ID", "MACHINE", "ENDPOINT", "PID", "CPUS", "STATE", "ROLES"].map(str::to_owned);
+        let table: Vec<_> = [heading].into_iter().chain(self.nodes.iter().map(Row::cells)).collect();
+        let width = |column: usize| table.iter().map(|cells| cells[column].chars().count()).max().unwrap_or(0);
+        let widths: Vec<usize> = (0..table[0].len()).map(width).collect();
+        for cells in &table {
+            let padded: Vec<_> = cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+            say(padded.join("  ").trim_end());
+        }
+        say(format_args!("\nAddress: {}", self.address));
+    }
+}
+
+impl Row {
+    fn cells(&self) -> [String; 7] {
+        let pid = self.pid.filter(|_| self.state != "down").map_or("-".to_owned(), |pid| pid.to_string());
+        let (endpoint, cpus) = (self.endpoint.to_string(), self.cpus.to_string());
+        [self.id.clone(), self.machine.clone(), endpoint, pid, cpus, self.state.to_owned(), self.roles.join(", ")]
+    }
+}
+
+/// The best account of the cluster that the answers give.
+struct Account<'a> {
+    answers: &'a Answers,
+    view: Option<&'a View>,
+    leader: Option<NodeId>,
+}
+
+impl<'a> Account<'a> {
+    fn new(answers: &'a Answers) -> Self {
+        // A deposed leader may not know it yet, but then its view is not the newer.
+        let rank =
+            |status: &&Status| (status.view.as_ref().map(|view| view.version), status.leader == Some(status.node));
+        let newest = answers.values().max_by_key(rank);
+        Account {
+            answers,
+            view: newest.and_then(|status| status.view.as_ref()),
+            leader: newest.and_then(|status| status.leader),
+        }
+    }
+
+    fn local_row(&self, node: LocalNode, cluster: &Cluster) -> Row {
+        let (process, answer) = (node.process(), self.answers.get(&node.id));
+        let state = match (answer, process.as_ref().map(process::Process::state)) {
+            (Some(status), _) if status.ready => "ready",
+            (Some(_), _) => "joining",
+            (None, Some(process::State::Running)) => "silent",
+            (None, Some(process::State::Frozen)) => "frozen",
+            (None, _) => "down",
+        };
+        Row {
+            id: node.id.to_string(),
+            pid: process.map(|process| process.pid),
+            machine: node.name(),
+            dir: Some(node.dir()),
+            log: Some(node.log()),
+            endpoint: node.endpoint,
+            cpus: cluster.settings.share.cpus,
+            alive: answer.is_some(),
+            state,
+            roles: self.roles(node.id, answer.is_some()),
+            counts: answer.map(|status| status.counts),
+        }
+    }
+
+    /// Nodes that are known only from the view.
+    fn member_rows(&self, wanted: impl Fn(NodeId) -> bool) -> Vec<Row> {
+        let Some(view) = self.view else { return Vec::new() };
+        let members = view.members.iter().filter(|(id, _)| wanted(**id));
+        let rows = members.map(|(&id, member)| Row {
+            id: id.to_string(),
+            pid: None,
+            machine: member.info.machine.clone(),
+            dir: None,
+            log: None,
+            endpoint: member.info.peer.address,
+            cpus: member.info.resources.cpu as f64 / UNIT as f64,
+            alive: member.alive,
+            state: match view.working(id) {
+                Some(_) => "ready",
+                None if member.alive => "joining",
+                None => "down",
+            },
+            roles: self.roles(id, member.alive),
+            counts: self.answers.get(&id).map(|status| status.counts),
+        });
+        rows.collect()
+    }
+
+    /// A dead voter keeps its seat until it is replaced, but a dead node leads and schedules nothing.
+    fn roles(&self, node: NodeId, alive: bool) -> Vec<&'static str> {
+        let roles = [
+            ("leader", alive && self.leader == Some(node)),
+            ("voter", self.view.is_some_and(|view| view.voters.contains(&node))),
+            ("global-scheduler", alive && self.view.is_some_and(|view| view.schedulers.contains(&node))),
+        ];
+        roles.into_iter().filter_map(|(role, held)| held.then_some(role)).collect()
+    }
+}

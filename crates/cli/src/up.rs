@@ -1,0 +1,130 @@
+//! `upwell up`: creates a cluster on this machine, or restarts its nodes that are down.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::time::{Duration, Instant};
+use std::{path::Path, process::Child, thread};
+
+use upwell_protocol::NodeId;
+
+use crate::args::{DEFAULT_COPIES, DEFAULT_RETENTION_S, Up};
+use crate::cluster::{Cluster, FolderLock, LocalNode, Settings};
+use crate::error::{At, Error};
+use crate::machine::Share;
+use crate::process::State;
+use crate::readiness::{self, Unready};
+use crate::status::{Answers, Overview, ask_local_nodes};
+use crate::{ports, say};
+
+/// The fewest that still have three copies of everything after losing one.
+const DEFAULT_NODES: u16 = 4;
+/// Long enough for a restarted node to be sent its copies on a busy machine.
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+/// Each round costs every node a handshake, and the nodes share this machine.
+const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(5);
+
+pub fn up(args: &Up, python: &Path) -> Result<(), Error> {
+    let dir = args.folder.path()?;
+    let _lock = FolderLock::take(&dir)?;
+    let (cluster, answers) = match Cluster::load(&dir)? {
+        Some(cluster) if cluster.settings.founded => restart(cluster, args, python)?,
+        interrupted => {
+            interrupted.map(Cluster::discard).transpose()?;
+            found(&dir, args, python)?
+        }
+    };
+    Overview::of_local(&cluster, &answers).print(args.json);
+    if !args.json {
+        say(format_args!("\nTo use it: upwell.init(address=\"{}\")", cluster.address()));
+        say(format_args!("To end it: upwell down --dir {}", dir.display()));
+    }
+    Ok(())
+}
+
+fn found(dir: &Path, args: &Up, python: &Path) -> Result<(Cluster, Answers), Error> {
+    let nodes = args.nodes.unwrap_or(DEFAULT_NODES);
+    let claims = ports::for_local_cluster(nodes.into())?;
+    let settings = Settings {
+        endpoints: claims.iter().map(|claim| claim.endpoint).collect(),
+        share: Share::new(&args.size, nodes),
+        durability: args.charter.durability.unwrap_or_default(),
+        copies: args.charter.copies.unwrap_or(DEFAULT_COPIES).min(nodes.try_into().unwrap_or(u8::MAX)),
+        retention_s: args.charter.retention_s.unwrap_or(DEFAULT_RETENTION_S),
+        founded: false,
+    };
+    let mut cluster = Cluster::create(dir, settings)?;
+    let started = start_and_wait(&cluster, python).and_then(|answers| {
+        cluster.settings.founded = true;
+        cluster.save().map(|()| answers)
+    });
+    match started {
+        Ok(answers) => Ok((cluster, answers)),
+        Err(error) => {
+            if let Err(leftover) = cluster.discard() {
+                eprintln!("upwell: while clearing up: {leftover}");
+            }
+            Err(error)
+        }
+    }
+}
+
+fn restart(cluster: Cluster, args: &Up, python: &Path) -> Result<(Cluster, Answers), Error> {
+    if let Some(flag) = changed_flag(&cluster.settings, args) {
+        return Err(Error::Reconfigured { dir: cluster.dir, flag });
+    }
+    if cluster.nodes().all(|node| is_down(node) && !node.has_data()) {
+        return Err(Error::NothingLeft(cluster.dir));
+    }
+    start_and_wait(&cluster, python).map(|answers| (cluster, answers))
+}
+
+fn changed_flag(settings: &Settings, Up { nodes, size, charter, .. }: &Up) -> Option<&'static str> {
+    fn differs<T: PartialEq>(asked: Option<T>, configured: T) -> bool {
+        asked.is_some_and(|asked| asked != configured)
+    }
+    let Settings { endpoints, share, .. } = settings;
+    let flags = [
+        ("nodes", differs(nodes.map(usize::from), endpoints.len())),
+        ("cpus", differs(size.cpus, share.cpus)),
+        ("gpus", differs(size.gpus, share.gpus)),
+        ("resources", size.resources.iter().flatten().any(|(name, amount)| share.resources.get(name) != Some(amount))),
+        ("store-bytes", differs(size.store_bytes, share.store_bytes)),
+        ("durability", differs(charter.durability, settings.durability)),
+        ("copies", differs(charter.copies.map(|n| usize::from(n).min(endpoints.len())), settings.copies.into())),
+        ("retention-s", differs(charter.retention_s, settings.retention_s)),
+    ];
+    flags.into_iter().find_map(|(flag, changed)| changed.then_some(flag))
+}
+
+fn is_down(node: LocalNode) -> bool {
+    node.process().is_none_or(|process| process.state() == State::Gone)
+}
+
+fn start_and_wait(cluster: &Cluster, python: &Path) -> Result<Answers, Error> {
+    cluster.key.install()?;
+    let ids: Vec<NodeId> = cluster.nodes().map(|node| node.id).collect();
+    let mut started: BTreeMap<NodeId, Child> = BTreeMap::new();
+    let began = Instant::now();
+    loop {
+        // In every round, since a node that was killed just before this command may have looked alive at first.
+        for node in cluster.nodes() {
+            match started.entry(node.id) {
+                Entry::Vacant(entry) if is_down(node) => drop(entry.insert(node.start(python)?)),
+                Entry::Vacant(_) => {}
+                Entry::Occupied(mut child) => {
+                    if child.get_mut().try_wait().at(python)?.is_some() {
+                        return Err(Error::NodeExited { number: node.id.0, log: node.log_tail() });
+                    }
+                }
+            }
+        }
+        let answers = ask_local_nodes(cluster);
+        let accounts: Result<Vec<_>, _> = ids.iter().map(|id| answers.get(id).ok_or(Unready::Silent(*id))).collect();
+        match accounts.and_then(|accounts| accounts.iter().try_for_each(|status| readiness::check(status, &ids))) {
+            Ok(()) => return Ok(answers),
+            Err(reason) if began.elapsed() > READY_TIMEOUT => {
+                return Err(Error::NotReady { waited_s: READY_TIMEOUT.as_secs(), reason });
+            }
+            Err(_) => thread::sleep(POLL_PERIOD_PER_NODE * ids.len() as u32),
+        }
+    }
+}
