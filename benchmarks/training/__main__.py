@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--nodes", type=int, default=4, help="how many to start on this machine (default: 4)")
     add("--cpus", type=int, help="for each node (default: an even share of this machine's)")
     add("--durability", choices=["disk", "memory"], default="disk")
-    add("--address", help="use this running cluster instead; its workers must be able to import this package")
+    add("--address", help="use this running cluster instead; every machine needs this package at the same path")
 
     add = parser.add_argument_group("the job").add_argument
     add("--share", type=float, default=0.75, help="simulators for each core (default: 0.75)")
@@ -48,7 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--record", type=Path, metavar="FILE", help="pickle the schedule and the answers to this file")
 
     args = parser.parse_args()
-    if min(args.nodes, args.seconds, args.share) <= 0 or any(n is not None and n < 1 for n in (args.cpus, args.simulators)):
+    if min(args.nodes, args.seconds, args.share) <= 0 or any(
+        n is not None and n < 1 for n in (args.cpus, args.simulators)
+    ):
         parser.error("--nodes, --cpus, --simulators, --share and --seconds must be positive")
     if args.address and args.kill:
         parser.error("--kill needs a cluster that this program started; with --address, use --fault")
@@ -89,9 +91,6 @@ def run_command(command: str, progress: Progress) -> float:
 def start_cluster(args: argparse.Namespace, progress: Progress) -> Cluster:
     cpus = args.cpus or max(1, CORES // args.nodes)
     progress.say(f"starting {args.nodes} nodes of {args.engine}, with {cpus} CPUs each")
-    # Workers import this package by name, wherever they are started.
-    root = str(Path(__file__).resolve().parents[2])
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [root, os.environ.get("PYTHONPATH")]))
     if args.engine == "ray":
         return clusters.RayCluster(args.nodes, cpus)
     return clusters.UpwellCluster(args.nodes, cpus, args.durability)

@@ -40,7 +40,7 @@ class Outcome(NamedTuple):
 
 
 def reserved_cpus(simulators: int, nodes: dict[str, float]) -> float:
-    """A whole CPU for each simulator, or less if losing a node would then leave no CPU for tasks, which never end."""
+    """A whole CPU for each simulator, or less if after losing a node they would hold every CPU and starve the tasks."""
     crowd = math.ceil(simulators / max(1, len(nodes) - 1))
     return math.floor(100 * min(1, max(0, min(nodes.values()) - 1) / crowd)) / 100
 
@@ -67,7 +67,8 @@ class Periodic:
 
 
 def _failure(what: str, error: Exception) -> str:
-    return f"{what} raised {type(error).__name__}: {str(error).strip()[-300:]}"
+    last_line = str(error).strip().rpartition("\n")[2]
+    return f"{what} raised {type(error).__name__}: {last_line}"
 
 
 class Driver:

@@ -66,7 +66,9 @@ def summary(overheads_ms: np.ndarray, unfinished: int) -> dict:
         return {"calls": 0, "mean_ms": None, "p50_ms": None, "p99_ms": None, "p999_ms": None}
     shares = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999}
     values = {"mean_ms": ordered.mean()} | {name: ordered[int(share * len(ordered))] for name, share in shares.items()}
-    return {"calls": len(ordered)} | {name: round(float(ms), 3) if ms < math.inf else None for name, ms in values.items()}
+    return {"calls": len(ordered)} | {
+        name: round(float(ms), 3) if ms < math.inf else None for name, ms in values.items()
+    }
 
 
 def fault_figures(useful: np.ndarray, window: Window, busy_cores_before: float) -> dict:
