@@ -1,0 +1,55 @@
+# Needs only Python and Rust. All else is fetched into .venv.
+
+PYTHON ?= python3
+BIN := .venv/bin
+
+export VIRTUAL_ENV := $(CURDIR)/.venv
+export PYO3_PYTHON := $(VIRTUAL_ENV)/bin/python
+export PATH := $(VIRTUAL_ENV)/bin:$(PATH):$(HOME)/.cargo/bin
+export PIP_DISABLE_PIP_VERSION_CHECK := 1
+
+# Python is installed in place, so only Rust needs building. Folders are listed so that a deleted file counts.
+SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates -path crates/sim -prune -o -print)
+EXTENSION := python/upwell/_native*.so
+
+.PHONY: build test lint test-rust test-python demo rust-tools
+.NOTPARALLEL:
+
+build: .venv/built
+	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
+
+test: lint test-rust test-python
+
+lint: .venv/dev-tools rust-tools
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+
+test-rust: .venv/build-tools
+	cargo test --locked --workspace
+
+test-python: build .venv/dev-tools
+	$(BIN)/python -m pytest -ra
+
+demo: build
+	$(BIN)/python -m benchmarks.training --nodes 4 --seconds 45 --kill any
+
+rust-tools:
+	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy
+
+.venv/build-tools:
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet "maturin>=1.9,<2" numpy psutil
+	touch $@
+
+# The stamp bears the time at which the build began, so that an edit made meanwhile is not missed.
+.venv/built: .venv/build-tools $(SOURCES)
+	touch $@.began
+	$(BIN)/maturin develop --release
+	mv $@.began $@
+
+.venv/dev-tools: .venv/build-tools pyproject.toml
+	$(BIN)/maturin develop --release --extras dev
+	touch $@
