@@ -1,0 +1,248 @@
+//! Sending letters, and acting on them. A letter to this same shard is opened on the spot.
+
+use bytes::Bytes;
+use upwell_protocol::{ActorId, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
+
+use super::job::Call;
+use super::lanes::completion;
+use super::objects::{Chore, Marks, Waiter};
+use super::record::{Envelope, Errand, Letter};
+use super::{Effect, Tables};
+
+/// The tables, while the record at `lsn` is being applied.
+pub(super) struct Delivery<'a> {
+    pub tables: &'a mut Tables,
+    pub lsn: Lsn,
+    pub effects: &'a mut Vec<Effect>,
+}
+
+impl Delivery<'_> {
+    /// Whatever the letter mentions must be held for the length of this call.
+    pub fn send(&mut self, to: ShardId, letter: Letter) {
+        if to == self.tables.shard {
+            return self.open(to, letter);
+        }
+        let mut needs = letter.needs();
+        needs.sort_unstable();
+        needs.dedup();
+        let objects = &self.tables.objects;
+        let values = needs.into_iter().filter_map(|id| Some((id, objects.value(id)?.0.clone()))).collect();
+        let mut envelope = Envelope { letter, values, hosts: Vec::new() };
+        let holds = envelope.holds();
+        envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
+        self.tables.objects.hold_all(holds);
+        let written = self.tables.post.write(to, codec::encode(&envelope).into());
+        self.effects.push(Effect::Posted(to, written));
+    }
+
+    pub fn receive(&mut self, from: ShardId, envelope: &Bytes) {
+        let envelope: Envelope = codec::decode(envelope).expect("a shard of this version wrote the letter");
+        let (holds, objects) = (envelope.holds(), &mut self.tables.objects);
+        self.tables.post.receive(from);
+        let new: Vec<_> = holds.iter().copied().filter(|id| objects.receive(*id, from)).collect();
+        for (actor, host) in envelope.hosts.into_iter().filter(|(actor, _)| new.binary_search(actor).is_ok()) {
+            objects.set_host(actor, host);
+        }
+        for (id, value) in envelope.values {
+            let marks = self.marks(from, &value);
+            self.tables.objects.seal(id, value, marks);
+        }
+        self.open(from, envelope.letter);
+        self.tables.objects.release_all(holds);
+    }
+
+    /// What another shard sent is saved there, and would be sent again. But a driver that outlived this node would
+    /// then name the refs inside before this shard had been lent them, so those values wait for the log.
+    fn marks(&self, from: ShardId, value: &Value) -> Marks {
+        match from == self.tables.shard {
+            true => Marks::at(self.lsn),
+            false => Marks { copied: if value.refs.is_empty() { Lsn(0) } else { self.lsn }, reproducible: Lsn(0) },
+        }
+    }
+
+    fn open(&mut self, from: ShardId, letter: Letter) {
+        let tables = &mut *self.tables;
+        match letter {
+            Letter::Job(job) => {
+                let (id, is_actor) = (job.spec().id, job.actor.is_some());
+                tables.objects.hold_all(job.holds());
+                assert!(tables.jobs.insert(id, *job).is_none(), "a job is in one place at a time");
+                self.effects.push(Effect::Ready(id));
+                if is_actor {
+                    tables.forwards.remove(&id.actor());
+                    self.send(id.owner(), Letter::Hosting(id.actor()));
+                }
+            }
+            Letter::Results { task, values } => {
+                let marked = values.into_iter().map(|value| (self.marks(from, &value), value)).collect::<Vec<_>>();
+                self.seal_results(task, marked, from);
+            }
+            Letter::ToActor { actor, errand } => self.run_errand(actor, errand),
+            Letter::Hosting(actor) => tables.objects.set_host(actor, from),
+            Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
+            Letter::Borrow(id) => self.lend(id, from),
+            Letter::Release(ids) => tables.objects.release_all(ids),
+            Letter::Want(id) => {
+                if !tables.objects.want(id, Some(Waiter::Shard(from))) {
+                    self.send(from, Letter::Value(id));
+                }
+            }
+            Letter::Value(_) => {}
+            Letter::Claim { actor, name } => {
+                let holder = tables.names.entry(name.key.clone()).or_insert((actor, name.handle)).0;
+                self.answer(
+                    actor.task,
+                    if holder == actor { Value::done() } else { Failure::NameTaken(name.key).into() },
+                );
+            }
+            Letter::Lookup { task, key } => {
+                let found = tables.names.get(&key).map(|(actor, handle)| [&actor.to_bytes()[..], handle].concat());
+                self.answer(task, found.map_or_else(|| Failure::NameUnknown(key).into(), Value::inline));
+            }
+            Letter::Unname { actor, key, killer } => {
+                if tables.names.get(&key).is_some_and(|(holder, _)| *holder == actor) {
+                    tables.names.remove(&key);
+                }
+                self.answer_killer(killer);
+            }
+        }
+    }
+
+    /// A borrow from this same shard is only ever of an object that it no longer has.
+    fn lend(&mut self, id: ObjectId, to: ShardId) {
+        if to == self.tables.shard {
+            self.tables.objects.seal(id, Failure::Expired.into(), Marks::at(self.lsn));
+        } else {
+            self.tables.objects.hold(id);
+        }
+    }
+
+    /// Ends a submission of this shard's, giving up the holds that it had on its results and on its actor.
+    pub fn seal_results(&mut self, task: TaskId, results: impl IntoIterator<Item = (Marks, Value)>, from: ShardId) {
+        let objects = &mut self.tables.objects;
+        for (index, (marks, value)) in (0..).zip(results) {
+            objects.seal(task.result(index), value, marks);
+            objects.release_all([task.result(index)]);
+        }
+        if let Some(actor) = self.tables.lanes.finish(task) {
+            objects.seal(completion(task), Value::done(), Marks::at(self.lsn));
+            objects.set_host(actor, from);
+            objects.release_all([actor]);
+        }
+    }
+
+    fn answer(&mut self, task: TaskId, value: Value) {
+        self.send(task.owner(), Letter::Results { task, values: vec![value] });
+    }
+
+    fn answer_killer(&mut self, killer: Option<TaskId>) {
+        killer.into_iter().for_each(|task| self.answer(task, Value::done()));
+    }
+
+    pub fn fail(&mut self, spec: &Spec, failure: &Failure) {
+        let values = spec.results().map(|_| failure.clone().into()).collect();
+        self.send(spec.id.owner(), Letter::Results { task: spec.id, values });
+    }
+
+    pub fn send_to_actor(&mut self, actor: ActorId, errand: Errand) {
+        self.send(self.tables.host(actor), Letter::ToActor { actor, errand });
+    }
+
+    fn run_errand(&mut self, actor: ActorId, errand: Errand) {
+        let Some(job) = self.tables.jobs.get_mut(&actor.task) else {
+            let next = self.tables.next_hop(actor);
+            if next != self.tables.shard {
+                return self.send(next, Letter::ToActor { actor, errand });
+            }
+            let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
+            return self.turn_away(errand, &death);
+        };
+        let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
+        match (errand, state.death.clone()) {
+            (Errand::End, _) => {
+                let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
+                self.bury(actor.task, death, None);
+                self.tables.jobs.remove(&actor.task);
+                trail.into_iter().for_each(|shard| self.send(shard, Letter::Forget(actor)));
+            }
+            (errand, Some(death)) => self.turn_away(errand, &death),
+            (Errand::Call(call), None) => {
+                self.tables.objects.hold_all(call.spec.holds());
+                job.accept(call, self.lsn);
+                self.effects.push(Effect::Called(actor.task));
+            }
+            (Errand::Kill { task, restart: true }, None) => {
+                self.effects.push(Effect::Stopped(actor.task));
+                self.answer(task, Value::done());
+            }
+            (Errand::Kill { task, restart: false }, None) => {
+                let death = state.died("it was killed by kill()");
+                self.bury(actor.task, death, Some(task));
+            }
+        }
+    }
+
+    fn turn_away(&mut self, errand: Errand, death: &Failure) {
+        match errand {
+            Errand::Call(call) => self.fail(&call.spec, death),
+            Errand::Kill { task, .. } => self.answer(task, Value::done()),
+            Errand::End => {}
+        }
+    }
+
+    /// Kills an actor of this shard, unless it is dead already.
+    pub fn bury(&mut self, id: TaskId, death: Failure, killer: Option<TaskId>) {
+        let Some(job) = self.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
+        let holds: Vec<_> = job.holds().collect();
+        let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
+        job.bury(death.clone()).iter().for_each(|call| self.fail(call, &death));
+        self.tables.lacking.remove(&id);
+        self.tables.objects.release_all(holds);
+        self.effects.push(Effect::Stopped(id));
+        match key {
+            Some(key) => self.send(self.tables.registry, Letter::Unname { actor: id.actor(), key, killer }),
+            None => self.answer_killer(killer),
+        }
+    }
+
+    /// The submission lacks nothing now: a job is ready, and a call goes, with those behind it, if it is first in line.
+    pub fn proceed(&mut self, id: TaskId) {
+        let Some((caller, actor)) = self.tables.lanes.find(id) else { return self.effects.push(Effect::Ready(id)) };
+        while let Some(spec) = self.tables.lanes.pop_if(caller, actor, |call| !self.tables.lacking.contains_key(&call))
+        {
+            let holds: Vec<_> = spec.holds().collect();
+            let turn = self.tables.objects.take_turn(actor);
+            self.send_to_actor(actor, Errand::Call(Call { spec, turn }));
+            self.tables.objects.release_all(holds);
+        }
+    }
+
+    /// Follows a record's consequences to their end. They queue rather than nest, since chains can be long.
+    pub fn finish_chores(&mut self) {
+        while let Some(chore) = self.tables.objects.chores.pop_front() {
+            match chore {
+                Chore::Send(to, letter) => self.send(to, letter),
+                Chore::EndActor(actor, host) => self.send(host, Letter::ToActor { actor, errand: Errand::End }),
+                Chore::FreeBlob(blob) => self.effects.push(Effect::BlobFreed(blob)),
+                Chore::Sealed(id, waiters) => {
+                    self.effects.push(Effect::Sealed(id));
+                    waiters.into_iter().for_each(|waiter| self.wake(waiter, id));
+                }
+            }
+        }
+    }
+
+    fn wake(&mut self, waiter: Waiter, sealed: ObjectId) {
+        match waiter {
+            Waiter::Shard(shard) => self.send(shard, Letter::Value(sealed)),
+            Waiter::Submission(id) => {
+                let Some(lacking) = self.tables.lacking.get_mut(&id) else { return };
+                *lacking -= 1;
+                if *lacking == 0 {
+                    self.tables.lacking.remove(&id);
+                    self.proceed(id);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! A task or an actor, with all that is needed to run it again.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{
+    ActorId, ActorOptions, Demand, Digest, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value,
+};
+
+use super::record::{MoveReason, Slot};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// A task has one step. An actor has its constructor and then its calls, less those that a checkpoint covers.
+    steps: VecDeque<Step>,
+    /// How many steps came before `steps`.
+    cut: u64,
+    pub actor: Option<Box<Actor>>,
+    /// For each actor that this job was calling when it moved: the end of its last call, which new calls wait for.
+    pub(super) barriers: BTreeMap<ActorId, ObjectId>,
+    /// How many jobs lie between this one and a driver.
+    pub depth: u16,
+    pub moves: u8,
+    pub last_move: Option<MoveReason>,
+    /// Worker crashes since the job last made progress.
+    pub(super) crashes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepId {
+    pub job: TaskId,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub spec: Spec,
+    pub progress: Progress,
+    pub history: Vec<Event>,
+    /// What the step made or borrowed, on every branch of its history.
+    pub(super) held: Vec<ObjectId>,
+    /// Once the log is saved this far, the step is sure to be run, and at this place in its actor's order.
+    #[serde(skip)]
+    pub rests_on: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    Open,
+    Finished(Digest),
+    /// The call kept crashing its worker, so it failed and has no part in the actor's state.
+    Skipped,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub question: Digest,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Made(TaskId),
+    Ready(Vec<u32>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Actor {
+    /// The constructor's spec, without its arguments.
+    pub spec: Spec,
+    pub checkpoint: Option<Value>,
+    pub death: Option<Failure>,
+    /// For each calling shard, the call that is due next.
+    due: BTreeMap<ShardId, Turn>,
+    /// Calls that overtook an earlier one, because the route to the actor changed.
+    early: BTreeMap<(ShardId, Turn), Spec>,
+    /// The shards that forward letters to this actor.
+    pub(super) trail: Vec<ShardId>,
+}
+
+/// A call's place among those that one shard sends to one actor. A shard forgets an actor when it holds it no longer,
+/// by which time all its calls have finished; if it calls again, it does so in a later `series`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Turn {
+    pub series: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Call {
+    pub spec: Spec,
+    pub turn: Turn,
+}
+
+impl Job {
+    pub(super) fn new(spec: Spec, depth: u16, rests_on: Lsn) -> Self {
+        let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
+        let steps = VecDeque::from([Step::new(spec, rests_on)]);
+        Job { steps, cut: 0, actor, barriers: BTreeMap::new(), depth, moves: 0, last_move: None, crashes: 0 }
+    }
+
+    pub fn spec(&self) -> &Spec {
+        self.actor.as_ref().map_or_else(|| &self.steps[0].spec, |actor| &actor.spec)
+    }
+
+    pub fn demand(&self) -> &Demand {
+        self.spec().demand().expect("only tasks and actors become jobs")
+    }
+
+    /// The indices of the steps that a fresh worker must run.
+    pub fn indices(&self) -> std::ops::Range<u64> {
+        self.cut..self.cut + self.steps.len() as u64
+    }
+
+    pub fn step(&self, index: u64) -> Option<&Step> {
+        self.steps.get(index.checked_sub(self.cut)? as usize)
+    }
+
+    pub(super) fn step_mut(&mut self, index: u64) -> &mut Step {
+        &mut self.steps[(index - self.cut) as usize]
+    }
+
+    /// Whether this is an actor whose constructor has returned.
+    pub fn has_state(&self) -> bool {
+        self.step(0).is_none_or(|constructor| constructor.progress != Progress::Open)
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.actor.as_ref().is_some_and(|actor| actor.death.is_some())
+    }
+
+    pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
+        self.steps.iter().map(|step| &step.spec).chain(self.actor.iter().flat_map(|actor| actor.early.values()))
+    }
+
+    pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        let living = self.actor.iter().filter(|actor| actor.death.is_none());
+        self.specs()
+            .flat_map(Spec::holds)
+            .chain(self.steps.iter().flat_map(|step| step.held.iter().copied()))
+            .chain(self.barriers.values().copied())
+            .chain(living.flat_map(|actor| actor.holds()))
+    }
+
+    /// Adds the call to the actor's log once its turn has come. Its order there rests on `lsn`.
+    pub(super) fn accept(&mut self, Call { spec, turn }: Call, lsn: Lsn) {
+        let actor = self.actor.as_mut().expect("calls go to actors");
+        let from = spec.id.owner();
+        let due = actor.due.entry(from).or_default();
+        *due = (*due).max(Turn { series: turn.series, number: 0 });
+        assert!(turn >= *due, "letters arrive once, so no turn is taken twice");
+        if turn > *due {
+            actor.early.insert((from, turn), spec);
+            return;
+        }
+        let mut next = Some(spec);
+        while let Some(spec) = next {
+            self.steps.push_back(Step::new(spec, lsn));
+            due.number += 1;
+            next = actor.early.remove(&(from, *due));
+        }
+    }
+
+    /// Replaces the steps before `index` with `state`, and returns the holds that are no longer needed.
+    pub(super) fn checkpoint(&mut self, index: u64, state: Value) -> Vec<ObjectId> {
+        let actor = self.actor.as_mut().expect("only actors have checkpoints");
+        let mut freed: Vec<_> = actor.checkpoint.replace(state).iter().flat_map(Value::holds).collect();
+        for step in self.steps.drain(..(index - self.cut) as usize) {
+            assert_ne!(step.progress, Progress::Open, "a checkpoint follows the results that it covers");
+            freed.extend(step.spec.holds().chain(step.held.iter().copied()));
+        }
+        self.cut = index;
+        freed
+    }
+
+    /// Leaves only a tombstone of the actor. Returns the calls that will now never be answered.
+    pub(super) fn bury(&mut self, death: Failure) -> Vec<Spec> {
+        let actor = self.actor.as_mut().expect("a task leaves no tombstone");
+        (actor.death, actor.checkpoint) = (Some(death), None);
+        self.barriers.clear();
+        let open = self.steps.drain(..).filter(|step| step.progress == Progress::Open).map(|step| step.spec);
+        let early = std::mem::take(&mut actor.early).into_values();
+        open.chain(early).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()
+    }
+
+    pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {
+        (self.moves, self.last_move) = match reason {
+            MoveReason::Rescue => (0, None),
+            _ => (self.moves.saturating_add(1), Some(reason)),
+        };
+        if let Some(actor) = self.actor.as_mut().filter(|actor| !actor.trail.contains(&from)) {
+            actor.trail.push(from);
+        }
+    }
+}
+
+impl Step {
+    fn new(spec: Spec, rests_on: Lsn) -> Self {
+        Step { spec, progress: Progress::Open, history: Vec::new(), held: Vec::new(), rests_on }
+    }
+
+    pub(super) fn remember(&mut self, slot: Slot, answer: Answer) {
+        self.history.truncate(slot.position);
+        self.history.push(Event { question: slot.question, answer });
+    }
+}
+
+impl Actor {
+    fn new(constructor: &Spec) -> Self {
+        let spec = Spec { args: Bytes::new(), needs: Vec::new(), refs: Vec::new(), ..constructor.clone() };
+        Actor { spec, checkpoint: None, death: None, due: BTreeMap::new(), early: BTreeMap::new(), trail: Vec::new() }
+    }
+
+    pub(super) fn options(&self) -> &ActorOptions {
+        let Kind::Actor(_, options) = &self.spec.kind else { unreachable!("an actor is made from an actor's spec") };
+        options
+    }
+
+    pub fn died(&self, reason: impl Into<String>) -> Failure {
+        Failure::ActorDied { class: self.spec.label.clone(), reason: reason.into() }
+    }
+
+    fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        // A detached actor outlives its handles by being one of them.
+        self.checkpoint.iter().flat_map(Value::holds).chain(self.options().detached.then(|| self.spec.id.actor()))
+    }
+}

@@ -1,0 +1,66 @@
+//! The unfinished actor calls that were submitted in this shard, in each caller's order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, Map, ObjectId, Spec, TaskId};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Lanes {
+    /// By the calling job, or by a stand-in ID for a lease, and then by actor.
+    lanes: Map<TaskId, BTreeMap<ActorId, Lane>>,
+    lane_of: Map<TaskId, (TaskId, ActorId)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Lane {
+    /// Calls that wait for an argument, or are behind one that does.
+    unsent: VecDeque<Spec>,
+    unfinished: u32,
+    last: TaskId,
+}
+
+/// An object that is sealed when the call finishes. It exists only if something must wait for that.
+pub(super) fn completion(call: TaskId) -> ObjectId {
+    call.result(u32::MAX - 2)
+}
+
+impl Lanes {
+    pub fn push(&mut self, caller: TaskId, actor: ActorId, spec: Spec) {
+        self.lane_of.insert(spec.id, (caller, actor));
+        let lane = self.lanes.entry(caller).or_default().entry(actor);
+        let lane = lane.or_insert_with(|| Lane { unsent: VecDeque::new(), unfinished: 0, last: spec.id });
+        (lane.unfinished, lane.last) = (lane.unfinished + 1, spec.id);
+        lane.unsent.push_back(spec);
+    }
+
+    /// The lane that `call` is in, as a caller and an actor.
+    pub fn find(&self, call: TaskId) -> Option<(TaskId, ActorId)> {
+        self.lane_of.get(&call).copied()
+    }
+
+    pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Spec> {
+        self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|spec| is_ready(spec.id))
+    }
+
+    /// Returns the actor, if `task` was a call.
+    pub fn finish(&mut self, task: TaskId) -> Option<ActorId> {
+        let (caller, actor) = self.lane_of.remove(&task)?;
+        let lanes = self.lanes.get_mut(&caller).expect("an unfinished call keeps its lane");
+        let lane = lanes.get_mut(&actor).expect("an unfinished call keeps its lane");
+        lane.unfinished -= 1;
+        if lane.unfinished == 0 {
+            lanes.remove(&actor);
+        }
+        if lanes.is_empty() {
+            self.lanes.remove(&caller);
+        }
+        Some(actor)
+    }
+
+    /// The last call that `caller` made to each actor, where that call is unfinished.
+    pub fn last_calls(&self, caller: TaskId) -> Vec<(ActorId, TaskId)> {
+        let lasts = self.lanes.get(&caller).into_iter().flatten().map(|(actor, lane)| (*actor, lane.last));
+        lasts.filter(|(_, last)| self.lane_of.contains_key(last)).collect()
+    }
+}

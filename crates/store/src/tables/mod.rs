@@ -1,0 +1,136 @@
+//! What a shard's log means: lineage, values, holds, actors' logs and names.
+//!
+//! The tables are a deterministic function of the records applied to them. Only a primary has them; a promoted copy
+//! rebuilds them from a snapshot and the records after it. Nothing here may act on the order of a hash map, because
+//! that order differs after a snapshot is loaded.
+
+mod delivery;
+mod job;
+mod lanes;
+mod leases;
+mod objects;
+mod post;
+mod record;
+#[cfg(test)]
+mod tests;
+mod transitions;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+pub use job::{Actor, Answer, Event, Job, Progress, Step, StepId};
+pub use leases::{Lease, Leases, RETENTION_TICKS};
+pub use objects::{Custody, Marks, Objects};
+pub use post::{Channel, Post};
+pub use record::{By, MoveReason, Record, Slot};
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, BlobId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Tables {
+    shard: ShardId,
+    registry: ShardId,
+    objects: Objects,
+    jobs: Map<TaskId, Job>,
+    /// For each submission that cannot go yet, how many values it lacks.
+    lacking: Map<TaskId, u32>,
+    lanes: lanes::Lanes,
+    /// Where the actors that left this shard went.
+    forwards: Map<ActorId, ShardId>,
+    leases: Leases,
+    /// Only in the registry.
+    names: BTreeMap<String, (ActorId, Bytes)>,
+    post: Post,
+}
+
+/// What the primary must act on after a record. A replay of the log ignores these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Sealed(ObjectId),
+    /// The job has its arguments, and needs a place to run.
+    Ready(TaskId),
+    /// The actor may have new steps.
+    Called(TaskId),
+    /// The actor's worker must go: for good if the job is dead or gone, and otherwise to be replaced.
+    Stopped(TaskId),
+    /// This many letters have now been written to that shard.
+    Posted(ShardId, u64),
+    BlobFreed(BlobId),
+}
+
+impl Tables {
+    pub fn new(shard: ShardId, registry: ShardId) -> Self {
+        Tables {
+            shard,
+            registry,
+            objects: Objects::new(shard),
+            jobs: Map::default(),
+            lacking: Map::default(),
+            lanes: lanes::Lanes::default(),
+            forwards: Map::default(),
+            leases: Leases::default(),
+            names: BTreeMap::new(),
+            post: Post::default(),
+        }
+    }
+
+    /// Applies encoded records that an earlier primary wrote.
+    pub fn replay(&mut self, mut batch: &[u8]) -> Result<(), codec::Malformed> {
+        let mut effects = Vec::new();
+        while !batch.is_empty() {
+            let record;
+            (record, batch) = codec::decode_first(batch)?;
+            self.apply(record, Lsn(0), &mut effects);
+            effects.clear();
+        }
+        Ok(())
+    }
+
+    pub fn apply(&mut self, record: Record, lsn: Lsn, effects: &mut Vec<Effect>) {
+        transitions::apply(delivery::Delivery { tables: self, lsn, effects }, record);
+    }
+
+    pub fn objects(&self) -> &Objects {
+        &self.objects
+    }
+
+    pub fn leases(&self) -> &Leases {
+        &self.leases
+    }
+
+    pub fn post(&self) -> &Post {
+        &self.post
+    }
+
+    /// A job that is here and alive.
+    pub fn job(&self, id: TaskId) -> Option<&Job> {
+        self.jobs.get(&id).filter(|job| !job.is_dead())
+    }
+
+    pub fn step(&self, id: StepId) -> Option<&Step> {
+        self.jobs.get(&id.job)?.step(id.index)
+    }
+
+    pub fn job_count(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// Every job for which [`Effect::Ready`] has been given, oldest first within each caller.
+    pub fn ready_jobs(&self) -> Vec<TaskId> {
+        let is_ready = |id: &TaskId| self.job(*id).is_some() && !self.lacking.contains_key(id);
+        let mut ready: Vec<_> = self.jobs.keys().copied().filter(is_ready).collect();
+        ready.sort_unstable();
+        ready
+    }
+
+    /// This shard's best guess at where the actor is.
+    pub fn host(&self, actor: ActorId) -> ShardId {
+        let heard = self.objects.host(actor).filter(|host| *host != self.shard);
+        if self.jobs.contains_key(&actor.task) { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
+    }
+
+    /// Following these hops from any shard ends at the actor or, if it has ended, at its owner.
+    fn next_hop(&self, actor: ActorId) -> ShardId {
+        self.forwards.get(&actor).copied().unwrap_or(actor.owner())
+    }
+}

@@ -1,0 +1,291 @@
+//! Every object that a shard holds, its own or another's, and who holds it.
+//!
+//! Counts are indirect: a shard that is sent a ref holds it at the sender, its *lender*, and never at the owner. The
+//! hold is in place before the ref arrives, so no message can race with a count reaching zero.
+
+use std::collections::{BTreeMap, VecDeque, hash_map};
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, Blob, BlobId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
+
+use super::job::Turn;
+use super::record::Letter;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Objects {
+    shard: ShardId,
+    entries: Map<ObjectId, Entry>,
+    /// Holds to give back, in batches.
+    owed: BTreeMap<ShardId, Vec<ObjectId>>,
+    last_series: u64,
+    /// Empty between records.
+    #[serde(skip)]
+    pub(super) chores: VecDeque<Chore>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Entry {
+    holds: u32,
+    lender: Option<ShardId>,
+    state: State,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum State {
+    /// `asked` once the value is sure to come here without further ado.
+    Pending {
+        asked: bool,
+        waiters: Vec<Waiter>,
+    },
+    Sealed(Value, #[serde(skip)] Marks),
+    Actor {
+        host: ShardId,
+        next: Option<Turn>,
+    },
+    Blob(Custody),
+}
+
+/// How far the log must be saved before a value may be shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Marks {
+    /// For anyone: the value is copied.
+    pub copied: Lsn,
+    /// For declared code, which dies with this node and replays the same: the value can be reproduced.
+    pub reproducible: Lsn,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Custody {
+    /// Another shard's business.
+    Foreign,
+    Copied,
+    /// Kept once. Running the spec again gives the bytes back, as its result `index`.
+    Lineage {
+        recipe: Box<Spec>,
+        index: u32,
+        blob: Blob,
+    },
+    Broken(Failure),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Waiter {
+    Submission(TaskId),
+    Shard(ShardId),
+}
+
+/// A consequence that reaches beyond this table.
+#[derive(Debug)]
+pub(super) enum Chore {
+    Send(ShardId, Letter),
+    Sealed(ObjectId, Vec<Waiter>),
+    EndActor(ActorId, ShardId),
+    FreeBlob(BlobId),
+}
+
+impl Marks {
+    pub(super) fn at(lsn: Lsn) -> Self {
+        Marks { copied: lsn, reproducible: lsn }
+    }
+}
+
+impl State {
+    fn unknown(id: ObjectId, asked: bool) -> Self {
+        match id {
+            _ if id.is_actor() => State::Actor { host: id.owner(), next: None },
+            _ if id.is_blob() => State::Blob(Custody::Foreign),
+            _ => State::Pending { asked, waiters: Vec::new() },
+        }
+    }
+}
+
+impl Objects {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Objects { shard, entries: Map::default(), owed: BTreeMap::new(), last_series: 0, chores: VecDeque::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn contains(&self, id: ObjectId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
+    fn state(&self, id: ObjectId) -> Option<&State> {
+        self.entries.get(&id).map(|entry| &entry.state)
+    }
+
+    fn state_mut(&mut self, id: ObjectId) -> Option<&mut State> {
+        self.entries.get_mut(&id).map(|entry| &mut entry.state)
+    }
+
+    pub fn value(&self, id: ObjectId) -> Option<(&Value, Marks)> {
+        if let State::Sealed(value, marks) = self.state(id)? { Some((value, *marks)) } else { None }
+    }
+
+    pub fn is_pending(&self, id: ObjectId) -> bool {
+        matches!(self.state(id), Some(State::Pending { .. }))
+    }
+
+    /// Whether the value will come here only after a [`super::Record::Want`].
+    pub fn is_unasked(&self, id: ObjectId) -> bool {
+        matches!(self.state(id), Some(State::Pending { asked: false, .. }))
+    }
+
+    /// The shard that the value, once asked for, will come from.
+    pub fn source(&self, id: ObjectId) -> Option<ShardId> {
+        self.entries.get(&id)?.lender
+    }
+
+    pub fn custody(&self, blob: BlobId) -> Option<&Custody> {
+        if let State::Blob(custody) = self.state(blob)? { Some(custody) } else { None }
+    }
+
+    pub fn copied_blobs(&self) -> Vec<BlobId> {
+        let copied = self.entries.iter().filter(|(_, entry)| matches!(entry.state, State::Blob(Custody::Copied)));
+        copied.map(|(id, _)| *id).collect()
+    }
+
+    /// Where the actor was last heard of.
+    pub fn host(&self, actor: ActorId) -> Option<ShardId> {
+        if let State::Actor { host, .. } = self.state(actor)? { Some(*host) } else { None }
+    }
+
+    pub fn owes(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
+    /// Brings an object of this shard into being, with one hold.
+    pub(super) fn create(&mut self, id: ObjectId) {
+        let earlier = self.entries.insert(id, Entry { holds: 1, lender: None, state: State::unknown(id, true) });
+        assert!(earlier.is_none(), "a caller names each position once, but {id:?} exists");
+    }
+
+    /// Takes one hold on a blob that a client has named. If it is new, `custody` says how it is kept.
+    pub(super) fn admit_blob(&mut self, blob: BlobId, custody: impl FnOnce() -> Custody) {
+        if self.contains(blob) {
+            return self.hold(blob);
+        }
+        self.create(blob);
+        self.set_custody(blob, custody());
+    }
+
+    pub(super) fn set_custody(&mut self, blob: BlobId, custody: Custody) {
+        if let Custody::Lineage { recipe, .. } = &custody {
+            self.hold_all(recipe.holds());
+        }
+        let state = self.state_mut(blob).expect("the blob is held");
+        if let State::Blob(Custody::Lineage { recipe, .. }) = std::mem::replace(state, State::Blob(custody)) {
+            self.release_all(recipe.holds());
+        }
+    }
+
+    /// An ID that nothing here holds came from outside the engine, so only its owner can say if it is still good.
+    pub(super) fn hold(&mut self, id: ObjectId) {
+        match self.entries.entry(id) {
+            hash_map::Entry::Occupied(mut entry) => entry.get_mut().holds += 1,
+            hash_map::Entry::Vacant(vacant) => {
+                let lender = Some(id.owner()).filter(|owner| *owner != self.shard);
+                vacant.insert(Entry { holds: 1, lender, state: State::unknown(id, lender.is_none()) });
+                self.chores.push_back(Chore::Send(id.owner(), Letter::Borrow(id)));
+            }
+        }
+    }
+
+    pub(super) fn hold_all(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
+        ids.into_iter().for_each(|id| self.hold(id));
+    }
+
+    /// Takes one hold on an object that `from` is holding for this shard. Returns whether it is new here.
+    pub(super) fn receive(&mut self, id: ObjectId, from: ShardId) -> bool {
+        let entry = self.entries.entry(id);
+        let entry = entry.or_insert_with(|| Entry { holds: 0, lender: Some(from), state: State::unknown(id, false) });
+        entry.holds += 1;
+        if entry.holds > 1 {
+            self.owed.entry(from).or_default().push(id);
+        }
+        entry.holds == 1
+    }
+
+    pub(super) fn release_all(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
+        // A chain of values may be as long as a run, so this must not recurse.
+        let mut inner = Vec::new();
+        for id in ids {
+            self.release_one(id, &mut inner);
+            while let Some(id) = inner.pop() {
+                self.release_one(id, &mut inner);
+            }
+        }
+    }
+
+    fn release_one(&mut self, id: ObjectId, inner: &mut Vec<ObjectId>) {
+        let hash_map::Entry::Occupied(mut entry) = self.entries.entry(id) else { panic!("{id:?} is not held") };
+        entry.get_mut().holds -= 1;
+        if entry.get().holds > 0 {
+            return;
+        }
+        let Entry { lender, state, .. } = entry.remove();
+        if let Some(lender) = lender {
+            self.owed.entry(lender).or_default().push(id);
+        }
+        match state {
+            State::Pending { .. } => {}
+            State::Sealed(value, _) => inner.extend(value.holds()),
+            State::Actor { host, .. } => self.chores.extend(lender.is_none().then_some(Chore::EndActor(id, host))),
+            State::Blob(custody) => {
+                if let Custody::Lineage { recipe, .. } = custody {
+                    inner.extend(recipe.holds());
+                }
+                self.chores.push_back(Chore::FreeBlob(id));
+            }
+        }
+    }
+
+    pub(super) fn settle(&mut self) {
+        let owed = std::mem::take(&mut self.owed).into_iter();
+        self.chores.extend(owed.map(|(lender, ids)| Chore::Send(lender, Letter::Release(ids))));
+    }
+
+    /// The first value wins. One that nothing holds is dropped.
+    pub(super) fn seal(&mut self, id: ObjectId, value: Value, marks: Marks) {
+        if !self.is_pending(id) {
+            return;
+        }
+        self.hold_all(value.holds());
+        let state = self.state_mut(id).expect("it is pending");
+        if let State::Pending { waiters, .. } = std::mem::replace(state, State::Sealed(value, marks)) {
+            self.chores.push_back(Chore::Sealed(id, waiters));
+        }
+    }
+
+    /// Sees to it that the value comes here. Returns whether it is still to come.
+    pub(super) fn want(&mut self, id: ObjectId, waiter: Option<Waiter>) -> bool {
+        let Some(Entry { lender, state: State::Pending { asked, waiters }, .. }) = self.entries.get_mut(&id) else {
+            return false;
+        };
+        waiters.extend(waiter);
+        if let (false, Some(lender)) = (std::mem::replace(asked, true), lender) {
+            self.chores.push_back(Chore::Send(*lender, Letter::Want(id)));
+        }
+        true
+    }
+
+    pub(super) fn set_host(&mut self, actor: ActorId, shard: ShardId) {
+        if let Some(State::Actor { host, .. }) = self.state_mut(actor) {
+            *host = shard;
+        }
+    }
+
+    pub(super) fn take_turn(&mut self, actor: ActorId) -> Turn {
+        let Some(Entry { state: State::Actor { next, .. }, .. }) = self.entries.get_mut(&actor) else {
+            panic!("a call holds its actor")
+        };
+        let turn = next.unwrap_or_else(|| {
+            self.last_series += 1;
+            Turn { series: self.last_series, number: 0 }
+        });
+        *next = Some(Turn { number: turn.number + 1, ..turn });
+        turn
+    }
+}

@@ -1,0 +1,214 @@
+//! What a shard's log says, and what a shard says to another.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::session::Finish;
+use upwell_protocol::{ActorId, BlobId, CallerId, Digest, Failure, Name, ObjectId, ShardId, Spec, TaskId, Value};
+
+use super::job::{Call, Job, StepId};
+
+/// One input to the tables. Their whole state follows from these, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    Submit {
+        by: By,
+        spec: Spec,
+    },
+    /// A submission that must not run: its results are `failure` from the start.
+    Refuse {
+        by: By,
+        spec: Spec,
+        failure: Failure,
+    },
+    Put {
+        by: By,
+        id: TaskId,
+        value: Value,
+    },
+    Hold {
+        by: By,
+        objects: Vec<ObjectId>,
+    },
+    Release {
+        by: By,
+        objects: Vec<ObjectId>,
+    },
+    Pin {
+        by: By,
+        object: ObjectId,
+    },
+    /// The outcome of a `wait`.
+    Choose {
+        by: By,
+        ready: Vec<u32>,
+    },
+    /// Someone here wants the values of these objects of other shards.
+    Want(Vec<ObjectId>),
+    Leave(CallerId),
+
+    Finish {
+        step: StepId,
+        finish: Finish,
+    },
+    /// The actor's state after all steps before `step`.
+    Checkpoint {
+        step: StepId,
+        state: Value,
+    },
+    /// The job's worker died, while running the step with this index if it was running any.
+    Crash {
+        job: TaskId,
+        during: Option<u64>,
+    },
+    Fail {
+        job: TaskId,
+        failure: Failure,
+    },
+    Move {
+        job: TaskId,
+        to: ShardId,
+        reason: MoveReason,
+    },
+
+    /// A blob that had only lineage now has copies.
+    Copied(BlobId),
+    /// A blob's lineage did not give it back.
+    Broken {
+        blob: BlobId,
+        failure: Failure,
+    },
+
+    /// The next letter from a shard, as it was sent.
+    Letter {
+        from: ShardId,
+        envelope: Bytes,
+    },
+    Acknowledged {
+        by: ShardId,
+        count: u64,
+    },
+    /// Gives other shards back the holds that are owed to them.
+    Settle,
+    /// One more tick of the retention period has passed.
+    Age,
+}
+
+/// Who asked, and so who holds what was made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum By {
+    Lease {
+        caller: CallerId,
+        number: u64,
+        driver: bool,
+    },
+    /// With a `slot`, the request enters the step's history.
+    Step {
+        step: StepId,
+        slot: Option<Slot>,
+    },
+}
+
+/// A place in a history. Writing to it discards all that was there or later, which is how a history forks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Slot {
+    pub position: usize,
+    pub question: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveReason {
+    /// Towards its actor, its data or the node that it asked for.
+    Preference,
+    /// To where there is room.
+    Overflow,
+    /// Out of a shard that is away from home. Placement starts afresh.
+    Rescue,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub letter: Letter,
+    /// Values that the receiver would otherwise have to ask for.
+    pub values: Vec<(ObjectId, Value)>,
+    /// Where the sender last heard of the actors that the letter mentions.
+    pub hosts: Vec<(ActorId, ShardId)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Letter {
+    Job(Box<Job>),
+    Results {
+        task: TaskId,
+        values: Vec<Value>,
+    },
+    /// Passed along the actor's trail until it finds the actor.
+    ToActor {
+        actor: ActorId,
+        errand: Errand,
+    },
+    /// To an actor's owner, from its new host.
+    Hosting(ActorId),
+    /// The actor has ended, so stop forwarding to it.
+    Forget(ActorId),
+
+    /// Takes a hold at the owner, for an ID that came from outside the engine.
+    Borrow(ObjectId),
+    Release(Vec<ObjectId>),
+    Want(ObjectId),
+    /// Answers a want, in its envelope.
+    Value(ObjectId),
+
+    Claim {
+        actor: ActorId,
+        name: Name,
+    },
+    Lookup {
+        task: TaskId,
+        key: String,
+    },
+    /// `killer` is answered once the name is free.
+    Unname {
+        actor: ActorId,
+        key: String,
+        killer: Option<TaskId>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Errand {
+    Call(Call),
+    Kill {
+        task: TaskId,
+        restart: bool,
+    },
+    /// The last handle is gone.
+    End,
+}
+
+impl Letter {
+    /// The objects whose values should travel with the letter.
+    pub fn needs(&self) -> Vec<ObjectId> {
+        match self {
+            Letter::Job(job) => job.specs().flat_map(|spec| &spec.needs).copied().collect(),
+            Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.needs.clone(),
+            Letter::Value(object) => vec![*object],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Envelope {
+    /// The sender holds each of these for the receiver, until the receiver releases it.
+    pub fn holds(&self) -> Vec<ObjectId> {
+        let mut holds: Vec<_> = match &self.letter {
+            Letter::Job(job) => job.holds().collect(),
+            Letter::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
+            Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.holds().collect(),
+            _ => Vec::new(),
+        };
+        holds.extend(self.values.iter().flat_map(|(_, value)| value.holds()));
+        holds.sort_unstable();
+        holds.dedup();
+        holds
+    }
+}

@@ -1,0 +1,255 @@
+//! What each record does to the tables.
+
+use upwell_protocol::session::Finish;
+use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
+
+use super::Tables;
+use super::delivery::Delivery;
+use super::job::{Answer, Job, Progress, Step, StepId};
+use super::lanes::completion;
+use super::objects::{Custody, Marks, Waiter};
+use super::record::{By, Errand, Letter, MoveReason, Record};
+
+pub(super) fn apply(mut delivery: Delivery, record: Record) {
+    let d = &mut delivery;
+    let tables = &mut *d.tables;
+    match record {
+        Record::Submit { by, spec } => submit(d, by, spec),
+        Record::Refuse { by, spec, failure } => {
+            create(tables, by, spec.id, spec.creates());
+            spec.results().for_each(|id| tables.objects.seal(id, failure.clone().into(), Marks::at(d.lsn)));
+            tables.objects.release_all(spec.creates());
+        }
+        Record::Put { by, id, value } => {
+            let blob = admit_copied(tables, &value);
+            create(tables, by, id, [id.result(0)]);
+            tables.objects.seal(id.result(0), value, Marks::at(d.lsn));
+            tables.objects.release_all(blob.into_iter().chain([id.result(0)]));
+        }
+        Record::Hold { by, objects } => hold(tables, by, objects, None),
+        Record::Release { by, objects } => {
+            if let By::Lease { caller, number, driver } = by {
+                tables.leases.renew(caller, number, driver).release(objects, &mut tables.objects);
+            }
+        }
+        Record::Pin { by, object } => {
+            hold(tables, by, [], None);
+            tables.leases.retain(object, &mut tables.objects);
+        }
+        Record::Choose { by, ready } => hold(tables, by, [], Some(Answer::Ready(ready))),
+        Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
+        Record::Leave(caller) => tables.leases.end(caller, &mut tables.objects),
+
+        Record::Finish { step, finish } => finish_step(d, step, finish),
+        Record::Checkpoint { step, state } => checkpoint(tables, step, state),
+        Record::Crash { job, during } => crash(d, job, during),
+        Record::Fail { job, failure } => fail_job(d, job, failure),
+        Record::Move { job, to, reason } => move_job(d, job, to, reason),
+
+        Record::Copied(blob) => tables.objects.set_custody(blob, Custody::Copied),
+        Record::Broken { blob, failure } => tables.objects.set_custody(blob, Custody::Broken(failure)),
+
+        Record::Letter { from, envelope } => d.receive(from, &envelope),
+        Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
+        Record::Settle => tables.objects.settle(),
+        Record::Age => tables.leases.age(&mut tables.objects),
+    }
+    d.finish_chores();
+}
+
+fn job_mut(tables: &mut Tables, id: TaskId) -> &mut Job {
+    tables.jobs.get_mut(&id).expect("a record names only jobs that are here")
+}
+
+fn step_mut(tables: &mut Tables, id: StepId) -> &mut Step {
+    job_mut(tables, id.job).step_mut(id.index)
+}
+
+/// Has the asker hold `objects`, and remember `answer` if it keeps a history.
+fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item = ObjectId>, answer: Option<Answer>) {
+    match by {
+        By::Lease { caller, number, driver } => {
+            tables.leases.renew(caller, number, driver).hold(objects, &mut tables.objects)
+        }
+        By::Step { step, slot } => {
+            let step = tables.jobs.get_mut(&step.job).expect("a running step's job is here").step_mut(step.index);
+            tables.objects.hold_all(objects.into_iter().inspect(|id| step.held.push(*id)));
+            if let Some((slot, answer)) = slot.zip(answer) {
+                step.remember(slot, answer);
+            }
+        }
+    }
+}
+
+/// Creates objects for the asker. Each has one hold more, which belongs to the work that will seal it.
+fn create(tables: &mut Tables, by: By, id: TaskId, objects: impl IntoIterator<Item = ObjectId>) {
+    let objects: Vec<_> = objects.into_iter().inspect(|id| tables.objects.create(*id)).collect();
+    hold(tables, by, objects, Some(Answer::Made(id)));
+}
+
+/// Takes a hold on the value's blob, which the caller gives up once the value is stored.
+fn admit_copied(tables: &mut Tables, value: &Value) -> Option<BlobId> {
+    let blob = value.blob()?.id;
+    tables.objects.admit_blob(blob, || Custody::Copied);
+    Some(blob)
+}
+
+fn submit(d: &mut Delivery, by: By, spec: Spec) {
+    let (id, tables) = (spec.id, &mut *d.tables);
+    create(tables, by, id, spec.creates());
+    let (caller, parent) = match by {
+        By::Lease { caller, .. } => (TaskId { caller, position: u64::MAX }, None),
+        By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),
+    };
+    let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
+    // A declared parent would submit this again, so the submission rests on no more than the parent does.
+    let rests_on = parent.filter(|(_, step)| step.spec.deterministic).map_or(d.lsn, |(_, step)| step.rests_on);
+    match &spec.kind {
+        Kind::Task(_) => add_job(d, spec, depth, rests_on),
+        Kind::Actor(_, options) => {
+            if let Some(name) = options.name.clone() {
+                d.send(d.tables.registry, Letter::Claim { actor: id.actor(), name });
+            }
+            add_job(d, spec, depth, rests_on);
+            d.tables.objects.release_all([id.actor()]);
+        }
+        &Kind::Call(actor) => {
+            let barrier = parent.and_then(|(job, _)| job.barriers.get(&actor).copied());
+            tables.objects.hold_all(spec.holds().chain([actor]));
+            let lacks_nothing = await_values(tables, id, spec.needs.iter().copied().chain(barrier));
+            tables.lanes.push(caller, actor, spec);
+            if lacks_nothing {
+                d.proceed(id);
+            }
+        }
+        &Kind::Kill { actor, restart } => d.send_to_actor(actor, Errand::Kill { task: id, restart }),
+        Kind::Lookup(key) => d.send(d.tables.registry, Letter::Lookup { task: id, key: key.clone() }),
+    }
+}
+
+fn add_job(d: &mut Delivery, spec: Spec, depth: u16, rests_on: Lsn) {
+    let (id, tables) = (spec.id, &mut *d.tables);
+    // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
+    let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));
+    let job = Job::new(spec, depth, rests_on);
+    tables.objects.hold_all(job.holds());
+    let lacks_nothing = await_values(tables, id, job.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
+    tables.jobs.insert(id, job);
+    if lacks_nothing {
+        d.proceed(id);
+    }
+}
+
+/// Returns whether the values are all here already.
+fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = ObjectId>) -> bool {
+    let lacking = values.filter(|value| tables.objects.want(*value, Some(Waiter::Submission(id)))).count();
+    if lacking > 0 {
+        tables.lacking.insert(id, lacking as u32);
+    }
+    lacking == 0
+}
+
+fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoint: state }: Finish) {
+    let tables = &mut *d.tables;
+    let job = tables.jobs.get_mut(&id.job).expect("a running step's job is here");
+    let is_actor = job.actor.is_some();
+    job.crashes = 0;
+    let step = job.step_mut(id.index);
+    assert_eq!(step.progress, Progress::Open, "a result is sealed once");
+    step.progress = Progress::Finished(digest);
+
+    let mut blobs = Vec::new();
+    for (index, &blob) in (0..).zip(&results).filter_map(|(index, value)| Some((index, value.blob()?))) {
+        let lineage = || Custody::Lineage { recipe: Box::new(step.spec.clone()), index, blob };
+        tables.objects.admit_blob(blob.id, || if blob.rebuild_us == 0 { Custody::Copied } else { lineage() });
+        blobs.push(blob.id);
+    }
+    let (task, shard) = (step.spec.id, tables.shard);
+    let marks = Marks { copied: d.lsn, reproducible: if step.spec.deterministic { step.rests_on } else { d.lsn } };
+    if is_actor && task == id.job {
+        // A constructor has no results: the one that its spec may list is the registry's to give.
+    } else if task.owner() == shard {
+        d.seal_results(task, results.into_iter().map(|value| (marks, value)), shard);
+    } else {
+        d.send(task.owner(), Letter::Results { task, values: results });
+    }
+    d.tables.objects.release_all(blobs);
+    match state {
+        _ if !is_actor => drop(remove_job(d.tables, id.job)),
+        Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
+        None => {}
+    }
+}
+
+fn remove_job(tables: &mut Tables, id: TaskId) -> Job {
+    let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
+    tables.objects.release_all(job.holds());
+    job
+}
+
+fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
+    let blob = admit_copied(tables, &state);
+    tables.objects.hold_all(state.holds());
+    let freed = job_mut(tables, step.job).checkpoint(step.index, state);
+    tables.objects.release_all(freed.into_iter().chain(blob));
+}
+
+fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
+    let job = job_mut(d.tables, id);
+    job.crashes += 1;
+    let (crashes, max_retries) = (job.crashes, job.demand().max_retries);
+    if crashes <= max_retries {
+        return;
+    }
+    let culprit = during.and_then(|index| job.step(index).map(|step| (index, step)));
+    let function = culprit.map_or(job.spec(), |(_, step)| &step.spec).label.clone();
+    let failure = Failure::WorkerCrashed { function, crashes };
+    match (&job.actor, culprit) {
+        // One poisonous call need not take its actor with it, unless the actor asked never to be restarted.
+        (Some(_), Some((index @ 1.., step))) if step.progress == Progress::Open && max_retries > 0 => {
+            job.crashes = 0;
+            let step = step_mut(d.tables, StepId { job: id, index });
+            step.progress = Progress::Skipped;
+            let spec = step.spec.clone();
+            d.fail(&spec, &failure);
+        }
+        (Some(actor), _) => {
+            let death = actor.died(failure.to_string());
+            d.bury(id, death, None);
+        }
+        (None, _) => fail_job(d, id, failure),
+    }
+}
+
+fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
+    if job_mut(d.tables, id).actor.is_some() {
+        return d.bury(id, failure, None);
+    }
+    let job = remove_job(d.tables, id);
+    d.fail(job.spec(), &failure);
+}
+
+fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
+    let tables = &mut *d.tables;
+    assert!(to != tables.shard && !tables.lacking.contains_key(&id), "only a ready job moves, and only away");
+    let mut job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
+    let mut holds: Vec<_> = job.holds().collect();
+    job.barriers.retain(|_, barrier| tables.objects.is_pending(*barrier));
+    for (actor, call) in tables.lanes.last_calls(id) {
+        let barrier = completion(call);
+        if tables.objects.contains(barrier) {
+            tables.objects.hold(barrier)
+        } else {
+            tables.objects.create(barrier)
+        }
+        job.barriers.insert(actor, barrier);
+        holds.push(barrier);
+    }
+    job.moved(tables.shard, reason);
+    if job.actor.is_some() {
+        tables.forwards.insert(id.actor(), to);
+        tables.objects.set_host(id.actor(), to);
+    }
+    d.send(to, Letter::Job(Box::new(job)));
+    d.tables.objects.release_all(holds);
+}
