@@ -53,6 +53,8 @@ pub enum PlacementMessage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub free: Resources,
+    /// What would be free if every task there ended: all that actors do not hold.
+    pub capacity: Resources,
     pub queued: u32,
     pub actors: u32,
 }

@@ -1,1 +1,14 @@
-//! Placement.
+//! Where work runs: on which node, when, and in which process.
+//!
+//! Nothing here is saved. A [`Local`] scheduler is rebuilt from its shard's jobs, and a [`Global`] one from the next
+//! load reports.
+
+mod global;
+mod local;
+mod pool;
+mod uplink;
+
+pub use global::Global;
+pub use local::{Local, Mobility};
+pub use pool::Pool;
+pub use uplink::{Asker, Reporter};

@@ -1,0 +1,162 @@
+//! A global scheduler: it hears load summaries and overflow, and hands out credit. It never sees a job.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Time, UNIT, Want};
+
+/// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report.
+const CREDIT_LIFE: Duration = Duration::from_millis(20);
+/// A node that has not reported for this long has died, or reports elsewhere now.
+const REPORT_LIFE: Duration = Duration::from_secs(3);
+/// The longest queue that credit builds on another node, in jobs for each that can run there at once.
+const MAX_BACKLOG_PER_SLOT: u64 = 32;
+
+#[derive(Default)]
+pub struct Global {
+    nodes: BTreeMap<NodeId, Account>,
+}
+
+struct Account {
+    reported: Load,
+    reported_at: Time,
+    /// The report, plus the credit given since.
+    expected: Load,
+    credited_at: Time,
+}
+
+impl Global {
+    pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load) {
+        self.nodes.insert(node, Account { expected: load.clone(), reported: load, reported_at: now, credited_at: now });
+    }
+
+    pub fn survey(&self) -> Vec<(NodeId, Resources)> {
+        self.nodes.iter().map(|(node, account)| (*node, account.reported.free.clone())).collect()
+    }
+
+    /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not working.
+    pub fn grant<'a>(
+        &mut self,
+        now: Time,
+        asker: NodeId,
+        want: &Want,
+        total: impl Fn(NodeId) -> Option<&'a Resources>,
+    ) -> Vec<(NodeId, u32)> {
+        self.nodes.retain(|node, account| total(*node).is_some() && now - account.reported_at < REPORT_LIFE);
+        let needs = &want.shape.resources;
+        let mut candidates = Vec::new();
+        for (node, account) in &mut self.nodes {
+            if now - account.credited_at >= CREDIT_LIFE {
+                account.expected.clone_from(&account.reported);
+            }
+            // An actor has no reason to stay where it was made, but no reason to leave either.
+            if total(*node).is_some_and(|total| total.covers(needs))
+                && (*node != asker || want.shape.class != Class::Task)
+            {
+                candidates.push(Candidate { node: *node, account, granted: 0 });
+            }
+        }
+        let left = fill(&mut candidates, want);
+        if want.shape.class == Class::Task {
+            level(&mut candidates, needs, left, total(asker).map_or(0, |total| slots(total, needs)));
+        }
+        candidates.retain(|candidate| candidate.granted > 0);
+        candidates.iter_mut().for_each(|candidate| candidate.account.credited_at = now);
+        candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()
+    }
+}
+
+struct Candidate<'a> {
+    node: NodeId,
+    account: &'a mut Account,
+    granted: u32,
+}
+
+/// Grants room that is free now. Returns how many jobs are left.
+fn fill(candidates: &mut [Candidate], Want { shape, count }: &Want) -> u32 {
+    let fits = |load: &Load| match shape.class {
+        Class::DisplacedActor => load.free.covers_other(&shape.resources),
+        Class::Actor | Class::Task => load.free.covers(&shape.resources),
+    };
+    // Tasks come and go too fast to place an actor by them.
+    let crowding = |load: &Load| match shape.class {
+        Class::Task => (0, Reverse(load.free.cpu)),
+        Class::Actor | Class::DisplacedActor => (load.actors, Reverse(load.capacity.cpu)),
+    };
+    for placed in 0..*count {
+        let roomy = candidates.iter_mut().filter(|candidate| fits(&candidate.account.expected));
+        let Some(best) = roomy.min_by_key(|c| (crowding(&c.account.expected), c.granted)) else {
+            return count - placed;
+        };
+        best.granted += 1;
+        best.account.expected.free.subtract(&shape.resources);
+        best.account.expected.actors += u32::from(shape.class != Class::Task);
+    }
+    0
+}
+
+/// Evens out queues, so that a node with a long one need not wait for a report to pass on each short task.
+fn level(candidates: &mut [Candidate], needs: &Resources, mut left: u32, asker_slots: u64) {
+    let loads = || candidates.iter().map(|candidate| &candidate.account.expected);
+    let all_slots = asker_slots + loads().map(|load| slots(&load.capacity, needs)).sum::<u64>();
+    let all_queued = u64::from(left) + loads().map(|load| u64::from(load.queued)).sum::<u64>();
+    let Some(even) = all_queued.checked_div(all_slots) else { return };
+    let backlog = even.clamp(u64::from(asker_slots == 0), MAX_BACKLOG_PER_SLOT);
+    for Candidate { account, granted, .. } in candidates {
+        let share = (backlog * slots(&account.expected.capacity, needs)) as u32;
+        // Only a queue under half its share is topped up, or nodes would trade jobs back and forth.
+        if 2 * account.expected.queued < share {
+            let more = left.min(share - account.expected.queued);
+            (*granted, account.expected.queued, left) = (*granted + more, account.expected.queued + more, left - more);
+        }
+    }
+}
+
+/// About how many such jobs fit at once.
+fn slots(have: &Resources, needs: &Resources) -> u64 {
+    let by_cpu = have.cpu / if needs.cpu > 0 { needs.cpu } else { UNIT };
+    let by_other = needs.other.iter().filter_map(|(name, need)| have.other.get(name)?.checked_div(*need));
+    if have.covers(needs) { by_other.fold(by_cpu, i64::min).max(1) as u64 } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::Shape;
+
+    use super::*;
+
+    /// Node 1 asks; each node has four CPUs, of which `free` are free.
+    fn grant(global: &mut Global, now: Time, class: Class, count: u32) -> Vec<(u32, u32)> {
+        let (total, want) = (Resources::cpus(4), Want { shape: Shape { class, resources: Resources::cpus(1) }, count });
+        global.grant(now, NodeId(1), &want, |_| Some(&total)).into_iter().map(|(node, n)| (node.0, n)).collect()
+    }
+
+    fn cluster(free: &[u32]) -> Global {
+        let mut global = Global::default();
+        for (node, free) in (1..).zip(free) {
+            let load = Load { free: Resources::cpus(*free), capacity: Resources::cpus(4), ..Load::default() };
+            global.handle_report(Time(0), NodeId(node), load);
+        }
+        global
+    }
+
+    #[test]
+    fn the_same_room_is_not_granted_twice_until_the_credit_lapses() {
+        let mut global = cluster(&[0, 2, 0]);
+        assert_eq!(grant(&mut global, Time(0), Class::Task, 3), [(2, 2)]);
+        assert_eq!(grant(&mut global, Time(1), Class::Task, 3), []);
+        assert_eq!(grant(&mut global, Time(0) + CREDIT_LIFE, Class::Task, 3), [(2, 2)]);
+    }
+
+    #[test]
+    fn a_long_queue_is_shared_with_busy_nodes() {
+        assert_eq!(grant(&mut cluster(&[0, 0, 0]), Time(0), Class::Task, 120), [(2, 40), (3, 40)]);
+    }
+
+    #[test]
+    fn actors_are_spread_and_only_displaced_ones_go_to_full_nodes() {
+        assert_eq!(grant(&mut cluster(&[4, 4, 4]), Time(0), Class::Actor, 6), [(1, 2), (2, 2), (3, 2)]);
+        assert_eq!(grant(&mut cluster(&[0, 0]), Time(0), Class::Actor, 2), []);
+        assert_eq!(grant(&mut cluster(&[0, 0]), Time(0), Class::DisplacedActor, 2), [(1, 1), (2, 1)]);
+    }
+}

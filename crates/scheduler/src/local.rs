@@ -1,0 +1,210 @@
+//! One node's resources, and the jobs that wait for them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use upwell_protocol::{Class, Duration, Load, Resources, Shape, TaskId, Time, UNIT, Want};
+
+/// How long a job waits here before another node is worth the two saves that moving it costs.
+const PATIENCE: Duration = Duration::from_micros(1000);
+/// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
+const STARVATION: Duration = Duration::from_millis(100);
+/// ...and each such turn may leave one more parent blocked, so they are rationed.
+const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mobility {
+    Pinned,
+    /// Leaves only if actors hold what it needs.
+    Settled,
+    /// Leaves if it has to wait.
+    Free,
+}
+
+pub struct Local {
+    load: Load,
+    queues: BTreeMap<(Shape, Mobility), Queue>,
+    next_starved_turn: Time,
+}
+
+/// Jobs by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing on
+/// the shallowest gives another node the most work for one move.
+#[derive(Default)]
+struct Queue {
+    levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
+    len: u32,
+}
+
+impl Queue {
+    fn shallowest_since(&self) -> Time {
+        self.levels.values().next().expect("an empty queue is removed")[0].1
+    }
+
+    fn pop(&mut self, shallowest: bool) -> TaskId {
+        let level = if shallowest { self.levels.first_entry() } else { self.levels.last_entry() };
+        let mut level = level.expect("an empty queue is removed");
+        let (job, _) = level.get_mut().pop_front().expect("an empty level is removed");
+        if level.get().is_empty() {
+            level.remove();
+        }
+        self.len -= 1;
+        job
+    }
+}
+
+impl Local {
+    pub fn new(total: Resources) -> Self {
+        let load = Load { free: total.clone(), capacity: total, queued: 0, actors: 0 };
+        Local { load, queues: BTreeMap::new(), next_starved_turn: Time(0) }
+    }
+
+    pub fn load(&self) -> &Load {
+        &self.load
+    }
+
+    pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility) {
+        let queue = self.queues.entry((shape, mobility)).or_default();
+        queue.levels.entry(depth).or_default().push_back((job, now));
+        queue.len += 1;
+        self.load.queued += 1;
+    }
+
+    /// The next job that can start, and what has been taken for it.
+    pub fn start(&mut self, now: Time) -> Option<(TaskId, Shape)> {
+        let fits = |shape: &Shape| match shape.class {
+            Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
+            Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
+        };
+        let mut startable = self.queues.iter().filter(|((shape, _), _)| fits(shape));
+        let is_starved = |queue: &Queue| now - queue.shallowest_since() >= STARVATION;
+        let starved = (now >= self.next_starved_turn).then(|| startable.clone().find(|(_, queue)| is_starved(queue)));
+        let starved = starved.flatten();
+        let (key, starved) = (starved.or_else(|| startable.next())?.0.clone(), starved.is_some());
+        if starved {
+            self.next_starved_turn = now + STARVED_TURN_GAP;
+        }
+        let job = self.pop(&key, starved)?;
+        let (mut taken, _) = key;
+        if taken.class == Class::DisplacedActor {
+            // Tasks keep a core, or a run that filled its cluster would stop for good on losing a machine.
+            taken.resources.cpu = taken.resources.cpu.min(self.load.capacity.cpu - UNIT).max(0);
+        }
+        self.load.free.subtract(&taken.resources);
+        if taken.class != Class::Task {
+            self.load.capacity.subtract(&taken.resources);
+            self.load.actors += 1;
+        }
+        Some((job, taken))
+    }
+
+    pub fn stop(&mut self, taken: &Shape) {
+        self.load.free.add(&taken.resources);
+        if taken.class != Class::Task {
+            self.load.capacity.add(&taken.resources);
+            self.load.actors -= 1;
+        }
+    }
+
+    /// A blocked task lends out its CPU.
+    pub fn block(&mut self, taken: &Shape) {
+        self.load.free.cpu += taken.resources.cpu;
+    }
+
+    /// It takes the CPU back at once, even if that overcommits the node: it has done part of its work already.
+    pub fn unblock(&mut self, taken: &Shape) {
+        self.load.free.cpu -= taken.resources.cpu;
+    }
+
+    fn movable(&self) -> impl Iterator<Item = (&(Shape, Mobility), &Queue, Time)> {
+        self.queues.iter().filter_map(|(key @ (shape, mobility), queue)| {
+            let since = queue.shallowest_since();
+            match mobility {
+                Mobility::Pinned => None,
+                _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
+                Mobility::Settled => None,
+                Mobility::Free => Some((key, queue, since + PATIENCE)),
+            }
+        })
+    }
+
+    /// When there will first be a job to pass on.
+    pub fn surplus_at(&self) -> Option<Time> {
+        self.movable().map(|(_, _, at)| at).min()
+    }
+
+    pub fn surplus(&self, now: Time) -> impl Iterator<Item = Want> {
+        let due = self.movable().filter(move |(_, _, at)| *at <= now);
+        due.map(|((shape, _), queue, _)| Want { shape: shape.clone(), count: queue.len })
+    }
+
+    /// Gives up a job of this shape, if one is still waiting.
+    pub fn surrender(&mut self, shape: &Shape) -> Option<TaskId> {
+        let key = self.movable().map(|(key, _, _)| key).find(|(queued, _)| queued == shape)?.clone();
+        self.pop(&key, true)
+    }
+
+    fn pop(&mut self, key: &(Shape, Mobility), shallowest: bool) -> Option<TaskId> {
+        let queue = self.queues.get_mut(key)?;
+        let job = queue.pop(shallowest);
+        if queue.len == 0 {
+            self.queues.remove(key);
+        }
+        self.load.queued -= 1;
+        Some(job)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::{CallerId, Epoch, ShardId};
+
+    use super::*;
+
+    fn job(position: u64) -> TaskId {
+        TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position }
+    }
+
+    fn one_cpu(class: Class) -> Shape {
+        Shape { class, resources: Resources::cpus(1) }
+    }
+
+    #[test]
+    fn the_deepest_job_runs_here_and_the_shallowest_is_passed_on() {
+        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+        for depth in [1, 0, 2] {
+            local.push(Time(0), job(depth.into()), shape.clone(), depth, Mobility::Free);
+        }
+        assert_eq!(local.start(Time(0)).unwrap().0, job(2));
+        assert_eq!(local.start(Time(0)), None);
+        assert_eq!(local.surplus(Time(0)).count(), 0);
+        assert_eq!(local.surplus(Time(0) + PATIENCE).next().unwrap().count, 2);
+        assert_eq!(local.surrender(&shape), Some(job(0)));
+    }
+
+    #[test]
+    fn a_shallow_job_is_not_starved_by_deep_ones() {
+        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free);
+        local.push(Time(0) + STARVATION, job(1), shape, 1, Mobility::Pinned);
+        assert_eq!(local.start(Time(0) + STARVATION).unwrap().0, job(0));
+    }
+
+    #[test]
+    fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
+        let mut local = Local::new(Resources::cpus(2));
+        for position in 0..3 {
+            local.push(Time(0), job(position), one_cpu(Class::DisplacedActor), 0, Mobility::Settled);
+        }
+        local.push(Time(0), job(3), one_cpu(Class::Task), 0, Mobility::Free);
+        assert_eq!(std::iter::from_fn(|| local.start(Time(0))).count(), 4);
+    }
+
+    #[test]
+    fn a_settled_job_leaves_only_if_actors_hold_its_cores() {
+        let mut local = Local::new(Resources::cpus(1));
+        local.push(Time(0), job(0), one_cpu(Class::Task), 0, Mobility::Settled);
+        assert_eq!(local.surplus_at(), None);
+        local.push(Time(0), job(1), one_cpu(Class::Actor), 0, Mobility::Settled);
+        assert_eq!(local.start(Time(0)).unwrap().0, job(1));
+        assert_eq!(local.surplus_at(), Some(Time(0)));
+    }
+}

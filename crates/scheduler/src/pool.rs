@@ -1,0 +1,137 @@
+//! The worker processes that run tasks: which one takes the next, and how many there should be.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use upwell_protocol::{Duration, SessionId, Time};
+
+/// Blocked tasks get processes of their own until there are this many more processes than cores. A task that shares
+/// one may have to wait for the interpreter's lock when it wakes.
+const MAX_EXTRA_PROCESSES: usize = 12;
+/// Idle workers kept ready, so that a task seldom waits for a fork.
+const SPARE_PROCESSES: usize = 2;
+const MAX_WARM_PROCESSES: usize = 64;
+const IDLE_LIFE: Duration = Duration::from_secs(30);
+
+pub struct Pool {
+    /// How many workers are kept even when there is nothing to do.
+    warm: usize,
+    workers: BTreeMap<SessionId, Worker>,
+    /// The most recently used is last.
+    idle: VecDeque<SessionId>,
+    starting: usize,
+}
+
+struct Worker {
+    tasks: u32,
+    blocked: u32,
+    active_at: Time,
+}
+
+impl Pool {
+    pub fn new(cores: usize) -> Self {
+        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers: BTreeMap::new(), idle: VecDeque::new(), starting: 0 }
+    }
+
+    pub fn add(&mut self, now: Time, session: SessionId) {
+        self.starting = self.starting.saturating_sub(1);
+        self.workers.insert(session, Worker { tasks: 0, blocked: 0, active_at: now });
+        self.idle.push_front(session);
+    }
+
+    pub fn remove(&mut self, session: SessionId) {
+        self.workers.remove(&session);
+        self.idle.retain(|idle| *idle != session);
+    }
+
+    fn is_full(&self) -> bool {
+        self.workers.len() + self.starting >= self.warm + MAX_EXTRA_PROCESSES
+    }
+
+    /// The warmest idle worker or, in a full pool, the one whose tasks have all been blocked for longest.
+    pub fn claim_for_task(&mut self, now: Time) -> Option<SessionId> {
+        let session = self.idle.pop_back().or_else(|| {
+            let stalled = self.workers.iter().filter(|(_, worker)| worker.blocked == worker.tasks);
+            self.is_full().then(|| stalled.min_by_key(|(_, worker)| worker.active_at))?.map(|(session, _)| *session)
+        })?;
+        self.update(now, session, |worker| worker.tasks += 1);
+        Some(session)
+    }
+
+    /// The coldest idle worker, which leaves the pool.
+    pub fn claim_for_actor(&mut self) -> Option<SessionId> {
+        self.idle.pop_front().inspect(|session| _ = self.workers.remove(session))
+    }
+
+    pub fn block(&mut self, now: Time, session: SessionId) {
+        self.update(now, session, |worker| worker.blocked += 1);
+    }
+
+    pub fn unblock(&mut self, now: Time, session: SessionId) {
+        self.update(now, session, |worker| worker.blocked -= 1);
+    }
+
+    pub fn finish(&mut self, now: Time, session: SessionId) {
+        self.update(now, session, |worker| worker.tasks -= 1);
+        self.idle.extend(self.workers.get(&session).filter(|worker| worker.tasks == 0).map(|_| session));
+    }
+
+    fn update(&mut self, now: Time, session: SessionId, change: impl FnOnce(&mut Worker)) {
+        if let Some(worker) = self.workers.get_mut(&session) {
+            worker.active_at = now;
+            change(worker);
+        }
+    }
+
+    /// How many workers to start now, given how many jobs lack only a worker.
+    pub fn poll_starts(&mut self, waiting: usize) -> usize {
+        let spare = if self.warm == 0 || self.is_full() { 0 } else { SPARE_PROCESSES };
+        let lacking =
+            (waiting + spare).saturating_sub(self.idle.len()).max(self.warm.saturating_sub(self.workers.len()));
+        let starts = lacking.saturating_sub(self.starting);
+        self.starting += starts;
+        starts
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let has_too_many = self.idle.len() > self.warm.max(SPARE_PROCESSES);
+        self.idle.front().filter(|_| has_too_many).map(|session| self.workers[session].active_at + IDLE_LIFE)
+    }
+
+    /// A worker that has been idle long enough to be stopped.
+    pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
+        self.deadline().filter(|deadline| *deadline <= now).and_then(|_| self.claim_for_actor())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocked_tasks_stop_costing_processes_once_the_pool_is_full() {
+        let (mut pool, mut forked) = (Pool::new(2), 0);
+        for task in 0..1000 {
+            let session = loop {
+                if let Some(session) = pool.claim_for_task(Time(task)) {
+                    break session;
+                }
+                for _ in 0..pool.poll_starts(1) {
+                    forked += 1;
+                    pool.add(Time(task), SessionId(forked));
+                }
+            };
+            pool.block(Time(task), session);
+        }
+        assert!(forked as usize <= 2 + MAX_EXTRA_PROCESSES + SPARE_PROCESSES, "{forked} processes");
+    }
+
+    #[test]
+    fn a_task_never_joins_one_that_is_running() {
+        let mut pool = Pool::new(1);
+        for session in 0..2 * MAX_EXTRA_PROCESSES as u64 {
+            pool.add(Time(0), SessionId(session));
+            assert_eq!(pool.claim_for_task(Time(0)), Some(SessionId(session)));
+        }
+        assert_eq!(pool.claim_for_task(Time(0)), None);
+    }
+}
