@@ -1,0 +1,268 @@
+//! Which blobs are on this node, and getting those that are not.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use upwell_protocol::{BlobId, BlobMessage, Durability, Duration, Failure, Map, Message, Peer, Time, View, earliest};
+
+use crate::Output;
+use crate::context::Outbox;
+
+/// How many readers a node serves a blob to, before it refers later ones to those.
+const FAN_OUT: usize = 2;
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DOUBLINGS: u32 = 4;
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Blobs {
+    entries: Map<BlobId, Entry>,
+    pulls: BTreeSet<(Time, BlobId)>,
+    /// Blobs that may have no use, such as one whose writer died before naming it.
+    suspects: BTreeSet<BlobId>,
+    sweep_at: Option<Time>,
+    events: VecDeque<BlobEvent>,
+}
+
+#[derive(Default)]
+struct Entry {
+    present: bool,
+    persisted: bool,
+    /// A copy of the blob's shard needs it, so it must be persisted and must stay.
+    kept: bool,
+    pull: Option<Pull>,
+    failure: Option<Failure>,
+    /// Nodes to send the bytes to once they are here.
+    askers: Vec<SocketAddr>,
+    /// Nodes that have pulled the blob, which form a tree in this order.
+    readers: Vec<Peer>,
+}
+
+struct Pull {
+    at: Time,
+    tries: u32,
+    /// Where to ask next, in place of the blob's shard.
+    source: Option<SocketAddr>,
+}
+
+#[derive(Debug)]
+pub(crate) enum BlobEvent {
+    /// The bytes are here, or never will be.
+    Settled(BlobId),
+    /// The blob is as safe here as the cluster's durability asks.
+    Kept(BlobId),
+    /// The blob is wanted, and it belongs to a shard of which this node is the primary.
+    Missing(BlobId),
+    /// A shard has let go of the blob.
+    Freed(BlobId),
+}
+
+impl Blobs {
+    /// Blobs found on disk are kept until the copies of their shards say otherwise.
+    pub fn new(on_disk: &[BlobId]) -> Self {
+        let entry = || Entry { present: true, persisted: true, kept: true, ..Entry::default() };
+        Blobs { entries: on_disk.iter().map(|blob| (*blob, entry())).collect(), ..Blobs::default() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_present(&self, blob: BlobId) -> bool {
+        self.entries.get(&blob).is_some_and(|entry| entry.present)
+    }
+
+    pub fn failure(&self, blob: BlobId) -> Option<&Failure> {
+        self.entries.get(&blob).filter(|entry| !entry.present)?.failure.as_ref()
+    }
+
+    /// Starts to fetch the blob if need be. Returns whether it is settled already.
+    pub fn obtain(&mut self, now: Time, blob: BlobId) -> bool {
+        let entry = self.entries.entry(blob).or_default();
+        let settled = entry.present || entry.failure.is_some();
+        if !settled && entry.pull.is_none() {
+            self.schedule(blob, Pull { at: now, tries: 0, source: None });
+            self.suspect(now, blob);
+        }
+        settled
+    }
+
+    fn schedule(&mut self, blob: BlobId, pull: Pull) {
+        self.stop_pulling(blob);
+        self.pulls.insert((pull.at, blob));
+        self.entries.entry(blob).or_default().pull = Some(pull);
+    }
+
+    fn stop_pulling(&mut self, blob: BlobId) -> Option<Pull> {
+        let pull = self.entries.get_mut(&blob)?.pull.take()?;
+        self.pulls.remove(&(pull.at, blob));
+        Some(pull)
+    }
+
+    /// Asks again at once for the blobs that `affected` picks, because their source has changed.
+    pub fn hurry(&mut self, now: Time, affected: impl Fn(BlobId) -> bool) {
+        let blobs: Vec<_> = self.pulls.iter().map(|(_, blob)| *blob).filter(|blob| affected(*blob)).collect();
+        blobs.into_iter().for_each(|blob| self.schedule(blob, Pull { at: now, tries: 0, source: None }));
+    }
+
+    pub fn keep(
+        &mut self,
+        now: Time,
+        blob: BlobId,
+        from: Option<SocketAddr>,
+        durability: Durability,
+        out: &mut Outbox,
+    ) {
+        let entry = self.entries.entry(blob).or_default();
+        entry.kept = true;
+        if entry.present {
+            self.persist(blob, durability, out);
+        } else {
+            self.schedule(blob, Pull { at: now, tries: 0, source: from });
+        }
+    }
+
+    fn persist(&mut self, blob: BlobId, durability: Durability, out: &mut Outbox) {
+        let persisted = self.entries[&blob].persisted;
+        if !persisted && durability != Durability::None {
+            out.push(Output::PersistBlob(blob));
+        }
+        if persisted || durability != Durability::Disk {
+            self.events.push_back(BlobEvent::Kept(blob));
+        }
+    }
+
+    pub fn unkeep(&mut self, blob: BlobId) {
+        self.entries.entry(blob).and_modify(|entry| entry.kept = false);
+    }
+
+    pub fn handle_stored(&mut self, now: Time, blob: BlobId, durability: Durability, out: &mut Outbox) {
+        self.stop_pulling(blob);
+        let entry = self.entries.entry(blob).or_default();
+        if std::mem::replace(&mut entry.present, true) {
+            return;
+        }
+        entry.askers.drain(..).for_each(|to| out.push(Output::SendBlob { to, blob }));
+        self.events.push_back(BlobEvent::Settled(blob));
+        if entry.kept { self.persist(blob, durability, out) } else { self.suspect(now, blob) }
+    }
+
+    pub fn handle_persisted(&mut self, blob: BlobId) {
+        if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present) {
+            entry.persisted = true;
+            self.events.extend(entry.kept.then_some(BlobEvent::Kept(blob)));
+        }
+    }
+
+    pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
+        if let Some(entry) = self.entries.get_mut(&blob) {
+            (entry.present, entry.persisted) = (false, false);
+            self.obtain(now, blob);
+        }
+    }
+
+    pub fn give_up(&mut self, blob: BlobId, failure: Failure, out: &mut Outbox) {
+        let Some(entry) = self.entries.get_mut(&blob).filter(|entry| !entry.present && !entry.kept) else { return };
+        for asker in entry.askers.drain(..) {
+            out.send(asker, Message::Blob(BlobMessage::Gone { blob, failure: failure.clone() }));
+        }
+        entry.failure = Some(failure);
+        self.stop_pulling(blob);
+        self.events.push_back(BlobEvent::Settled(blob));
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Peer, message: BlobMessage, view: &View, out: &mut Outbox) {
+        match message {
+            BlobMessage::Pull { blob, insist } => self.handle_pull(now, from, blob, insist, view, out),
+            BlobMessage::Refer { blob, to } => {
+                if let Some(pull) = self.stop_pulling(blob) {
+                    let source = view.living(to).filter(|_| to != out.me.node).map(|info| info.peer.address);
+                    // Two nodes that disagree on who is primary must not pass a reader back and forth at full speed.
+                    self.schedule(blob, Pull { at: if pull.tries <= 2 { now } else { pull.at }, source, ..pull });
+                }
+            }
+            BlobMessage::Gone { blob, failure } => self.give_up(blob, failure, out),
+        }
+    }
+
+    fn handle_pull(&mut self, now: Time, from: Peer, blob: BlobId, insist: bool, view: &View, out: &mut Outbox) {
+        let Some(primary) = view.primary(blob.owner()) else { return };
+        if primary == out.me {
+            self.obtain(now, blob);
+        }
+        let mut answer = |message| out.send(from.address, Message::Blob(message));
+        let Some(entry) = self.entries.get_mut(&blob) else {
+            return answer(BlobMessage::Refer { blob, to: primary.node });
+        };
+        if let Some(failure) = entry.failure.clone().filter(|_| !entry.present) {
+            return answer(BlobMessage::Gone { blob, failure });
+        }
+        if !insist && !entry.readers.contains(&from) {
+            entry.readers.push(from);
+            if let Some(parent) = ((entry.readers.len() - 1) / FAN_OUT).checked_sub(1) {
+                return answer(BlobMessage::Refer { blob, to: entry.readers[parent].node });
+            }
+        }
+        if entry.present {
+            out.push(Output::SendBlob { to: from.address, blob });
+        } else if !entry.askers.contains(&from.address) {
+            entry.askers.push(from.address);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, view: &View, out: &mut Outbox) -> Option<BlobEvent> {
+        while let Some(&(_, blob)) = self.pulls.first().filter(|(at, _)| *at <= now) {
+            let Pull { tries, source, .. } = self.stop_pulling(blob).expect("a scheduled pull is in its entry");
+            let at = now + FIRST_RETRY * (1 << tries.min(MAX_RETRY_DOUBLINGS));
+            self.schedule(blob, Pull { at, tries: tries + 1, source: None });
+            let Some(config) = view.shards.get(&blob.owner()) else { continue };
+            let kept = self.entries[&blob].kept;
+            let source = match (source, config.primary) {
+                (Some(source), _) => Some(source),
+                (None, Some(primary)) if primary != out.me => Some(primary.address),
+                (None, primary) => {
+                    self.events.extend(primary.map(|_| BlobEvent::Missing(blob)));
+                    // A primary whose own copy was damaged asks its backups in turn.
+                    config.backups.iter().cycle().nth(tries as usize).filter(|_| kept).map(|backup| backup.address)
+                }
+            };
+            if let Some(source) = source {
+                out.send(source, Message::Blob(BlobMessage::Pull { blob, insist: kept || tries > 0 }));
+            }
+        }
+        self.events.pop_front()
+    }
+
+    pub fn free(&mut self, blob: BlobId) {
+        self.events.push_back(BlobEvent::Freed(blob));
+    }
+
+    /// Has the blob looked at in the next sweep.
+    pub fn suspect(&mut self, now: Time, blob: BlobId) {
+        self.suspects.insert(blob);
+        self.sweep_at.get_or_insert(now + SWEEP_GAP);
+    }
+
+    pub fn suspect_all(&mut self, now: Time) {
+        let blobs: Vec<_> = self.entries.keys().copied().collect();
+        blobs.into_iter().for_each(|blob| self.suspect(now, blob));
+    }
+
+    pub fn poll_suspects(&mut self, now: Time) -> BTreeSet<BlobId> {
+        self.sweep_at.take_if(|at| *at <= now).map(|_| std::mem::take(&mut self.suspects)).unwrap_or_default()
+    }
+
+    /// Removes a blob that no shard here has a use for, unless it is kept.
+    pub fn discard(&mut self, blob: BlobId, out: &mut Outbox) {
+        if self.entries.get(&blob).is_some_and(|entry| !entry.kept) {
+            self.stop_pulling(blob);
+            if self.entries.remove(&blob).is_some_and(|entry| entry.present) {
+                out.push(Output::RemoveBlob(blob));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.pulls.first().map(|(at, _)| *at), self.sweep_at])
+    }
+}

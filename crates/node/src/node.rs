@@ -1,0 +1,296 @@
+//! Wires a node's parts together, and routes each input to the part that it concerns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use upwell_coordinator::{self as coordinator, Coordinator};
+use upwell_protocol::session::Reply;
+use upwell_protocol::{
+    BlobId, CallerId, Counts, DiskImage, Map, Message, Peer, PlacementMessage, SessionId, ShardId, Status, Time, View,
+    Volume, earliest,
+};
+use upwell_scheduler::Global;
+use upwell_store::copies::{self, Copies};
+
+use crate::blobs::{BlobEvent, Blobs};
+use crate::context::{Context, Outbox};
+use crate::shard::{Shard, Ticket};
+use crate::{Config, Input, Output};
+
+pub struct Node {
+    coordinator: Coordinator,
+    copies: Copies,
+    blobs: Blobs,
+    global: Global,
+    /// The shards of which this node is the primary.
+    shards: BTreeMap<ShardId, Shard>,
+    sessions: Map<SessionId, ShardId>,
+    /// The last view that the other parts were given.
+    view: Option<Arc<View>>,
+    outbox: Outbox,
+    seed: u64,
+    /// This life has ended, and the runtime has been told to start another.
+    over: bool,
+}
+
+impl Node {
+    pub fn new(Config { info, found, contacts, seed }: Config, disk: DiskImage, now: Time) -> Self {
+        let me = info.peer;
+        Node {
+            coordinator: Coordinator::new(info, found, contacts, disk.coordinator, seed, now),
+            copies: Copies::new(me, disk.log, &disk.blobs, now),
+            blobs: Blobs::new(&disk.blobs),
+            global: Global::default(),
+            shards: BTreeMap::new(),
+            sessions: Map::default(),
+            view: None,
+            outbox: Outbox { me, outputs: Vec::new(), loopback: Default::default() },
+            seed,
+            over: false,
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        if self.over {
+            return;
+        }
+        let home = self.outbox.me.node.shard();
+        match input {
+            Input::Message { from, message } => self.handle_message(now, from, message),
+            Input::Refused(address) => self.coordinator.handle_refused(now, address),
+            Input::Disconnected(address) => self.copies.handle_disconnected(now, address),
+            Input::Synced { volume: Volume::Log, ticket } => self.copies.handle_synced(now, ticket),
+            Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
+
+            Input::BlobStored(blob) => {
+                let durability = self.view.as_ref().map(|view| view.charter.durability).unwrap_or_default();
+                self.blobs.handle_stored(now, blob, durability, &mut self.outbox);
+            }
+            Input::BlobPersisted(blob) => self.blobs.handle_persisted(blob),
+            Input::BlobDamaged(blob) => self.blobs.handle_damaged(now, blob),
+
+            Input::WorkerStarted(session) => {
+                self.sessions.insert(session, home);
+                self.with_shard(now, home, |shard, cx| shard.admit_worker(cx, session));
+            }
+            Input::DriverArrived { session, resume } => self.admit_driver(now, session, resume),
+            Input::Request { session, request } => {
+                if let Some(&shard) = self.sessions.get(&session) {
+                    self.with_shard(now, shard, |shard, cx| shard.handle_request(cx, session, request));
+                }
+            }
+            Input::Closed { session, for_good } => {
+                if let Some(shard) = self.sessions.remove(&session) {
+                    self.with_shard(now, shard, |shard, cx| shard.handle_closed(cx, session, for_good));
+                }
+            }
+        }
+    }
+
+    /// Call after each batch of inputs, and at the deadline. Fires timers, then appends all that is to be done.
+    pub fn poll(&mut self, now: Time, outputs: &mut Vec<Output>) {
+        self.poll_parts(now);
+        while !self.over {
+            self.each_shard(now, Shard::poll);
+            if !self.poll_parts(now) {
+                break;
+            }
+        }
+        for output in &self.outbox.outputs {
+            if let Output::Close(session) = output {
+                self.sessions.remove(session);
+            }
+        }
+        outputs.append(&mut self.outbox.outputs);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let parts = [self.coordinator.deadline(), self.copies.deadline(), self.blobs.deadline()];
+        earliest(parts.into_iter().chain(self.shards.values().map(Shard::deadline))).filter(|_| !self.over)
+    }
+
+    pub fn status(&self) -> Status {
+        let mut counts = Counts { blobs: self.blobs.count() as u64, ..Counts::default() };
+        self.shards.values().for_each(|shard| shard.count(&mut counts));
+        let node = self.outbox.me.node;
+        let ready = self.shards.get(&node.shard()).is_some_and(Shard::is_saving);
+        Status { node, view: self.view.as_deref().cloned(), leader: self.coordinator.leader(), ready, counts }
+    }
+
+    /// Does nothing unless this node is the shard's primary.
+    fn with_shard(&mut self, now: Time, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context)) {
+        if let (Some(shard), Some(view)) = (self.shards.get_mut(&id), &self.view) {
+            let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
+            shard.act(&mut Context { now, view, copies, blobs, outbox }, act);
+        }
+    }
+
+    fn each_shard(&mut self, now: Time, act: impl Fn(&mut Shard, &mut Context)) {
+        let mut next = self.shards.keys().next().copied();
+        while let Some(id) = next {
+            self.with_shard(now, id, &act);
+            next = self.shards.range(id..).nth(1).map(|(id, _)| *id);
+        }
+    }
+
+    fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
+        match message {
+            Message::Coordination(message) => self.coordinator.handle_message(now, from, message),
+            Message::Replication(message) => self.copies.handle_message(now, from, message),
+            Message::Mail(mail) => self.with_shard(now, mail.to, |shard, cx| shard.handle_mail(cx, mail)),
+            Message::Placement(message) => self.handle_placement(now, from, message),
+            Message::Blob(message) => {
+                if let Some(view) = &self.view {
+                    self.blobs.handle_message(now, from, message, view, &mut self.outbox);
+                }
+            }
+            Message::Notice { driver, notice } => {
+                self.with_shard(now, driver.shard, |shard, cx| shard.handle_notice(cx, driver, notice))
+            }
+        }
+    }
+
+    fn handle_placement(&mut self, now: Time, from: Peer, message: PlacementMessage) {
+        let Some(view) = &self.view else { return };
+        let mut answer = |message| self.outbox.send(from.address, Message::Placement(message));
+        match message {
+            PlacementMessage::Report(load) => self.global.handle_report(now, from.node, load),
+            PlacementMessage::Overflow { ticket, wants } => {
+                let total = |node| view.working(node).map(|info| &info.resources);
+                let grants = wants.iter().map(|want| self.global.grant(now, from.node, want, total)).collect();
+                answer(PlacementMessage::Credit { ticket, grants });
+            }
+            PlacementMessage::Survey { ticket } => {
+                answer(PlacementMessage::Surveyed { ticket, free: self.global.survey() })
+            }
+            PlacementMessage::Credit { ticket, grants } => {
+                let Ticket { shard, number } = ticket.into();
+                self.with_shard(now, shard, |shard, cx| shard.handle_credit(cx, number, grants));
+            }
+            PlacementMessage::Surveyed { ticket, free } => {
+                let Ticket { shard, number } = ticket.into();
+                self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free));
+            }
+        }
+    }
+
+    fn admit_driver(&mut self, now: Time, session: SessionId, resume: Option<CallerId>) {
+        let id = resume.map_or(self.outbox.me.node.shard(), |caller| caller.shard);
+        if self.shards.contains_key(&id) {
+            self.sessions.insert(session, id);
+            return self.with_shard(now, id, |shard, cx| shard.admit_driver(cx, session, resume));
+        }
+        let primary = self.view.as_ref().and_then(|view| view.primary(id)).filter(|primary| *primary != self.outbox.me);
+        self.outbox.push(Output::Reply { session, reply: Reply::Redirect(primary) });
+        self.outbox.push(Output::Close(session));
+    }
+
+    /// Acts on what the parts have to say. Returns whether any of it may have given a shard more to do.
+    fn poll_parts(&mut self, now: Time) -> bool {
+        let mut stirred = false;
+        while let Some(message) = self.outbox.loopback.pop_front() {
+            self.handle_message(now, self.outbox.me, message);
+            stirred = true;
+        }
+        let (mut coordination, mut replication) = (Vec::new(), Vec::new());
+        self.coordinator.poll(now, &mut coordination);
+        coordination.into_iter().for_each(|event| stirred |= self.handle_coordination(now, event));
+        self.copies.poll(now, &mut replication);
+        replication.into_iter().for_each(|event| stirred |= self.handle_replication(now, event));
+        while let Some(event) = self.view.as_ref().and_then(|view| self.blobs.poll(now, view, &mut self.outbox)) {
+            self.handle_blob(now, event);
+            stirred = true;
+        }
+        self.blobs.poll_suspects(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
+        stirred || !self.outbox.loopback.is_empty()
+    }
+
+    fn handle_coordination(&mut self, now: Time, event: coordinator::Event) -> bool {
+        match event {
+            coordinator::Event::Send { to, message } => self.outbox.send(to, Message::Coordination(message)),
+            coordinator::Event::Disk(op) => self.outbox.push(Output::Disk(Volume::Coordinator, op)),
+            coordinator::Event::Expelled { reason } => self.restart(reason),
+            coordinator::Event::ViewChanged => {
+                let Some(view) = self.coordinator.view().cloned() else { return false };
+                let before = self.view.replace(view.clone());
+                self.copies.handle_view(now, &view);
+                let has_moved = |shard| before.as_ref().and_then(|before| before.primary(shard)) != view.primary(shard);
+                self.blobs.hurry(now, |blob| has_moved(blob.owner()));
+                self.each_shard(now, Shard::handle_view);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn handle_replication(&mut self, now: Time, event: copies::Event) -> bool {
+        let stirs = !matches!(event, copies::Event::Send { .. } | copies::Event::Disk(_));
+        let view = self.view.as_deref();
+        match event {
+            copies::Event::Send { to, message } => self.outbox.send(to, Message::Replication(message)),
+            copies::Event::Disk(op) => self.outbox.push(Output::Disk(Volume::Log, op)),
+            copies::Event::Propose(change) => self.coordinator.propose(now, change),
+            copies::Event::Promoted { shard: id, epoch, snapshot, batches, end } => {
+                let view = view.expect("only a view promotes");
+                let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
+                // Serials start anywhere, so that an ID from another cluster is unlikely to mean something here.
+                let first = CallerId { shard: id, epoch, serial: (self.seed % (1 << 28)) as u32 };
+                let cx = &mut Context { now, view, copies, blobs, outbox };
+                self.shards.insert(id, Shard::recover(cx, first, snapshot, batches, end));
+            }
+            copies::Event::Demoted { shard } if shard.home() == self.outbox.me.node => {
+                self.restart("its shard has been given to another node".into())
+            }
+            copies::Event::Demoted { shard } => {
+                for session in self.shards.remove(&shard).iter().flat_map(Shard::sessions) {
+                    self.outbox.push(Output::Close(session));
+                }
+                self.blobs.suspect_all(now);
+            }
+            copies::Event::Saved { shard, through } => {
+                self.with_shard(now, shard, |shard, _| shard.handle_saved(through))
+            }
+            copies::Event::BlobCopied(blob) => {
+                self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_copied(blob))
+            }
+            copies::Event::Keep { blob, from } => {
+                let durability = view.map(|view| view.charter.durability).unwrap_or_default();
+                self.blobs.keep(now, blob, from, durability, &mut self.outbox);
+            }
+            copies::Event::Unkeep(blob) => {
+                self.blobs.unkeep(blob);
+                self.discard_if_unused(now, blob);
+            }
+        }
+        stirs
+    }
+
+    fn handle_blob(&mut self, now: Time, event: BlobEvent) {
+        match event {
+            BlobEvent::Settled(blob) => self.each_shard(now, |shard, _| shard.handle_blob_settled(blob)),
+            BlobEvent::Kept(blob) => self.copies.handle_blob_kept(now, blob),
+            BlobEvent::Missing(blob) => self.with_shard(now, blob.owner(), |shard, cx| shard.rebuild(cx, blob)),
+            BlobEvent::Freed(blob) if !self.shards.values().any(|shard| shard.holds(blob)) => {
+                self.blobs.discard(blob, &mut self.outbox)
+            }
+            BlobEvent::Freed(_) => {}
+        }
+    }
+
+    fn discard_if_unused(&mut self, now: Time, blob: BlobId) {
+        if self.shards.values().any(|shard| shard.holds(blob)) {
+            // The shard will say when it lets go.
+        } else if self.shards.get(&blob.owner()).is_some_and(|shard| shard.may_yet_name(blob)) {
+            self.blobs.suspect(now, blob);
+        } else {
+            self.blobs.discard(blob, &mut self.outbox);
+        }
+    }
+
+    fn restart(&mut self, reason: String) {
+        if !std::mem::replace(&mut self.over, true) {
+            self.outbox.push(Output::Restart { reason });
+        }
+        self.shards.clear();
+    }
+}

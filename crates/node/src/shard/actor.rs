@@ -1,0 +1,174 @@
+//! Feeds one actor's log to the worker that hosts it, and decides when it takes a checkpoint.
+
+use std::collections::VecDeque;
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{BlobId, Body, Duration, SessionId, TaskId, Time, Value};
+use upwell_store::tables::{Job, Progress, Record, StepId};
+
+use super::keeper::Keeper;
+use super::ledger::{Ledger, Waiter};
+use crate::context::Context;
+
+/// About the most that a replay should take.
+const REPLAY_BUDGET: Duration = Duration::from_secs(2);
+/// A busier actor takes its checkpoints sooner, to bound its log.
+const MAX_STEPS_BETWEEN_CHECKPOINTS: u64 = 20_000;
+/// Checkpoints come no more often than this many times their own cost.
+const CHECKPOINT_COST_RATIO: u32 = 50;
+/// What copying a checkpoint costs the cluster, beyond the actor's own pause.
+const COPY_COST_NS_PER_BYTE: u64 = 2;
+const MAX_STEPS_IN_FLIGHT: usize = 256;
+
+pub(super) struct Host {
+    job: TaskId,
+    pub session: SessionId,
+    /// The index of the next step to send, or `None` until the worker has the state to start from.
+    next: Option<u64>,
+    /// Sent and not finished, so the first is running.
+    pub in_flight: VecDeque<StepId>,
+    /// The next step lacks something, and will be retried when that comes.
+    pub stalled: bool,
+    checkpoint: Checkpoint,
+    /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
+    covered: u64,
+    /// The next checkpoint is due at the second time, or from the first if the log is long.
+    window: (Time, Time),
+    pub warned: bool,
+}
+
+enum Checkpoint {
+    None,
+    /// Of the state before step `index`. The worker began on it at about `since`.
+    Ordered {
+        index: u64,
+        since: Time,
+    },
+    Copying {
+        index: u64,
+        state: Value,
+    },
+}
+
+impl Host {
+    pub fn new(now: Time, job: TaskId, session: SessionId) -> Self {
+        let (in_flight, checkpoint) = (VecDeque::new(), Checkpoint::None);
+        let mut host = Host {
+            job,
+            session,
+            next: None,
+            in_flight,
+            stalled: false,
+            checkpoint,
+            covered: 0,
+            window: (now, now),
+            warned: false,
+        };
+        host.plan_checkpoint(now, Duration::ZERO);
+        host
+    }
+
+    fn plan_checkpoint(&mut self, now: Time, cost: Duration) {
+        // Actors that were made together must not all pause, and fill the disks, together.
+        let scatter = (self.job.position ^ self.covered ^ now.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        let budget = REPLAY_BUDGET / 2 + REPLAY_BUDGET / 512 * scatter as u32;
+        let rest = cost * CHECKPOINT_COST_RATIO;
+        self.window = (now + rest, now + rest.max(budget));
+    }
+
+    /// The next step to send, with the values that it needs.
+    pub fn next_step(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<(StepId, Vec<Value>)> {
+        if self.stalled || self.in_flight.len() >= MAX_STEPS_IN_FLIGHT {
+            return None;
+        }
+        let mut index = self.next.or_else(|| self.restore(cx, ledger))?;
+        let job = ledger.tables().job(self.job)?;
+        while job.step(index).is_some_and(|step| step.progress == Progress::Skipped) {
+            index += 1;
+        }
+        self.next = Some(index);
+        let step = job.step(index)?;
+        let (needs, declared, rests_on) = (step.spec.needs.clone(), step.spec.deterministic, step.rests_on);
+        if declared {
+            // The reply waits only for the call's place in the order, which can be saved while the call runs.
+            ledger.hasten(rests_on);
+        }
+        let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, declared);
+        self.stalled = values.is_err();
+        let (id, values) = (StepId { job: self.job, index }, values.ok()?);
+        self.next = Some(index + 1);
+        self.in_flight.push_back(id);
+        Some((id, values))
+    }
+
+    /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
+    fn restore(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<u64> {
+        let job = ledger.tables().job(self.job)?;
+        let actor = job.actor.as_ref().expect("only actors are hosted");
+        let Some(state) = actor.checkpoint.clone() else { return Some(0) };
+        let (first, actor) = (job.indices().start, actor.clone());
+        let fetched = ledger.fetch(cx, Waiter::Job(self.job), vec![state]);
+        self.stalled = fetched.is_err();
+        let checkpoint = fetched.ok()?.remove(0);
+        if let Body::Failure(failure) = &checkpoint.body {
+            ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
+            return None;
+        }
+        cx.reply(self.session, Reply::Restore { spec: actor.spec, checkpoint });
+        self.covered = first;
+        Some(first)
+    }
+
+    pub fn handle_finished(&mut self, now: Time, step: StepId, with_checkpoint: bool) {
+        self.in_flight.retain(|sent| *sent != step);
+        if let Checkpoint::Ordered { since, .. } = &mut self.checkpoint {
+            *since = now;
+        }
+        if with_checkpoint {
+            self.covered = self.covered.max(step.index + 1);
+            self.plan_checkpoint(now, Duration::ZERO);
+        }
+    }
+
+    pub fn checkpoint_at(&self) -> Option<Time> {
+        let uncovered = self.next?.saturating_sub(self.covered);
+        let due = if uncovered >= MAX_STEPS_BETWEEN_CHECKPOINTS { self.window.0 } else { self.window.1 };
+        (uncovered > 0 && matches!(self.checkpoint, Checkpoint::None)).then_some(due)
+    }
+
+    pub fn order_checkpoint_if_due(&mut self, cx: &mut Context) {
+        if let (Some(index), true) = (self.next, self.checkpoint_at().is_some_and(|at| at <= cx.now)) {
+            self.checkpoint = Checkpoint::Ordered { index, since: cx.now };
+            cx.reply(self.session, Reply::Checkpoint);
+        }
+    }
+
+    pub fn handle_checkpoint(&mut self, now: Time, state: Option<Value>) {
+        let Checkpoint::Ordered { index, since } = self.checkpoint else { return };
+        let size_bytes = state.as_ref().and_then(Value::blob).map_or(0, |blob| blob.size_bytes);
+        self.covered = self.covered.max(index);
+        self.plan_checkpoint(now, now - since + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
+        self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
+    }
+
+    /// Cuts the log once the checkpoint is copied. The actor goes on serving calls meanwhile.
+    pub fn record_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
+        let Checkpoint::Copying { index, state } = &self.checkpoint else { return };
+        if !keeper.secure(cx, ledger, Waiter::Job(self.job), state) {
+            return;
+        }
+        if ledger.tables().job(self.job).map(Job::indices).is_some_and(|steps| steps.start < *index) {
+            ledger
+                .commit(cx, Record::Checkpoint { step: StepId { job: self.job, index: *index }, state: state.clone() });
+        }
+        self.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+    }
+
+    /// Returns the blob that was being copied, if any.
+    pub fn drop_checkpoint(&mut self) -> Option<BlobId> {
+        let Checkpoint::Copying { state, .. } = std::mem::replace(&mut self.checkpoint, Checkpoint::None) else {
+            return None;
+        };
+        state.blob().map(|blob| blob.id)
+    }
+}

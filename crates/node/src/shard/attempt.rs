@@ -1,0 +1,67 @@
+//! One run of one step, and how its requests compare with the step's history.
+
+use upwell_protocol::{Digest, Lsn, SessionId, Time};
+use upwell_store::tables::{Answer, By, Progress, Slot, Step, StepId};
+
+pub(super) struct Attempt {
+    pub step: StepId,
+    pub session: SessionId,
+    pub started_at: Time,
+    /// The end of the log when the attempt began, and so of the history that it replays.
+    pub began: Lsn,
+    /// The worker waits to be told the ID of each thing that it makes.
+    pub replaying: bool,
+    /// The step had no right to do something new, and did.
+    pub diverged: bool,
+    /// How many of its reads are waiting for other work.
+    pub blocked: u32,
+    position: usize,
+}
+
+pub(super) enum Verdict {
+    /// The same was asked at this position before.
+    Known(Answer),
+    /// The request is new, and is to be recorded as this.
+    New(By),
+    /// The request is new, but the step's history is closed.
+    Diverged,
+}
+
+impl Attempt {
+    pub fn new(id: StepId, step: &Step, session: SessionId, now: Time, began: Lsn) -> Self {
+        let replaying = !step.history.is_empty() || step.progress != Progress::Open;
+        Attempt { step: id, session, started_at: now, began, replaying, diverged: false, blocked: 0, position: 0 }
+    }
+
+    /// The recorded answer, if `question` is what was asked next last time.
+    pub fn recall(&mut self, step: &Step, question: Digest) -> Option<Answer> {
+        let event = step.history.get(self.position).filter(|event| event.question == question)?;
+        self.position += 1;
+        Some(event.answer.clone())
+    }
+
+    pub fn consult(&mut self, step: &Step, question: Digest) -> Verdict {
+        if let Some(answer) = self.recall(step, question) {
+            return Verdict::Known(answer);
+        }
+        // A finished call's effects are final, and declared code promised to have only one history.
+        let may_fork = !step.spec.deterministic || self.position >= step.history.len();
+        let slot = Slot { position: self.position, question };
+        self.position += 1;
+        self.diverged |= step.progress != Progress::Open || !may_fork;
+        if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
+    }
+
+    /// Whether a later request may still be given an ID other than the one that it proposes.
+    pub fn has_more_to_replay(&self, step: &Step) -> bool {
+        self.diverged || step.progress != Progress::Open || self.position < step.history.len()
+    }
+
+    /// Whether the attempt, now that it is over, did all that the history says and nothing that it forbids.
+    pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
+        match step.progress {
+            Progress::Finished(sealed) => !self.diverged && digest == sealed,
+            _ => !self.diverged && (!step.spec.deterministic || self.position >= step.history.len()),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The drivers and workers attached to a shard.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use upwell_protocol::session::Request;
+use upwell_protocol::{CallerId, Map, SessionId, Time};
+
+pub(super) struct Callers {
+    /// The last ID given out.
+    last: CallerId,
+    sessions: Map<SessionId, Caller>,
+    session_of: Map<CallerId, SessionId>,
+    /// Drivers that may come back, and when their leases end if they do not.
+    absent: BTreeMap<CallerId, Time>,
+}
+
+pub(super) struct Caller {
+    pub id: CallerId,
+    pub driver: bool,
+    /// Requests are served in order, and the first of these waits for its blobs to be copied.
+    pub backlog: VecDeque<Request>,
+}
+
+impl Callers {
+    pub fn new(last: CallerId) -> Self {
+        Callers { last, sessions: Map::default(), session_of: Map::default(), absent: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, session: SessionId, resume: Option<CallerId>, driver: bool) -> CallerId {
+        let id = resume.unwrap_or_else(|| {
+            self.last.serial += 1;
+            self.last
+        });
+        self.absent.remove(&id);
+        self.session_of.insert(id, session);
+        self.sessions.insert(session, Caller { id, driver, backlog: VecDeque::new() });
+        id
+    }
+
+    pub fn remove(&mut self, session: SessionId) -> Option<Caller> {
+        self.sessions.remove(&session).inspect(|caller| _ = self.session_of.remove(&caller.id))
+    }
+
+    pub fn get(&mut self, session: SessionId) -> Option<&mut Caller> {
+        self.sessions.get_mut(&session)
+    }
+
+    pub fn session_of(&self, id: CallerId) -> Option<SessionId> {
+        self.session_of.get(&id).copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SessionId, &Caller)> {
+        self.sessions.iter().map(|(session, caller)| (*session, caller))
+    }
+
+    pub fn expect_back(&mut self, driver: CallerId, by: Time) {
+        self.absent.insert(driver, by);
+    }
+
+    /// A driver that has been away too long.
+    pub fn poll_departed(&mut self, now: Time) -> Option<CallerId> {
+        self.absent.extract_if(.., |_, by| *by <= now).next().map(|(driver, _)| driver)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.absent.values().min().copied()
+    }
+}

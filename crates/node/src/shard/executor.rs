@@ -1,0 +1,305 @@
+//! Runs a shard's jobs on this node's workers. A shard that is away from home gives it nothing to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::session::{Finish, Notice, Reply, Run};
+use upwell_protocol::{
+    Body, Class, Duration, Failure, Map, Resources, SessionId, Shape, TaskId, Time, UNIT, Value, earliest,
+};
+use upwell_scheduler::{Local, Mobility, Pool};
+use upwell_store::tables::{Job, Progress, Record, StepId};
+
+use super::actor::Host;
+use super::attempt::Attempt;
+use super::keeper::Keeper;
+use super::ledger::{Ledger, Waiter};
+use crate::Output;
+use crate::context::Context;
+
+/// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
+const REBUILD_BUDGET: Duration = Duration::from_millis(250);
+/// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
+const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
+
+pub(super) struct Executor {
+    pub local: Local,
+    pool: Pool,
+    /// What each started job has taken from `local`.
+    taken: Map<TaskId, Shape>,
+    /// Started jobs that lack only a worker.
+    unstaffed: Vec<TaskId>,
+    /// By the ID of the step's own spec, which is what a worker quotes.
+    attempts: Map<TaskId, Attempt>,
+    hosts: Map<TaskId, Host>,
+    hosted_by: Map<SessionId, TaskId>,
+    /// When to look at each actor again, for its checkpoint's sake.
+    alarms: BTreeSet<(Time, TaskId)>,
+    pub started_where_made: u64,
+    pub started_for_others: u64,
+}
+
+pub(super) fn shape_of(job: &Job) -> Shape {
+    let class = match &job.actor {
+        None => Class::Task,
+        Some(_) if job.has_state() => Class::DisplacedActor,
+        Some(_) => Class::Actor,
+    };
+    Shape { class, resources: job.demand().resources.clone() }
+}
+
+impl Executor {
+    pub fn new(resources: Resources) -> Self {
+        Executor {
+            pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
+            local: Local::new(resources),
+            taken: Map::default(),
+            unstaffed: Vec::new(),
+            attempts: Map::default(),
+            hosts: Map::default(),
+            hosted_by: Map::default(),
+            alarms: BTreeSet::new(),
+            started_where_made: 0,
+            started_for_others: 0,
+        }
+    }
+
+    pub fn enqueue(&mut self, now: Time, job: &Job, mobility: Mobility) {
+        self.local.push(now, job.spec().id, shape_of(job), job.depth, mobility);
+    }
+
+    pub fn add_worker(&mut self, now: Time, session: SessionId) {
+        self.pool.add(now, session);
+    }
+
+    /// The attempt that a worker means, unless that is over.
+    pub fn attempt(&mut self, session: SessionId, task: Option<TaskId>) -> Option<&mut Attempt> {
+        self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)
+    }
+
+    pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
+        self.hosted_by.get(&session).copied()
+    }
+
+    /// Starts all that can start. Returns a worker that is no longer needed, if there is one.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) -> Option<SessionId> {
+        while let Some(&(_, actor)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
+            self.alarms.pop_first();
+            self.pump(cx, ledger, keeper, actor);
+        }
+        let mut waiting = std::mem::take(&mut self.unstaffed).into_iter();
+        while let Some(job) = waiting.next().or_else(|| self.start_next(cx.now)) {
+            if !self.staff(cx, ledger, keeper, job) {
+                self.unstaffed.push(job);
+            }
+        }
+        (0..self.pool.poll_starts(self.unstaffed.len())).for_each(|_| cx.outbox.push(Output::StartWorker));
+        self.pool.poll_retirement(cx.now)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.alarms.first().map(|(at, _)| *at), self.pool.deadline()])
+    }
+
+    fn start_next(&mut self, now: Time) -> Option<TaskId> {
+        let (job, taken) = self.local.start(now)?;
+        self.taken.insert(job, taken);
+        Some(job)
+    }
+
+    /// Returns false if the job must go on waiting for a worker.
+    fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
+        let Some(job) = ledger.tables().job(id) else {
+            self.release(id);
+            return true;
+        };
+        if job.actor.is_some() {
+            let Some(session) = self.pool.claim_for_actor() else { return false };
+            self.hosts.insert(id, Host::new(cx.now, id, session));
+            self.hosted_by.insert(session, id);
+            self.pump(cx, ledger, keeper, id);
+            return true;
+        }
+        let (needs, declared) = (job.spec().needs.clone(), job.spec().deterministic);
+        let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, declared) else {
+            self.release(id);
+            return true;
+        };
+        let Some(session) = self.pool.claim_for_task(cx.now) else { return false };
+        *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
+        self.run(cx, ledger, StepId { job: id, index: 0 }, session, values);
+        true
+    }
+
+    fn release(&mut self, job: TaskId) {
+        if let Some(taken) = self.taken.remove(&job) {
+            self.local.stop(&taken);
+        }
+    }
+
+    fn run(&mut self, cx: &mut Context, ledger: &Ledger, id: StepId, session: SessionId, values: Vec<Value>) {
+        let step = ledger.tables().step(id).expect("a step is run from the tables");
+        let attempt = Attempt::new(id, step, session, cx.now, ledger.appended());
+        let (finished, implied) =
+            (step.progress != Progress::Open, step.spec.deterministic && ledger.is_saved(step.rests_on));
+        cx.reply(
+            session,
+            Reply::Run(Run { spec: step.spec.clone(), values, replaying: attempt.replaying, finished, implied }),
+        );
+        self.attempts.insert(step.spec.id, attempt);
+    }
+
+    /// Something that the job lacked may have come.
+    pub fn retry(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) {
+        if let Some(host) = self.hosts.get_mut(&id) {
+            host.stalled = false;
+            self.pump(cx, ledger, keeper, id);
+        } else if let Some(task) = ledger.tables().job(id).filter(|job| job.actor.is_none()) {
+            // Its arguments are here now, so here it stays.
+            self.enqueue(cx.now, task, super::placer::mobility_of(task).min(Mobility::Settled));
+        }
+    }
+
+    /// Gives an actor all that is ready for it.
+    pub fn pump(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, actor: TaskId) {
+        let Some(host) = self.hosts.get_mut(&actor) else { return };
+        host.record_checkpoint(cx, ledger, keeper);
+        let session = host.session;
+        while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
+            self.run(cx, ledger, step, session, values);
+        }
+        let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
+        host.order_checkpoint_if_due(cx);
+        self.alarms.extend(host.checkpoint_at().map(|at| (at, actor)));
+    }
+
+    pub fn handle_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        keeper: &mut Keeper,
+        session: SessionId,
+        state: Option<Value>,
+    ) {
+        if let Some((actor, host)) = self.actor_on(session).and_then(|actor| Some((actor, self.hosts.get_mut(&actor)?)))
+        {
+            host.handle_checkpoint(cx.now, state);
+            self.pump(cx, ledger, keeper, actor);
+        }
+    }
+
+    /// A task that waits for other work lends out its CPU, and its process. An actor keeps both.
+    pub fn set_blocked(&mut self, now: Time, session: SessionId, task: TaskId, blocked: bool) {
+        let Some(attempt) = self.attempt(session, Some(task)) else { return };
+        attempt.blocked = if blocked { attempt.blocked + 1 } else { attempt.blocked.saturating_sub(1) };
+        if attempt.blocked == u32::from(blocked) && !self.hosted_by.contains_key(&session) {
+            self.lend(now, session, task, blocked);
+        }
+    }
+
+    fn lend(&mut self, now: Time, session: SessionId, task: TaskId, blocked: bool) {
+        if blocked {
+            self.local.block(&self.taken[&task]);
+            self.pool.block(now, session);
+        } else {
+            self.local.unblock(&self.taken[&task]);
+            self.pool.unblock(now, session);
+        }
+    }
+
+    /// Marks the large results that lineage can bring back cheaply enough, which are then not copied.
+    pub fn price(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        session: SessionId,
+        task: Option<TaskId>,
+        results: &mut [Value],
+    ) {
+        let (tables, Some(attempt)) = (ledger.tables(), self.attempt(session, task)) else { return };
+        let is_task = tables.job(attempt.step.job).is_some_and(|job| job.actor.is_none());
+        // Running a step that has a history again would need that history, which ends with the step.
+        let step =
+            tables.step(attempt.step).filter(|step| is_task && step.spec.deterministic && step.history.is_empty());
+        let Some(step) = step else { return };
+        for value in results {
+            let Body::Blob(blob) = &mut value.body else { continue };
+            let inputs = step.spec.holds().filter_map(|id| tables.objects().value(id)?.0.blob());
+            let inputs_us: u64 = inputs.map(|input| u64::from(input.rebuild_us)).sum();
+            let cost = now - attempt.started_at + REBUILD_OVERHEAD + Duration::from_micros(inputs_us);
+            if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id) {
+                blob.rebuild_us = cost.as_micros() as u32;
+            }
+        }
+    }
+
+    pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId, finish: Finish) {
+        let attempt = self.end_attempt(cx.now, task);
+        let (id, tables) = (attempt.step, ledger.tables());
+        let (Some(job), Some(step)) = (tables.job(id.job), tables.step(id)) else { return };
+        let (is_new, faithful) = (step.progress == Progress::Open, attempt.was_faithful(step, finish.digest));
+        let divergence = || Failure::Diverged { function: step.spec.label.clone() };
+        if let Some(host) = self.hosts.get_mut(&id.job) {
+            host.handle_finished(cx.now, id, is_new && finish.checkpoint.is_some());
+            if !faithful && !step.spec.deterministic && !std::mem::replace(&mut host.warned, true) {
+                let class = &job.spec().label;
+                let text = format!("{class} was restored, but {}. Its state may differ from before.", divergence());
+                cx.notify(step.spec.driver, Notice::Warning(text + " Use checkpoint=\"every_call\" to prevent this."));
+            }
+        }
+        if !faithful && step.spec.deterministic {
+            let failure = job.actor.as_ref().map_or_else(divergence, |actor| actor.died(divergence().to_string()));
+            ledger.commit(cx, Record::Fail { job: id.job, failure });
+        } else if is_new {
+            ledger.commit(cx, Record::Finish { step: id, finish });
+        }
+        self.pump(cx, ledger, keeper, id.job);
+    }
+
+    fn end_attempt(&mut self, now: Time, task: TaskId) -> Attempt {
+        let attempt = self.attempts.remove(&task).expect("only a running step ends");
+        if !self.hosts.contains_key(&attempt.step.job) {
+            if attempt.blocked > 0 {
+                self.lend(now, attempt.session, task, false);
+            }
+            self.pool.finish(now, attempt.session);
+            self.release(task);
+        }
+        attempt
+    }
+
+    /// The worker of an actor, if it has one yet.
+    pub fn worker_of(&self, actor: TaskId) -> Option<SessionId> {
+        self.hosts.get(&actor).map(|host| host.session)
+    }
+
+    /// Has all that the worker was running start again. A crash counts against whatever may have caused it.
+    pub fn remove_worker(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        keeper: &mut Keeper,
+        session: SessionId,
+        crashed: bool,
+    ) {
+        self.pool.remove(session);
+        let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
+        let tasks: BTreeMap<_, _> = on_worker.map(|(task, attempt)| (*task, attempt.blocked > 0)).collect();
+        tasks.keys().for_each(|task| _ = self.end_attempt(cx.now, *task));
+
+        if let Some(actor) = self.hosted_by.remove(&session) {
+            let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
+            host.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+            if crashed && ledger.tables().job(actor).is_some() {
+                ledger.commit(cx, Record::Crash { job: actor, during: host.in_flight.front().map(|step| step.index) });
+            }
+            return self.unstaffed.push(actor);
+        }
+        let all_blocked = tasks.values().all(|blocked| *blocked);
+        for (task, blocked) in tasks {
+            if crashed && (all_blocked || !blocked) {
+                ledger.commit(cx, Record::Crash { job: task, during: Some(0) });
+            }
+            self.retry(cx, ledger, keeper, task);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Sees to it that a shard's blobs can be had again: by copying them before they are named, or by rebuilding them.
+
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Spec, TaskId, Value};
+use upwell_store::tables::{By, Custody, Record};
+
+use super::ledger::{Deferred, Ledger, Waiter};
+use crate::Output;
+use crate::context::Context;
+
+pub(super) struct Keeper {
+    /// Blobs on their way to the shard's copies that no record names yet, and whether they have arrived.
+    copying: Map<BlobId, bool>,
+    /// The re-runs that are under way.
+    rebuilds: Map<BlobId, Spec>,
+    /// The last ID under which the shard itself submitted a re-run.
+    last_id: TaskId,
+    pub rebuilt: u64,
+}
+
+impl Keeper {
+    pub fn new(caller: CallerId) -> Self {
+        Keeper {
+            copying: Map::default(),
+            rebuilds: Map::default(),
+            last_id: TaskId { caller, position: 0 },
+            rebuilt: 0,
+        }
+    }
+
+    /// Returns whether a record may name this value now. Either way, [`Keeper::let_go`] must follow in the end.
+    pub fn secure(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, value: &Value) -> bool {
+        let new = value.blob().filter(|blob| blob.rebuild_us == 0 && !ledger.tables().objects().contains(blob.id));
+        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id))
+    }
+
+    fn copy(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, blob: BlobId) -> bool {
+        let copied = *self.copying.entry(blob).or_insert_with(|| {
+            cx.copies.keep_blob(cx.now, blob);
+            false
+        });
+        if !copied {
+            ledger.unpark(blob, waiter);
+            ledger.park(blob, waiter);
+        }
+        copied
+    }
+
+    pub fn handle_copied(&mut self, ledger: &mut Ledger, blob: BlobId) {
+        self.copying.entry(blob).and_modify(|copied| *copied = true);
+        ledger.wake(blob);
+    }
+
+    /// The record that was to name this blob has been committed, or never will be.
+    pub fn let_go(&mut self, ledger: &mut Ledger, blob: BlobId) {
+        self.copying.remove(&blob);
+        if !ledger.tables().objects().contains(blob) {
+            self.handle_freed(ledger, blob);
+        }
+    }
+
+    /// Until the record that freed it is saved, a new primary would still need the blob.
+    pub fn handle_freed(&mut self, ledger: &mut Ledger, blob: BlobId) {
+        ledger.wake(blob);
+        ledger.eventually_after(ledger.appended(), Deferred::DropBlob(blob));
+    }
+
+    pub fn drop_blob(&mut self, cx: &mut Context, ledger: &Ledger, blob: BlobId) {
+        if ledger.tables().objects().contains(blob) || self.copying.contains_key(&blob) {
+            return;
+        }
+        if blob.owner() == ledger.shard {
+            cx.copies.drop_blob(cx.now, blob);
+        }
+        cx.blobs.free(blob);
+    }
+
+    /// Takes the next step towards having a lost blob's bytes again. The re-run is an ordinary task, so if its own
+    /// arguments are lost too, fetching them starts their rebuilds in turn.
+    pub fn rebuild(&mut self, cx: &mut Context, ledger: &mut Ledger, id: BlobId) {
+        let waiter = Waiter::Rebuild(id);
+        let (recipe, index, blob) = match ledger.tables().objects().custody(id) {
+            Some(Custody::Lineage { recipe, index, blob }) => (recipe, *index, *blob),
+            Some(Custody::Broken(failure)) => return cx.blobs.give_up(id, failure.clone(), cx.outbox),
+            _ => return self.end_rebuild(cx, ledger, id),
+        };
+        if !self.rebuilds.contains_key(&id) {
+            if cx.blobs.is_present(id) {
+                return;
+            }
+            self.last_id.position += 1;
+            let spec = Spec { id: self.last_id, ..(**recipe).clone() };
+            self.rebuilds.insert(id, spec.clone());
+            ledger.commit(cx, Record::Submit { by: self.by(), spec });
+        }
+        let rerun = &self.rebuilds[&id];
+        let (result, function) = (rerun.id.result(index), rerun.label.clone());
+        ledger.unpark(result, waiter);
+        let Ok(mut values) = ledger.gather(cx, waiter, &[result], 0, false) else { return };
+        match values.remove(0).body {
+            Body::Blob(Blob { id: from, digest, .. }) if digest == blob.digest => {
+                if !cx.blobs.is_present(id) {
+                    cx.outbox.push(Output::CopyBlob { from, to: id });
+                    return ledger.park(id, waiter);
+                }
+                // What was lost once is copied this time.
+                if !self.copy(cx, ledger, waiter, id) {
+                    return;
+                }
+                ledger.commit(cx, Record::Copied(id));
+                self.rebuilt += 1;
+            }
+            Body::Failure(failure) => ledger.commit(cx, Record::Broken { blob: id, failure }),
+            _ => ledger.commit(cx, Record::Broken { blob: id, failure: Failure::Diverged { function } }),
+        }
+        self.end_rebuild(cx, ledger, id);
+        ledger.after(ledger.appended(), Deferred::Retry(waiter));
+    }
+
+    fn end_rebuild(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) {
+        if let Some(rerun) = self.rebuilds.remove(&blob) {
+            ledger.commit(cx, Record::Release { by: self.by(), objects: rerun.results().collect() });
+            self.let_go(ledger, blob);
+        }
+    }
+
+    fn by(&self) -> By {
+        By::Lease { caller: self.last_id.caller, number: 0, driver: false }
+    }
+}

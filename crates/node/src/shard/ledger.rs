@@ -1,0 +1,210 @@
+//! A shard's tables, how much of its log is saved, and all that waits for either.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{BlobId, Duration, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, codec};
+use upwell_store::tables::{Effect, Record, Tables};
+
+use super::reads::ReadId;
+use crate::context::Context;
+
+/// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
+const LAZY_FLUSH: Duration = Duration::from_millis(5);
+
+pub(super) struct Ledger {
+    pub shard: ShardId,
+    tables: Tables,
+    /// The end of the log that this primary started from. Other copies may lack some of it at first.
+    inherited: Lsn,
+    appended: Lsn,
+    flushed: Lsn,
+    /// `None` until the shard has enough copies to save anything.
+    saved: Option<Lsn>,
+    /// Somebody is waiting for the log to be saved this far.
+    awaited: Lsn,
+    flush_at: Option<Time>,
+    gate: BTreeMap<(Lsn, u64), Deferred>,
+    gated: u64,
+    /// By the value or the blob that each lacks.
+    parked: Map<ObjectId, Vec<Waiter>>,
+    effects: Vec<Effect>,
+    agenda: VecDeque<Deferred>,
+}
+
+/// Something that is tried again whenever what it lacked may have come. A needless try does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Waiter {
+    Read(ReadId),
+    Job(TaskId),
+    Session(SessionId),
+    Rebuild(BlobId),
+}
+
+#[derive(Debug)]
+pub(super) enum Deferred {
+    Effect(Effect),
+    Retry(Waiter),
+    Reply(SessionId, Reply),
+    /// This many letters to that shard may leave.
+    Post(ShardId, u64),
+    /// This many letters from that shard are saved.
+    Acknowledge(ShardId, u64),
+    DropBlob(BlobId),
+}
+
+/// Why values cannot be shown yet. The waiter will be retried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lack {
+    /// The value at this index is not sealed.
+    Value(usize),
+    Blob,
+    Save,
+}
+
+impl Ledger {
+    pub fn new(shard: ShardId, tables: Tables, end: Lsn) -> Self {
+        Ledger {
+            shard,
+            tables,
+            inherited: end,
+            appended: end,
+            flushed: end,
+            saved: None,
+            awaited: end,
+            flush_at: None,
+            gate: BTreeMap::new(),
+            gated: 0,
+            parked: Map::default(),
+            effects: Vec::new(),
+            agenda: VecDeque::new(),
+        }
+    }
+
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    pub fn appended(&self) -> Lsn {
+        self.appended
+    }
+
+    pub fn is_saved(&self, lsn: Lsn) -> bool {
+        self.saved >= Some(lsn.max(self.inherited))
+    }
+
+    /// The only way in which the tables change.
+    pub fn commit(&mut self, cx: &mut Context, record: Record) {
+        self.appended = cx.copies.append(self.shard, &record);
+        self.flush_at.get_or_insert(cx.now + LAZY_FLUSH);
+        self.tables.apply(record, self.appended, &mut self.effects);
+        self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
+    }
+
+    /// Starts saving the log this far without delay.
+    pub fn hasten(&mut self, lsn: Lsn) {
+        self.awaited = self.awaited.max(lsn);
+    }
+
+    pub fn after(&mut self, lsn: Lsn, deferred: Deferred) {
+        self.hasten(lsn);
+        self.eventually_after(lsn, deferred);
+    }
+
+    pub fn eventually_after(&mut self, lsn: Lsn, deferred: Deferred) {
+        if self.is_saved(lsn) {
+            return self.agenda.push_back(deferred);
+        }
+        self.gated += 1;
+        self.gate.insert((lsn.max(self.inherited), self.gated), deferred);
+    }
+
+    pub fn handle_saved(&mut self, through: Lsn) {
+        self.saved = self.saved.max(Some(through));
+        while let Some(entry) = self.gate.first_entry().filter(|entry| entry.key().0 <= through) {
+            self.agenda.push_back(entry.remove());
+        }
+    }
+
+    pub fn park(&mut self, on: ObjectId, waiter: Waiter) {
+        self.parked.entry(on).or_default().push(waiter);
+    }
+
+    pub fn unpark(&mut self, on: ObjectId, waiter: Waiter) {
+        if let Some(waiters) = self.parked.get_mut(&on) {
+            waiters.retain(|parked| *parked != waiter);
+            if waiters.is_empty() {
+                self.parked.remove(&on);
+            }
+        }
+    }
+
+    pub fn wake(&mut self, on: ObjectId) {
+        self.agenda.extend(self.parked.remove(&on).into_iter().flatten().map(Deferred::Retry));
+    }
+
+    pub fn next_deferred(&mut self) -> Option<Deferred> {
+        self.agenda.pop_front()
+    }
+
+    /// How far the log must be saved before these objects, which are sealed, are shown.
+    pub fn showable_at(&self, objects: impl Iterator<Item = ObjectId>, declared: bool) -> Lsn {
+        let marks = objects.filter_map(|id| self.tables.objects().value(id)).map(|(_, marks)| marks);
+        marks.map(|marks| if declared { marks.reproducible } else { marks.copied }).max().unwrap_or_default()
+    }
+
+    /// The values, if they may be shown now. Those before `sealed` are known to be sealed.
+    pub fn gather(
+        &mut self,
+        cx: &mut Context,
+        waiter: Waiter,
+        objects: &[ObjectId],
+        sealed: usize,
+        declared: bool,
+    ) -> Result<Vec<Value>, Lack> {
+        let table = self.tables.objects();
+        if let Some(index) = (sealed..objects.len()).find(|index| table.is_pending(objects[*index])) {
+            self.park(objects[index], waiter);
+            return Err(Lack::Value(index));
+        }
+        let value =
+            |id: &ObjectId| table.value(*id).map_or_else(|| Failure::Expired.into(), |(value, _)| value.clone());
+        let values = objects.iter().map(value).collect();
+        let lsn = self.showable_at(objects.iter().copied(), declared);
+        self.hasten(lsn);
+        let values = self.fetch(cx, waiter, values)?;
+        if !self.is_saved(lsn) {
+            self.after(lsn, Deferred::Retry(waiter));
+            return Err(Lack::Save);
+        }
+        Ok(values)
+    }
+
+    /// The values, once their blobs are on this node. One whose blob is gone for good becomes the reason why.
+    pub fn fetch(&mut self, cx: &mut Context, waiter: Waiter, mut values: Vec<Value>) -> Result<Vec<Value>, Lack> {
+        let mut absent = None;
+        for value in &mut values {
+            let Some(blob) = value.blob().map(|blob| blob.id) else { continue };
+            if !cx.blobs.obtain(cx.now, blob) {
+                absent = Some(blob);
+            } else if let Some(failure) = cx.blobs.failure(blob) {
+                *value = failure.clone().into();
+            }
+        }
+        absent.inspect(|blob| self.park(*blob, waiter)).map_or(Ok(values), |_| Err(Lack::Blob))
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
+            (self.flushed, self.flush_at) = (self.appended, None);
+            cx.copies.flush(cx.now, self.shard);
+            if cx.copies.wants_snapshot(self.shard) {
+                cx.copies.snapshot(cx.now, self.shard, codec::encode(&self.tables).into());
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.flush_at
+    }
+}

@@ -1,0 +1,131 @@
+//! Carries a shard's saved letters to other shards' primaries, until those have saved them too.
+
+use std::collections::BTreeSet;
+
+use upwell_protocol::{Duration, Mail, Map, Message, Peer, ShardId, Time, earliest};
+use upwell_store::tables::{Channel, Record};
+
+use super::ledger::{Deferred, Ledger};
+use crate::context::Context;
+
+/// An acknowledgement waits this long for a letter to travel with.
+const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(20);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DOUBLINGS: u32 = 3;
+const MAX_MAIL_BYTES: usize = 128 << 10;
+const MAX_LETTERS_IN_FLIGHT: u64 = 16 << 10;
+
+#[derive(Default)]
+pub(super) struct Mailer {
+    routes: Map<ShardId, Route>,
+    /// The routes that have something to send or a timer running.
+    busy: BTreeSet<ShardId>,
+}
+
+#[derive(Default)]
+struct Route {
+    /// How many letters are saved here, and so may leave.
+    sendable: u64,
+    sent: u64,
+    sent_to: Option<Peer>,
+    retry_at: Option<Time>,
+    retries: u32,
+    /// How many of the other shard's letters are saved here.
+    received: u64,
+    acknowledge_at: Option<Time>,
+}
+
+impl Mailer {
+    pub fn recover(ledger: &mut Ledger) -> Self {
+        let channels = ledger.tables().post().channels();
+        let counts: Vec<_> = channels.map(|(other, channel)| (other, channel.written())).collect();
+        for (other, written) in counts {
+            ledger.after(ledger.appended(), Deferred::Post(other, written));
+        }
+        Mailer::default()
+    }
+
+    fn route(&mut self, other: ShardId) -> &mut Route {
+        self.busy.insert(other);
+        self.routes.entry(other).or_default()
+    }
+
+    pub fn post(&mut self, to: ShardId, count: u64) {
+        let route = self.route(to);
+        route.sendable = route.sendable.max(count);
+    }
+
+    pub fn acknowledge(&mut self, now: Time, from: ShardId, count: u64) {
+        let route = self.route(from);
+        route.received = route.received.max(count);
+        route.acknowledge_at.get_or_insert(now + ACKNOWLEDGE_DELAY);
+    }
+
+    pub fn handle_mail(&mut self, cx: &mut Context, ledger: &mut Ledger, mail: Mail) {
+        let Mail { from, acknowledged, first, letters, .. } = mail;
+        let channel = ledger.tables().post().channel(from);
+        let mut received = channel.map_or(0, |channel| channel.received);
+        if channel.is_some_and(|channel| (channel.acknowledged + 1..=channel.written()).contains(&acknowledged)) {
+            ledger.commit(cx, Record::Acknowledged { by: from, count: acknowledged });
+            let route = self.route(from);
+            (route.retry_at, route.retries) = (None, 0);
+        }
+        // After a gap nothing can be taken. The sender's timer will fill it.
+        if letters.is_empty() || first > received {
+            return;
+        }
+        for envelope in letters.into_iter().skip((received - first) as usize) {
+            ledger.commit(cx, Record::Letter { from, envelope });
+            received += 1;
+        }
+        ledger.eventually_after(ledger.appended(), Deferred::Acknowledge(from, received));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger) {
+        self.busy.retain(|other| {
+            let route = self.routes.get_mut(other).expect("a busy route exists");
+            let channel = ledger.tables().post().channel(*other).expect("a route has a channel");
+            route.poll(cx, ledger.shard, *other, channel);
+            route.retry_at.is_some() || route.acknowledge_at.is_some()
+        });
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest(
+            self.busy.iter().map(|other| &self.routes[other]).flat_map(|route| [route.retry_at, route.acknowledge_at]),
+        )
+    }
+}
+
+impl Route {
+    fn poll(&mut self, cx: &mut Context, from: ShardId, to: ShardId, channel: &Channel) {
+        let primary = cx.view.primary(to);
+        if std::mem::replace(&mut self.sent_to, primary) != primary {
+            (self.sent, self.retry_at, self.retries) = (0, None, 0);
+        }
+        if self.retry_at.take_if(|at| *at <= cx.now).is_some() {
+            (self.sent, self.retries) = (0, self.retries + 1);
+        }
+        self.sent = self.sent.max(channel.acknowledged);
+        // While the other side is silent, one letter is enough to find out when it is back.
+        let window = if self.retries > 1 { 1 } else { MAX_LETTERS_IN_FLIGHT };
+        let end = self.sendable.min(channel.acknowledged + window);
+        while self.sent < end || self.acknowledge_at.is_some_and(|at| at <= cx.now) {
+            let (first, mut size_bytes) = (self.sent, 0);
+            let unsent = (first..end).map(|number| &channel.outbox[(number - channel.acknowledged) as usize]);
+            let fits = |letter: &&bytes::Bytes| {
+                size_bytes += letter.len();
+                size_bytes - letter.len() < MAX_MAIL_BYTES
+            };
+            let letters: Vec<_> = unsent.take_while(fits).cloned().collect();
+            (self.sent, self.acknowledge_at) = (first + letters.len() as u64, None);
+            if let Some(primary) = primary {
+                let mail = Mail { from, to, acknowledged: self.received, first, letters };
+                cx.outbox.send(primary.address, Message::Mail(mail));
+            }
+        }
+        if self.sent > channel.acknowledged {
+            self.retry_at.get_or_insert(cx.now + FIRST_RETRY * (1 << self.retries.min(MAX_RETRY_DOUBLINGS)));
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! A shard, while this node is its primary.
+//!
+//! The [`Ledger`] holds all that is durable. Every other part here can be rebuilt from it, and is, on promotion.
+
+mod actor;
+mod attempt;
+mod callers;
+mod executor;
+mod keeper;
+mod ledger;
+mod mailer;
+mod placer;
+mod reads;
+mod requests;
+mod surveys;
+
+use bytes::Bytes;
+use upwell_protocol::session::{Notice, Op, Reply, Request};
+use upwell_protocol::{
+    BlobId, CallerId, Counts, Duration, Lsn, Mail, NodeId, Resources, SessionId, ShardId, Time, Value, codec, earliest,
+};
+use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
+
+use self::callers::Callers;
+use self::executor::Executor;
+use self::keeper::Keeper;
+use self::ledger::{Deferred, Ledger, Waiter};
+use self::mailer::Mailer;
+use self::placer::Placer;
+use self::reads::Reads;
+use self::requests::Desk;
+use self::surveys::Surveys;
+use crate::Output;
+use crate::context::Context;
+
+/// Holds are given back to other shards in batches, this often.
+const SETTLE_GAP: Duration = Duration::from_millis(50);
+
+pub(crate) struct Shard {
+    ledger: Ledger,
+    callers: Callers,
+    executor: Executor,
+    keeper: Keeper,
+    mailer: Mailer,
+    placer: Placer,
+    reads: Reads,
+    surveys: Surveys,
+    settle_at: Option<Time>,
+    age_at: Option<Time>,
+}
+
+/// Names a question to a global scheduler, so that the answer finds the shard that asked.
+pub(crate) struct Ticket {
+    pub shard: ShardId,
+    pub number: u32,
+}
+
+impl From<Ticket> for u64 {
+    fn from(ticket: Ticket) -> u64 {
+        u64::from(ticket.shard.0) << 32 | u64::from(ticket.number)
+    }
+}
+
+impl From<u64> for Ticket {
+    fn from(ticket: u64) -> Ticket {
+        Ticket { shard: ShardId((ticket >> 32) as u32), number: ticket as u32 }
+    }
+}
+
+fn retention(cx: &Context) -> Duration {
+    Duration::from_secs(cx.view.charter.retention_s.into())
+}
+
+/// The values that a request wants recorded before anything after it is served.
+fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
+    let (values, checkpoint) = match &request.op {
+        Op::Put { value, .. } => (std::slice::from_ref(value), None),
+        Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
+        _ => (&[][..], None),
+    };
+    values.iter().chain(checkpoint)
+}
+
+fn blobs_of(request: &Request) -> Vec<BlobId> {
+    values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
+}
+
+impl Shard {
+    /// Takes up where the last primary left off. `first` is the first ID for callers in this epoch.
+    pub fn recover(cx: &mut Context, first: CallerId, snapshot: Option<Bytes>, batches: Vec<Bytes>, end: Lsn) -> Self {
+        let id = first.shard;
+        let tables = snapshot.map_or_else(|| Ok(Tables::new(id, cx.view.registry)), |bytes| codec::decode(&bytes));
+        let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
+        batches.iter().for_each(|batch| tables.replay(batch).expect("a log that passed its checksums is well formed"));
+        cx.copies.adopt_blobs(cx.now, id, tables.objects().copied_blobs());
+        let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
+        let ready = tables.ready_jobs();
+
+        let mut ledger = Ledger::new(id, tables, end);
+        let resources = cx.view.living(id.home()).filter(|_| id.home() == cx.me()).map(|info| info.resources.clone());
+        let mut callers = Callers::new(first);
+        let mailer = Mailer::recover(&mut ledger);
+        ready.into_iter().for_each(|job| ledger.after(end, Deferred::Effect(Effect::Ready(job))));
+        for (caller, driver) in leases {
+            if driver {
+                callers.expect_back(caller, cx.now + retention(cx))
+            } else {
+                ledger.commit(cx, Record::Leave(caller))
+            }
+        }
+        Shard {
+            ledger,
+            callers,
+            executor: Executor::new(resources.unwrap_or_default()),
+            keeper: Keeper::new(first),
+            mailer,
+            placer: Placer::default(),
+            reads: Reads::default(),
+            surveys: Surveys::default(),
+            settle_at: None,
+            age_at: None,
+        }
+    }
+
+    /// Does something, and then all that follows from it.
+    pub fn act(&mut self, cx: &mut Context, act: impl FnOnce(&mut Shard, &mut Context)) {
+        act(self, cx);
+        self.follow_up(cx);
+    }
+
+    fn follow_up(&mut self, cx: &mut Context) -> bool {
+        let mut acted = false;
+        while let Some(deferred) = self.ledger.next_deferred() {
+            acted = true;
+            let Shard { ledger, executor, keeper, .. } = self;
+            match deferred {
+                Deferred::Effect(effect) => self.handle_effect(cx, effect),
+                Deferred::Retry(Waiter::Read(read)) => self.reads.retry(cx, ledger, executor, read),
+                Deferred::Retry(Waiter::Job(job)) => executor.retry(cx, ledger, keeper, job),
+                Deferred::Retry(Waiter::Session(session)) => self.serve_backlog(cx, session),
+                Deferred::Retry(Waiter::Rebuild(blob)) => keeper.rebuild(cx, ledger, blob),
+                Deferred::Reply(session, reply) if self.callers.get(session).is_some() => cx.reply(session, reply),
+                Deferred::Reply(..) => {}
+                Deferred::Post(to, count) => self.mailer.post(to, count),
+                Deferred::Acknowledge(from, count) => self.mailer.acknowledge(cx.now, from, count),
+                Deferred::DropBlob(blob) => keeper.drop_blob(cx, ledger, blob),
+            }
+        }
+        acted
+    }
+
+    fn handle_effect(&mut self, cx: &mut Context, effect: Effect) {
+        let Shard { ledger, executor, keeper, .. } = self;
+        match effect {
+            Effect::Sealed(object) => ledger.wake(object),
+            Effect::Ready(job) => self.placer.place(cx, ledger, executor, job),
+            Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
+            Effect::Stopped(actor) => executor.worker_of(actor).into_iter().for_each(|worker| self.close(cx, worker)),
+            Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
+            Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.collect(cx);
+        self.reads.poll(cx, &mut self.ledger, &mut self.executor);
+        self.follow_up(cx);
+        loop {
+            if let Some(idle) = self.executor.poll(cx, &mut self.ledger, &mut self.keeper) {
+                self.close(cx, idle);
+            }
+            self.placer.poll(cx, &mut self.ledger, &mut self.executor);
+            if !self.follow_up(cx) {
+                break;
+            }
+        }
+        let at_home = self.ledger.shard.home() == cx.me();
+        self.surveys.poll(cx, at_home.then(|| &self.executor.local.load().free));
+        self.mailer.poll(cx, &self.ledger);
+        self.ledger.poll(cx);
+
+        let tables = self.ledger.tables();
+        if tables.objects().owes() {
+            self.settle_at.get_or_insert(cx.now + SETTLE_GAP);
+        }
+        if tables.leases().retains_any() {
+            self.age_at.get_or_insert(cx.now + retention(cx) / RETENTION_TICKS.into());
+        }
+    }
+
+    /// Lets go of what only time can tell is no longer needed.
+    fn collect(&mut self, cx: &mut Context) {
+        if self.settle_at.take_if(|at| *at <= cx.now).is_some() {
+            self.ledger.commit(cx, Record::Settle);
+        }
+        if self.age_at.take_if(|at| *at <= cx.now).is_some() {
+            self.ledger.commit(cx, Record::Age);
+        }
+        while let Some(driver) = self.callers.poll_departed(cx.now) {
+            self.ledger.commit(cx, Record::Leave(driver));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([
+            self.ledger.deadline(),
+            self.callers.deadline(),
+            self.executor.deadline(),
+            self.mailer.deadline(),
+            self.placer.deadline(&self.executor),
+            self.reads.deadline(),
+            self.surveys.deadline(),
+            self.settle_at,
+            self.age_at,
+        ])
+    }
+
+    pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
+        let caller = self.callers.add(session, None, false);
+        cx.reply(session, Reply::Welcome { caller, node: cx.me(), applied: 0 });
+        self.executor.add_worker(cx.now, session);
+    }
+
+    pub fn admit_driver(&mut self, cx: &mut Context, session: SessionId, resume: Option<CallerId>) {
+        if let Some(earlier) = resume.and_then(|caller| self.callers.session_of(caller)) {
+            self.close(cx, earlier);
+        }
+        let caller = self.callers.add(session, resume, true);
+        let applied = self.ledger.tables().leases().get(caller).map_or(0, |lease| lease.applied);
+        cx.reply(session, Reply::Welcome { caller, node: cx.me(), applied });
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
+        let Some(caller) = self.callers.get(session) else { return };
+        caller.backlog.push_back(request);
+        if caller.backlog.len() == 1 {
+            self.serve_backlog(cx, session);
+        }
+    }
+
+    fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
+        while let Some(caller) = self.callers.get(session) {
+            let Shard { ledger, executor, keeper, reads, surveys, .. } = self;
+            let Some(request) = caller.backlog.front_mut() else { return };
+            let blobs = blobs_of(request);
+            if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !ledger.tables().objects().contains(*blob)) {
+                // A driver writes the blob again when it comes back, and a worker's step is run again.
+                return self.close(cx, session);
+            }
+            if let (Op::Finish(finish), false) = (&mut request.op, blobs.is_empty()) {
+                executor.price(cx.now, ledger, session, request.within, &mut finish.results);
+            }
+            if values_of(request).filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value)).count()
+                > 0
+            {
+                return;
+            }
+            let request = caller.backlog.pop_front().expect("it was looked at");
+            Desk { ledger, executor, keeper, reads, surveys }.serve(cx, session, caller.id, caller.driver, request);
+            blobs.into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+        }
+    }
+
+    /// Ends a session through no fault of its client.
+    fn close(&mut self, cx: &mut Context, session: SessionId) {
+        cx.outbox.push(Output::Close(session));
+        self.detach(cx, session, false);
+    }
+
+    pub fn handle_closed(&mut self, cx: &mut Context, session: SessionId, for_good: bool) {
+        self.detach(cx, session, for_good);
+    }
+
+    fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
+        let Shard { ledger, executor, keeper, reads, .. } = self;
+        let Some(caller) = self.callers.remove(session) else { return };
+        caller.backlog.iter().flat_map(blobs_of).for_each(|blob| keeper.let_go(ledger, blob));
+        if !caller.driver {
+            executor.remove_worker(cx, ledger, keeper, session, died);
+        }
+        reads.of_session(session).into_iter().for_each(|read| reads.close(cx.now, ledger, executor, read));
+        if caller.driver && !died {
+            self.callers.expect_back(caller.id, cx.now + retention(cx));
+        } else if ledger.tables().leases().get(caller.id).is_some() {
+            ledger.commit(cx, Record::Leave(caller.id));
+        }
+    }
+
+    pub fn handle_notice(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
+        if let Some(session) = self.callers.session_of(driver) {
+            cx.reply(session, Reply::Notice(notice));
+        }
+    }
+
+    pub fn handle_view(&mut self, cx: &mut Context) {
+        self.placer.handle_view(cx, &mut self.ledger, &mut self.executor);
+    }
+
+    pub fn handle_saved(&mut self, through: Lsn) {
+        self.ledger.handle_saved(through);
+    }
+
+    pub fn handle_mail(&mut self, cx: &mut Context, mail: Mail) {
+        self.mailer.handle_mail(cx, &mut self.ledger, mail);
+    }
+
+    pub fn handle_credit(&mut self, cx: &mut Context, number: u32, grants: Vec<Vec<(NodeId, u32)>>) {
+        self.placer.handle_credit(cx, &mut self.ledger, &mut self.executor, number, grants);
+    }
+
+    pub fn handle_surveyed(&mut self, number: u32, free: Vec<(NodeId, Resources)>) {
+        self.surveys.handle_answer(number, free);
+    }
+
+    pub fn handle_blob_copied(&mut self, blob: BlobId) {
+        self.keeper.handle_copied(&mut self.ledger, blob);
+    }
+
+    pub fn handle_blob_settled(&mut self, blob: BlobId) {
+        self.ledger.wake(blob);
+    }
+
+    pub fn rebuild(&mut self, cx: &mut Context, blob: BlobId) {
+        self.keeper.rebuild(cx, &mut self.ledger, blob);
+    }
+
+    pub fn holds(&self, blob: BlobId) -> bool {
+        self.ledger.tables().objects().contains(blob)
+    }
+
+    /// Whether the client that wrote the blob is still attached.
+    pub fn may_yet_name(&self, blob: BlobId) -> bool {
+        self.callers.session_of(blob.task.caller).is_some()
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.ledger.is_saved(Lsn(0))
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.callers.iter().map(|(session, _)| session)
+    }
+
+    pub fn count(&self, counts: &mut Counts) {
+        let tables = self.ledger.tables();
+        counts.jobs += tables.job_count() as u64;
+        counts.objects += tables.objects().count() as u64;
+        counts.letters += tables.post().channels().map(|(_, channel)| channel.outbox.len() as u64).sum::<u64>();
+        counts.workers += self.callers.iter().filter(|(_, caller)| !caller.driver).count() as u64;
+        counts.tasks_started_where_made += self.executor.started_where_made;
+        counts.tasks_started_for_others += self.executor.started_for_others;
+        counts.blobs_rebuilt += self.keeper.rebuilt;
+    }
+}

@@ -1,0 +1,233 @@
+//! Decides which node each ready job goes to, and passes overflow on.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use upwell_protocol::session::Notice;
+use upwell_protocol::{
+    BlobId, CallerId, Duration, Failure, Message, NodeId, Placement, PlacementMessage, Resources, Shape, TaskId, Time,
+    Want, earliest,
+};
+use upwell_scheduler::{Asker, Mobility, Reporter};
+use upwell_store::tables::{Job, MoveReason, Record, Tables};
+
+use super::Ticket;
+use super::executor::{Executor, shape_of};
+use super::ledger::Ledger;
+use crate::context::Context;
+
+/// Stale load reports cannot start a storm, because a job that has moved this often stays where it is.
+const MAX_MOVES: u8 = 2;
+/// A job that may run only on a dead node waits this long for it to return, since it may be restarting.
+const AFFINITY_GRACE: Duration = Duration::from_secs(10);
+/// Moving a task is cheaper than moving an argument of this size.
+const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
+const RECENT_ARGUMENTS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Placer {
+    /// Jobs that wait for a global scheduler to say where they go.
+    outbound: BTreeMap<Shape, VecDeque<TaskId>>,
+    /// Jobs that wait for one particular node, oldest first.
+    stranded: VecDeque<(TaskId, Time)>,
+    asker: Asker,
+    /// The shapes in the open request for credit.
+    asked: Vec<Shape>,
+    reporter: Reporter,
+    /// Large arguments that a task was sent to. A second task fetches one instead, or popular data would draw a crowd.
+    followed: VecDeque<BlobId>,
+    spread: usize,
+    warned: BTreeSet<(CallerId, Resources)>,
+}
+
+enum Destination {
+    Node(NodeId),
+    Outbound,
+    Stranded,
+    Nowhere(String),
+}
+
+pub(super) fn mobility_of(job: &Job) -> Mobility {
+    match job.demand().placement {
+        Placement::Node { soft: false, .. } => Mobility::Pinned,
+        Placement::Node { soft: true, .. } => Mobility::Settled,
+        _ if job.moves >= MAX_MOVES => Mobility::Settled,
+        _ => Mobility::Free,
+    }
+}
+
+impl Placer {
+    pub fn place(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) {
+        self.place_since(cx, ledger, executor, id, cx.now);
+    }
+
+    fn place_since(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId, since: Time) {
+        let Some(job) = ledger.tables().job(id) else { return };
+        let at_home = ledger.shard.home() == cx.me();
+        match self.choose(cx, ledger.tables(), job, at_home, since) {
+            Destination::Node(node) if node.shard() != ledger.shard => {
+                let reason = if at_home { MoveReason::Preference } else { MoveReason::Rescue };
+                ledger.commit(cx, Record::Move { job: id, to: node.shard(), reason });
+            }
+            Destination::Node(_) if at_home => executor.enqueue(cx.now, job, mobility_of(job)),
+            Destination::Node(_) | Destination::Stranded => self.stranded.push_back((id, since)),
+            Destination::Outbound => {
+                self.warn_if_too_large(cx, job);
+                self.outbound.entry(shape_of(job)).or_default().push_back(id);
+                self.asker.hurry();
+            }
+            Destination::Nowhere(reason) => {
+                let failure = Failure::Unschedulable { function: job.spec().label.clone(), reason };
+                ledger.commit(cx, Record::Fail { job: id, failure });
+            }
+        }
+    }
+
+    fn choose(&mut self, cx: &Context, tables: &Tables, job: &Job, at_home: bool, since: Time) -> Destination {
+        let (view, needs) = (cx.view, &job.demand().resources);
+        let fits = |node: &NodeId| view.working(*node).is_some_and(|info| info.resources.covers(needs));
+        let is_fresh = job.moves == 0 || !at_home;
+        match job.demand().placement {
+            Placement::Node { node, soft } if fits(&node) && (!soft || job.last_move != Some(MoveReason::Overflow)) => {
+                return Destination::Node(node);
+            }
+            Placement::Node { node, soft: false } => {
+                return match view.working(node) {
+                    Some(info) => {
+                        Destination::Nowhere(format!("it needs {needs}, and node {node} has {}", info.resources))
+                    }
+                    None if cx.now - since < AFFINITY_GRACE => Destination::Stranded,
+                    None => Destination::Nowhere(format!("it may run only on node {node}, which is not alive")),
+                };
+            }
+            Placement::Spread if is_fresh && job.actor.is_none() => {
+                let nodes: Vec<_> = view.members.keys().copied().filter(fits).collect();
+                self.spread += 1;
+                return self
+                    .spread
+                    .checked_rem(nodes.len())
+                    .map_or(Destination::Outbound, |i| Destination::Node(nodes[i]));
+            }
+            // An actor is placed for life, which is worth a look at the whole cluster.
+            _ if is_fresh && job.actor.is_some() && view.members.len() > 1 => return Destination::Outbound,
+            _ => {}
+        }
+        let is_following = is_fresh || (job.moves < MAX_MOVES && job.last_move == Some(MoveReason::Preference));
+        let follows = is_following && job.actor.is_none() && job.demand().placement == Placement::Anywhere;
+        let preferred = follows.then(|| self.attraction(cx, tables, job)).flatten();
+        preferred.filter(fits).or(Some(cx.me()).filter(fits)).map_or(Destination::Outbound, Destination::Node)
+    }
+
+    /// The node of the first actor whose handle the task takes, or else that of its largest absent argument.
+    fn attraction(&mut self, cx: &Context, tables: &Tables, job: &Job) -> Option<NodeId> {
+        if let Some(actor) = job.spec().refs.iter().find(|id| id.is_actor()) {
+            return Some(tables.host(*actor).home());
+        }
+        let blobs = job.spec().needs.iter().filter_map(|id| tables.objects().value(*id)?.0.blob());
+        let largest =
+            blobs.filter(|blob| blob.size_bytes >= LARGE_ARGUMENT_BYTES).max_by_key(|blob| blob.size_bytes)?;
+        if cx.blobs.is_present(largest.id) || self.followed.contains(&largest.id) {
+            return None;
+        }
+        self.followed.truncate(RECENT_ARGUMENTS - 1);
+        self.followed.push_front(largest.id);
+        cx.view.primary(largest.id.owner()).map(|primary| primary.node)
+    }
+
+    fn warn_if_too_large(&mut self, cx: &mut Context, job: &Job) {
+        let (spec, needs) = (job.spec(), &job.demand().resources);
+        let could_fit = cx.view.members.values().any(|member| member.alive && member.info.resources.covers(needs));
+        if !could_fit && self.warned.insert((spec.driver, needs.clone())) {
+            let text =
+                format!("{} needs {needs}, which no node has. It waits for a node that does to join.", spec.label);
+            cx.notify(spec.driver, Notice::Warning(text));
+        }
+    }
+
+    pub fn handle_view(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
+        self.reporter.reset();
+        self.asker.hurry();
+        for (job, since) in std::mem::take(&mut self.stranded) {
+            self.place_since(cx, ledger, executor, job, since);
+        }
+    }
+
+    pub fn handle_credit(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        number: u32,
+        grants: Vec<Vec<(NodeId, u32)>>,
+    ) {
+        if !self.asker.is_current(number) {
+            return;
+        }
+        let mut used = false;
+        for (shape, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
+            for (node, count) in grants {
+                used |= (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &shape, node)).count() > 0;
+            }
+        }
+        self.outbound.retain(|_, jobs| !jobs.is_empty());
+        self.asker.handle_answer(cx.now, used);
+    }
+
+    /// Spends one credit on whichever job of that shape is still waiting. Returns whether there was one.
+    fn pass_on(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        shape: &Shape,
+        to: NodeId,
+    ) -> bool {
+        let stays = to.shard() == ledger.shard;
+        if cx.view.working(to).is_none() || (stays && to != cx.me()) {
+            return false;
+        }
+        let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
+        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.local.surrender(shape))?) else { return false };
+        match ledger.tables().job(id) {
+            Some(job) if stays => executor.enqueue(cx.now, job, mobility_of(job)),
+            Some(_) => ledger.commit(cx, Record::Move { job: id, to: to.shard(), reason: MoveReason::Overflow }),
+            None => {}
+        }
+        true
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
+        while let Some((job, since)) = self.stranded.pop_front_if(|(_, since)| *since + AFFINITY_GRACE <= cx.now) {
+            self.place_since(cx, ledger, executor, job, since);
+        }
+        let (load, view) = (executor.local.load(), cx.view);
+        for scheduler in self.reporter.poll(cx.now, load, &view.schedulers, cx.me()) {
+            if ledger.shard.home() == cx.me() {
+                cx.send(scheduler, Message::Placement(PlacementMessage::Report(load.clone())));
+            }
+        }
+        if self.ask_at(executor).is_some_and(|at| at <= cx.now) {
+            self.outbound.retain(|_, jobs| {
+                while jobs.pop_front_if(|job| ledger.tables().job(*job).is_none()).is_some() {}
+                !jobs.is_empty()
+            });
+            let outbound =
+                self.outbound.iter().map(|(shape, jobs)| Want { shape: shape.clone(), count: jobs.len() as u32 });
+            let wants: Vec<_> = outbound.chain(executor.local.surplus(cx.now)).collect();
+            self.asked = wants.iter().map(|want| want.shape.clone()).collect();
+            if let Some((scheduler, number)) = self.asker.ask(cx.now, &view.schedulers, cx.me()) {
+                let ticket = Ticket { shard: ledger.shard, number }.into();
+                cx.send(scheduler, Message::Placement(PlacementMessage::Overflow { ticket, wants }));
+            }
+        }
+    }
+
+    fn ask_at(&self, executor: &Executor) -> Option<Time> {
+        let wanted_at = if self.outbound.is_empty() { executor.local.surplus_at()? } else { Time(0) };
+        Some(wanted_at.max(self.asker.next_at()))
+    }
+
+    pub fn deadline(&self, executor: &Executor) -> Option<Time> {
+        let stranded = self.stranded.front().map(|(_, since)| *since + AFFINITY_GRACE);
+        earliest([stranded, self.ask_at(executor), Some(self.reporter.deadline(executor.local.load()))])
+    }
+}

@@ -1,0 +1,207 @@
+//! The gets and waits that are open.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{Digest, Duration, ObjectId, SessionId, TaskId, Time, codec};
+use upwell_store::tables::{Answer, Record};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::attempt::Verdict;
+use super::executor::Executor;
+use super::ledger::{Deferred, Lack, Ledger, Waiter};
+use crate::context::Context;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ReadId {
+    pub session: SessionId,
+    pub number: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    open: BTreeMap<ReadId, Read>,
+    timeouts: BTreeSet<(Time, ReadId)>,
+}
+
+struct Read {
+    objects: Vec<ObjectId>,
+    reader: Reader,
+    /// The reader has been counted as blocked.
+    blocked: bool,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reader {
+    pub task: Option<TaskId>,
+    pub declared: bool,
+}
+
+enum Kind {
+    /// The objects before `sealed` are sealed.
+    Get { sealed: usize },
+    /// Ends once `lacking` more objects are sealed.
+    Wait { lacking: usize, timeout_at: Option<Time>, outcome: Outcome },
+}
+
+enum Outcome {
+    /// The first `count` that are ready. If that might have been otherwise, the step's history records the question.
+    First { count: usize, question: Option<Digest> },
+    /// As an earlier attempt chose. The read's objects are just the chosen ones.
+    Replayed(Vec<u32>),
+}
+
+impl Reads {
+    pub fn get(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        id: ReadId,
+        reader: Reader,
+        objects: Vec<ObjectId>,
+    ) {
+        ask_for(cx, ledger, &objects);
+        self.open.insert(id, Read { objects, reader, blocked: false, kind: Kind::Get { sealed: 0 } });
+        self.advance(cx, ledger, executor, id);
+    }
+
+    pub fn wait(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        id: ReadId,
+        reader: Reader,
+        wait: Wait,
+    ) {
+        let Wait { mut objects, mut count, mut timeout } = wait;
+        count = count.min(objects.len());
+        let is_choice = reader.task.is_some() && (count < objects.len() || timeout.is_some());
+        let question = is_choice.then(|| Digest(xxh3_128(&codec::encode(&(&objects, count))).to_le_bytes()));
+        let recalled = executor
+            .attempt(id.session, reader.task)
+            .zip(question)
+            .and_then(|(attempt, question)| attempt.recall(ledger.tables().step(attempt.step)?, question));
+        let mut outcome = Outcome::First { count, question };
+        if let Some(Answer::Ready(indices)) = recalled {
+            objects = indices.iter().map(|index| objects[*index as usize]).collect();
+            (count, timeout, outcome) = (objects.len(), None, Outcome::Replayed(indices));
+        }
+        ask_for(cx, ledger, &objects);
+        let pending: Vec<_> = objects.iter().copied().filter(|id| ledger.tables().objects().is_pending(*id)).collect();
+        let lacking = count.saturating_sub(objects.len() - pending.len());
+        if lacking > 0 {
+            pending.into_iter().for_each(|object| ledger.park(object, Waiter::Read(id)));
+        }
+        let timeout_at = timeout.map(|timeout| cx.now + timeout);
+        self.timeouts.extend(timeout_at.map(|at| (at, id)));
+        self.open
+            .insert(id, Read { objects, reader, blocked: false, kind: Kind::Wait { lacking, timeout_at, outcome } });
+        self.advance(cx, ledger, executor, id);
+    }
+
+    /// One thing that the read was parked on has come.
+    pub fn retry(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+        if let Some(Read { kind: Kind::Wait { lacking, .. }, .. }) = self.open.get_mut(&id) {
+            *lacking = lacking.saturating_sub(1);
+        }
+        self.advance(cx, ledger, executor, id);
+    }
+
+    fn advance(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+        let Some(read) = self.open.get_mut(&id) else { return };
+        match &mut read.kind {
+            Kind::Get { sealed } => {
+                match ledger.gather(cx, Waiter::Read(id), &read.objects, *sealed, read.reader.declared) {
+                    Ok(values) => {
+                        cx.reply(id.session, Reply::Values { number: id.number, values });
+                        return self.close(cx.now, ledger, executor, id);
+                    }
+                    Err(Lack::Value(index)) => *sealed = index,
+                    Err(Lack::Blob) => *sealed = read.objects.len(),
+                    // A save is over sooner than another task could make use of the core.
+                    Err(Lack::Save) => return *sealed = read.objects.len(),
+                }
+            }
+            Kind::Wait { lacking, timeout_at, .. } if *lacking == 0 || timeout_at.is_some_and(|at| at <= cx.now) => {
+                answer_wait(cx, ledger, executor, id, read);
+                return self.close(cx.now, ledger, executor, id);
+            }
+            Kind::Wait { .. } => {}
+        }
+        if let (false, Some(task)) = (std::mem::replace(&mut read.blocked, true), read.reader.task) {
+            executor.set_blocked(cx.now, id.session, task, true);
+        }
+    }
+
+    pub fn close(&mut self, now: Time, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+        let Some(read) = self.open.remove(&id) else { return };
+        let parked_on = match read.kind {
+            Kind::Get { sealed } => read.objects.get(sealed..=sealed).unwrap_or_default(),
+            Kind::Wait { timeout_at, .. } => {
+                timeout_at.map(|at| self.timeouts.remove(&(at, id)));
+                &read.objects
+            }
+        };
+        parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
+        if let (true, Some(task)) = (read.blocked, read.reader.task) {
+            executor.set_blocked(now, id.session, task, false);
+        }
+    }
+
+    pub fn of_session(&self, session: SessionId) -> Vec<ReadId> {
+        let ids = ReadId { session, number: 0 }..=ReadId { session, number: u64::MAX };
+        self.open.range(ids).map(|(id, _)| *id).collect()
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
+        while let Some(&(_, id)) = self.timeouts.first().filter(|(at, _)| *at <= cx.now) {
+            self.timeouts.pop_first();
+            self.advance(cx, ledger, executor, id);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.timeouts.first().map(|(at, _)| *at)
+    }
+}
+
+pub(super) struct Wait {
+    pub objects: Vec<ObjectId>,
+    pub count: usize,
+    pub timeout: Option<Duration>,
+}
+
+fn ask_for(cx: &mut Context, ledger: &mut Ledger, objects: &[ObjectId]) {
+    let unasked: Vec<_> = objects.iter().copied().filter(|id| ledger.tables().objects().is_unasked(*id)).collect();
+    if !unasked.is_empty() {
+        ledger.commit(cx, Record::Want(unasked));
+    }
+}
+
+fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId, read: &Read) {
+    let Kind::Wait { outcome, .. } = &read.kind else { unreachable!("only a wait is answered so") };
+    let attempt = executor.attempt(id.session, read.reader.task);
+    let mut lsn = attempt.as_ref().filter(|attempt| attempt.replaying).map(|attempt| attempt.began).unwrap_or_default();
+    let indices = match outcome {
+        Outcome::Replayed(indices) => indices.clone(),
+        Outcome::First { count, question } => {
+            let ready = (0..).zip(&read.objects).filter(|(_, id)| !ledger.tables().objects().is_pending(**id));
+            let (indices, objects): (Vec<u32>, Vec<ObjectId>) =
+                ready.take(*count).map(|(index, id)| (index, *id)).unzip();
+            lsn = lsn.max(ledger.showable_at(objects.into_iter(), read.reader.declared));
+            let verdict = attempt
+                .zip(*question)
+                .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));
+            if let Some(Verdict::New(by)) = verdict {
+                ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
+                // What declared code does next is implied only if this choice is saved.
+                lsn = if read.reader.declared { ledger.appended() } else { lsn };
+            }
+            indices
+        }
+    };
+    ledger.after(lsn, Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }));
+}

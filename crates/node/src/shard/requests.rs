@@ -1,0 +1,146 @@
+//! Turns one request of a client into records and replies.
+
+use upwell_protocol::session::{Op, Reply, Request};
+use upwell_protocol::{CallerId, Digest, Failure, ObjectId, SessionId, TaskId};
+use upwell_store::tables::{Answer, By, Record};
+
+use super::attempt::Verdict;
+use super::executor::Executor;
+use super::keeper::Keeper;
+use super::ledger::{Deferred, Ledger};
+use super::reads::{ReadId, Reader, Reads, Wait};
+use super::surveys::Surveys;
+use crate::context::Context;
+
+/// The parts of a shard that serve requests.
+pub(super) struct Desk<'a> {
+    pub ledger: &'a mut Ledger,
+    pub executor: &'a mut Executor,
+    pub keeper: &'a mut Keeper,
+    pub reads: &'a mut Reads,
+    pub surveys: &'a mut Surveys,
+}
+
+#[derive(Clone, Copy)]
+struct Asker {
+    id: ReadId,
+    /// The step that is asking, if one is.
+    reader: Reader,
+    /// Who holds what the request names, when that does not enter a history.
+    by: By,
+}
+
+impl Desk<'_> {
+    /// Every blob in the request is safe to name by now.
+    pub fn serve(&mut self, cx: &mut Context, session: SessionId, caller: CallerId, driver: bool, request: Request) {
+        let Request { number, within, confirm, op } = request;
+        let (id, tables) = (ReadId { session, number }, self.ledger.tables());
+        let lease = By::Lease { caller, number, driver };
+        let step =
+            self.executor.attempt(session, within).and_then(|attempt| Some((attempt.step, tables.step(attempt.step)?)));
+        let asker = match step {
+            Some((step, state)) => {
+                let reader = Reader { task: within, declared: state.spec.deterministic };
+                Asker { id, reader, by: By::Step { step, slot: None } }
+            }
+            None => Asker { id, reader: Reader::default(), by: lease },
+        };
+        let is_repeat =
+            driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
+        if !is_repeat {
+            self.carry_out(cx, asker, lease, op);
+        }
+        if confirm {
+            self.ledger.after(self.ledger.appended(), Deferred::Reply(session, Reply::Saved(number)));
+        }
+    }
+
+    fn carry_out(&mut self, cx: &mut Context, asker: Asker, lease: By, op: Op) {
+        let Asker { id, reader, by } = asker;
+        match op {
+            Op::Submit { spec, digest } => self.make(cx, asker, spec.id, digest, |by, divergence| match divergence {
+                Some(failure) => Record::Refuse { by, spec, failure },
+                None => Record::Submit { by, spec },
+            }),
+            Op::Put { id, value, digest } => self.make(cx, asker, id, digest, |by, _| Record::Put { by, id, value }),
+            Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
+            Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
+            Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
+            Op::Flush => {}
+
+            Op::Get(objects) => {
+                self.hold_strays(cx, by, &objects);
+                self.reads.get(cx, self.ledger, self.executor, id, reader, objects);
+            }
+            Op::Wait { objects, count, timeout } => {
+                self.hold_strays(cx, by, &objects);
+                self.reads.wait(
+                    cx,
+                    self.ledger,
+                    self.executor,
+                    id,
+                    reader,
+                    Wait { objects, count: count as usize, timeout },
+                );
+            }
+            Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
+            Op::Describe => self.surveys.start(cx, self.ledger.shard, id),
+
+            Op::Finish(finish) => {
+                if let Some(task) = reader.task {
+                    self.executor.finish(cx, self.ledger, self.keeper, task, finish);
+                }
+            }
+            Op::Checkpoint(state) => self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state),
+            Op::Exit { reason } => {
+                let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));
+                if let Some(actor) = job.and_then(|job| job.actor.as_ref()) {
+                    self.ledger.commit(cx, Record::Fail { job: actor.spec.id, failure: actor.died(reason) });
+                }
+            }
+            Op::Notify { driver, notice } => cx.notify(driver, notice),
+        }
+    }
+
+    /// A step may read a ref that an earlier one left in a global variable, and that nothing here holds any more.
+    fn hold_strays(&mut self, cx: &mut Context, by: By, objects: &[ObjectId]) {
+        let strays: Vec<_> =
+            objects.iter().copied().filter(|id| !self.ledger.tables().objects().contains(*id)).collect();
+        if let (By::Step { .. }, false) = (by, strays.is_empty()) {
+            self.ledger.commit(cx, Record::Hold { by, objects: strays });
+        }
+    }
+
+    /// Records a submission or a put, unless an earlier attempt already did.
+    fn make(
+        &mut self,
+        cx: &mut Context,
+        asker: Asker,
+        proposed: TaskId,
+        question: Digest,
+        record: impl FnOnce(By, Option<Failure>) -> Record,
+    ) {
+        let ReadId { session, number } = asker.id;
+        let Some(attempt) = self.executor.attempt(session, asker.reader.task) else {
+            return self.ledger.commit(cx, record(asker.by, None));
+        };
+        let step = self.ledger.tables().step(attempt.step).expect("a reader's step exists");
+        let (id, record) = match attempt.consult(step, question) {
+            Verdict::Known(Answer::Made(id)) => (id, None),
+            Verdict::New(by) => (proposed, Some(record(by, None))),
+            Verdict::Known(Answer::Ready(_)) | Verdict::Diverged => {
+                (proposed, Some(record(asker.by, Some(Failure::Diverged { function: step.spec.label.clone() }))))
+            }
+        };
+        let saved_at = record.map_or(attempt.began, |record| {
+            self.ledger.commit(cx, record);
+            self.ledger.appended()
+        });
+        if attempt.replaying {
+            attempt.replaying =
+                self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
+            let identity = Reply::Identity { number, id, replaying: attempt.replaying };
+            self.ledger.after(saved_at, Deferred::Reply(session, identity));
+        }
+    }
+}

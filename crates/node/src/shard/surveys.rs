@@ -1,0 +1,66 @@
+//! Asks the global schedulers what is free, for a client that wants the cluster described.
+
+use std::collections::BTreeMap;
+
+use upwell_protocol::session::{NodeReport, Reply};
+use upwell_protocol::{Duration, Map, Member, Message, NodeId, PlacementMessage, Resources, ShardId, Time};
+
+use super::Ticket;
+use super::reads::ReadId;
+use crate::context::Context;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Surveys {
+    open: BTreeMap<u32, Survey>,
+    last_number: u32,
+}
+
+struct Survey {
+    asker: ReadId,
+    unanswered: usize,
+    timeout_at: Time,
+    free: Map<NodeId, Resources>,
+}
+
+impl Surveys {
+    pub fn start(&mut self, cx: &mut Context, shard: ShardId, asker: ReadId) {
+        self.last_number = self.last_number.wrapping_add(1);
+        let (ticket, schedulers) = (Ticket { shard, number: self.last_number }.into(), &cx.view.schedulers);
+        schedulers.iter().for_each(|node| cx.send(*node, Message::Placement(PlacementMessage::Survey { ticket })));
+        let survey =
+            Survey { asker, unanswered: schedulers.len(), timeout_at: cx.now + ANSWER_TIMEOUT, free: Map::default() };
+        self.open.insert(self.last_number, survey);
+    }
+
+    pub fn handle_answer(&mut self, number: u32, free: Vec<(NodeId, Resources)>) {
+        if let Some(survey) = self.open.get_mut(&number) {
+            survey.unanswered = survey.unanswered.saturating_sub(1);
+            survey.free.extend(free);
+        }
+    }
+
+    /// `free_here` is fresher than any report.
+    pub fn poll(&mut self, cx: &mut Context, free_here: Option<&Resources>) {
+        let now = cx.now;
+        for (_, mut survey) in self.open.extract_if(.., |_, survey| survey.unanswered == 0 || survey.timeout_at <= now)
+        {
+            survey.free.extend(free_here.map(|free| (cx.me(), free.clone())));
+            let report = |Member { info, alive, .. }: &Member| {
+                let free = survey.free.get(&info.peer.node).unwrap_or(&info.resources);
+                NodeReport {
+                    info: info.clone(),
+                    alive: *alive,
+                    free: if *alive { free.clone() } else { Resources::default() },
+                }
+            };
+            let nodes = cx.view.members.values().map(|member| report(member)).collect();
+            cx.reply(survey.asker.session, Reply::Cluster { number: survey.asker.number, nodes });
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.open.values().map(|survey| survey.timeout_at).min()
+    }
+}
