@@ -216,7 +216,7 @@ impl Coordinator {
             }
             Body::Join { info, replaces } => {
                 if let (Some(leader), Some(state)) = (&mut self.leader, self.ledger.state()) {
-                    leader.handle_join(now, &state.view, info, replaces);
+                    leader.handle_join(now, &state.view, *info, replaces);
                 }
             }
             Body::Beat { heard } => {

@@ -57,7 +57,7 @@ impl Joining {
     ) {
         match leader {
             Some(leader) if leader == from => {
-                outbox.send(from.address, Body::Join { info: self.info.clone(), replaces: known_as });
+                outbox.send(from.address, Body::Join { info: Box::new(self.info.clone()), replaces: known_as });
             }
             Some(leader) => self.knock(leader.address, outbox),
             None => {}

@@ -107,7 +107,7 @@ impl Recovery {
                     _ => ballot,
                 };
                 let ballot = *self.promised.insert(self.promised.map_or(ballot, |promised| promised.max(ballot)));
-                let promise = RecoveryMessage::Promise { ballot, info: self.info.clone(), accepted };
+                let promise = RecoveryMessage::Promise { ballot, info: Box::new(self.info.clone()), accepted };
                 outbox.send(from.address, Body::Recovery(promise));
             }
             RecoveryMessage::Accept { ballot, delta } => {
@@ -117,7 +117,7 @@ impl Recovery {
                 }
             }
             RecoveryMessage::Promise { ballot, info, accepted } => {
-                self.handle_promise(ballot, Promise { info, version: position.version, accepted });
+                self.handle_promise(ballot, Promise { info: *info, version: position.version, accepted });
             }
             RecoveryMessage::Accepted(ballot) => {
                 if let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.ballot == ballot) {

@@ -90,7 +90,7 @@ pub enum Body {
     },
     /// Ignored unless `replaces` is still on record, so a late join from an earlier life changes nothing.
     Join {
-        info: NodeInfo,
+        info: Box<NodeInfo>,
         replaces: Option<Incarnation>,
     },
 
@@ -175,7 +175,7 @@ pub enum RecoveryMessage {
     /// `ballot` is the highest that the sender has seen, which may not be the one that was asked for.
     Promise {
         ballot: Ballot,
-        info: NodeInfo,
+        info: Box<NodeInfo>,
         accepted: Option<Proposal>,
     },
     Accept {
