@@ -4,7 +4,7 @@ use upwell_protocol::{Files, NodeId};
 
 use crate::harness::{CHARTER, Cluster, ms};
 
-const DEFAULT_SEEDS: u64 = 300;
+const DEFAULT_SEEDS: u64 = 500;
 const STORMS: usize = 4;
 const FAULTS_PER_STORM: u64 = 12;
 
