@@ -105,7 +105,9 @@ impl Node {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let parts = [self.coordinator.deadline(), self.copies.deadline(), self.blobs.deadline()];
+        // Nothing can be pulled before the node has joined.
+        let blobs = self.view.as_ref().and_then(|_| self.blobs.deadline());
+        let parts = [self.coordinator.deadline(), self.copies.deadline(), blobs];
         earliest(parts.into_iter().chain(self.shards.values().map(Shard::deadline))).filter(|_| !self.over)
     }
 
