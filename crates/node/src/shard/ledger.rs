@@ -45,7 +45,8 @@ pub(super) enum Waiter {
 pub(super) enum Deferred {
     Effect(Effect),
     Retry(Waiter),
-    Reply(SessionId, Reply),
+    Saved(SessionId, u64),
+    Reply(SessionId, Box<Reply>),
     /// This many letters to that shard may leave.
     Post(ShardId, u64),
     /// This many letters from that shard are saved.

@@ -139,8 +139,9 @@ impl Shard {
                 Deferred::Retry(Waiter::Job(job)) => executor.retry(cx, ledger, keeper, job),
                 Deferred::Retry(Waiter::Session(session)) => self.serve_backlog(cx, session),
                 Deferred::Retry(Waiter::Rebuild(blob)) => keeper.rebuild(cx, ledger, blob),
-                Deferred::Reply(session, reply) if self.callers.get(session).is_some() => cx.reply(session, reply),
-                Deferred::Reply(..) => {}
+                Deferred::Saved(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
+                Deferred::Saved(session, number) => cx.reply(session, Reply::Saved(number)),
+                Deferred::Reply(session, reply) => cx.reply(session, *reply),
                 Deferred::Post(to, count) => self.mailer.post(to, count),
                 Deferred::Acknowledge(from, count) => self.mailer.acknowledge(cx.now, from, count),
                 Deferred::DropBlob(blob) => keeper.drop_blob(cx, ledger, blob),

@@ -203,5 +203,5 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
             indices
         }
     };
-    ledger.after(lsn, Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }));
+    ledger.after(lsn, Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }.into()));
 }

@@ -51,7 +51,7 @@ impl Desk<'_> {
             self.carry_out(cx, asker, lease, op);
         }
         if confirm {
-            self.ledger.after(self.ledger.appended(), Deferred::Reply(session, Reply::Saved(number)));
+            self.ledger.after(self.ledger.appended(), Deferred::Saved(session, number));
         }
     }
 
@@ -140,7 +140,7 @@ impl Desk<'_> {
             attempt.replaying =
                 self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
             let identity = Reply::Identity { number, id, replaying: attempt.replaying };
-            self.ledger.after(saved_at, Deferred::Reply(session, identity));
+            self.ledger.after(saved_at, Deferred::Reply(session, identity.into()));
         }
     }
 }

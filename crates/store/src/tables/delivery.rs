@@ -221,7 +221,9 @@ impl Delivery<'_> {
     pub fn finish_chores(&mut self) {
         while let Some(chore) = self.tables.objects.chores.pop_front() {
             match chore {
-                Chore::Send(to, letter) => self.send(to, letter),
+                Chore::Borrow(id) => self.send(id.owner(), Letter::Borrow(id)),
+                Chore::Want(id, lender) => self.send(lender, Letter::Want(id)),
+                Chore::Release(ids, lender) => self.send(lender, Letter::Release(ids)),
                 Chore::EndActor(actor, host) => self.send(host, Letter::ToActor { actor, errand: Errand::End }),
                 Chore::FreeBlob(blob) => self.effects.push(Effect::BlobFreed(blob)),
                 Chore::Sealed(id, waiters) => {

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Blob, BlobId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::job::Turn;
-use super::record::Letter;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Objects {
@@ -77,7 +76,9 @@ pub(super) enum Waiter {
 /// A consequence that reaches beyond this table.
 #[derive(Debug)]
 pub(super) enum Chore {
-    Send(ShardId, Letter),
+    Borrow(ObjectId),
+    Want(ObjectId, ShardId),
+    Release(Vec<ObjectId>, ShardId),
     Sealed(ObjectId, Vec<Waiter>),
     EndActor(ActorId, ShardId),
     FreeBlob(BlobId),
@@ -188,7 +189,7 @@ impl Objects {
             hash_map::Entry::Vacant(vacant) => {
                 let lender = Some(id.owner()).filter(|owner| *owner != self.shard);
                 vacant.insert(Entry { holds: 1, lender, state: State::unknown(id, lender.is_none()) });
-                self.chores.push_back(Chore::Send(id.owner(), Letter::Borrow(id)));
+                self.chores.push_back(Chore::Borrow(id));
             }
         }
     }
@@ -244,7 +245,7 @@ impl Objects {
 
     pub(super) fn settle(&mut self) {
         let owed = std::mem::take(&mut self.owed).into_iter();
-        self.chores.extend(owed.map(|(lender, ids)| Chore::Send(lender, Letter::Release(ids))));
+        self.chores.extend(owed.map(|(lender, ids)| Chore::Release(ids, lender)));
     }
 
     /// The first value wins. One that nothing holds is dropped.
@@ -266,7 +267,7 @@ impl Objects {
         };
         waiters.extend(waiter);
         if let (false, Some(lender)) = (std::mem::replace(asked, true), lender) {
-            self.chores.push_back(Chore::Send(*lender, Letter::Want(id)));
+            self.chores.push_back(Chore::Want(id, *lender));
         }
         true
     }
