@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{BlobId, CallerId, Charter, DiskOp, Message, NodeInfo, Peer, SessionId, Volume};
+pub use upwell_store::copies::Limits;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -13,6 +14,7 @@ pub struct Config {
     /// Any nodes of the cluster to join.
     pub contacts: Vec<SocketAddr>,
     pub seed: u64,
+    pub limits: Limits,
 }
 
 #[derive(Debug)]

@@ -34,11 +34,11 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(Config { info, found, contacts, seed }: Config, disk: DiskImage, now: Time) -> Self {
+    pub fn new(Config { info, found, contacts, seed, limits }: Config, disk: DiskImage, now: Time) -> Self {
         let me = info.peer;
         Node {
             coordinator: Coordinator::new(info, found, contacts, disk.coordinator, seed, now),
-            copies: Copies::new(me, disk.log, &disk.blobs, now),
+            copies: Copies::with_limits(me, disk.log, &disk.blobs, now, limits),
             blobs: Blobs::new(&disk.blobs),
             global: Global::default(),
             shards: BTreeMap::new(),
