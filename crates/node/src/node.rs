@@ -58,7 +58,10 @@ impl Node {
         match input {
             Input::Message { from, message } => self.handle_message(now, from, message),
             Input::Refused(address) => self.coordinator.handle_refused(now, address),
-            Input::Disconnected(address) => self.copies.handle_disconnected(now, address),
+            Input::Disconnected(address) => {
+                self.coordinator.handle_disconnected(now, address);
+                self.copies.handle_disconnected(now, address);
+            }
             Input::Synced { volume: Volume::Log, ticket } => self.copies.handle_synced(now, ticket),
             Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
 
