@@ -76,19 +76,40 @@ pub enum Body {
 pub enum ToFollower {
     /// Asks for [`ToPrimary::Hello`], whatever the enrolment.
     Invite,
-    Entries { after: Position, entries: Vec<Entry> },
+    Entries {
+        after: Position,
+        entries: Vec<Entry>,
+    },
     Chunk(Chunk),
     /// `first` orders of `stream` came before these. A higher stream replaces a lower one.
-    Orders { stream: u64, first: u64, orders: Vec<Order> },
+    Orders {
+        stream: u64,
+        first: u64,
+        orders: Vec<Order>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToPrimary {
     /// The follower's log: the position of its snapshot, then its last position in each epoch.
-    Hello { base: Position, epoch_ends: Vec<Position> },
+    Hello {
+        base: Position,
+        epoch_ends: Vec<Position>,
+    },
     /// `durable` is held as the charter asks. `version` is that of the latest configuration that the follower has seen.
-    Entries { receipt: Receipt, durable: Position, version: u64 },
-    Chunks { at: Position, receipt: Receipt },
+    Entries {
+        receipt: Receipt,
+        durable: Position,
+        version: u64,
+    },
+    Chunks {
+        at: Position,
+        receipt: Receipt,
+    },
     /// `fetching` has the numbers, in rising order, of the orders that have arrived and are not yet carried out.
-    Orders { stream: u64, receipt: Receipt, fetching: Vec<u64> },
+    Orders {
+        stream: u64,
+        receipt: Receipt,
+        fetching: Vec<u64>,
+    },
 }

@@ -24,6 +24,10 @@ impl Holdings {
         self.0.get(&blob) == Some(&Holding::Kept)
     }
 
+    pub fn kept(&self) -> impl Iterator<Item = BlobId> {
+        self.0.iter().filter(|(_, holding)| **holding == Holding::Kept).map(|(&blob, _)| blob)
+    }
+
     pub fn keep(&mut self, blob: BlobId, from: Option<SocketAddr>, events: &mut Vec<Event>) {
         let fetching = Holding::Fetching { from };
         if !self.has(blob) && self.0.insert(blob, fetching) != Some(fetching) {

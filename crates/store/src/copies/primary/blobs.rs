@@ -13,6 +13,9 @@ pub struct Blobs {
     /// Those that may have become copied since the last look.
     to_check: Vec<BlobId>,
     stage: Stage,
+    /// Held at promotion, and not in the inherited tables. Until those are saved, a backup with a longer log that names
+    /// these may yet be promoted. So they count as needed, and no learner is proven without them.
+    leftovers: Set<BlobId>,
     /// Inherited blobs that this node lacks, as its disk has lost them. Another copy may have them still.
     missing: Set<BlobId>,
     searches: usize,
@@ -59,6 +62,7 @@ impl Blobs {
     pub fn keep(&mut self, blob: BlobId) -> bool {
         let new = !self.is_needed(blob) || self.missing.remove(&blob);
         self.needed.entry(blob).or_insert(false);
+        self.leftovers.remove(&blob);
         self.awaited.insert(blob);
         self.check(blob);
         new
@@ -72,6 +76,8 @@ impl Blobs {
 
     pub fn adopt(&mut self, blobs: &[BlobId], holdings: &Holdings) {
         self.needed.extend(blobs.iter().map(|&blob| (blob, true)));
+        self.leftovers = holdings.kept().filter(|&blob| !self.is_needed(blob)).collect();
+        self.needed.extend(self.leftovers.iter().map(|&blob| (blob, true)));
         self.missing.extend(blobs.iter().filter(|&&blob| !holdings.has(blob)));
         self.stage = Stage::Adopted;
     }
@@ -101,12 +107,13 @@ impl Blobs {
         }
     }
 
-    /// Call only once the inherited log is saved.
-    pub fn sweep(&mut self, holdings: &mut Holdings, events: &mut Vec<Event>) {
+    /// Call only once the inherited log is saved. Returns the leftovers, which are to be dropped everywhere.
+    pub fn sweep(&mut self, holdings: &mut Holdings, events: &mut Vec<Event>) -> Set<BlobId> {
         if self.stage == Stage::Adopted {
             self.stage = Stage::Swept;
-            holdings.retain(|&blob| self.is_needed(blob), events);
+            holdings.retain(|&blob| self.is_needed(blob) && !self.leftovers.contains(&blob), events);
         }
+        std::mem::take(&mut self.leftovers)
     }
 
     /// Looks for the missing blobs at each follower in turn.

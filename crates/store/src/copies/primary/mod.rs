@@ -157,7 +157,7 @@ impl Primary {
 
     pub fn adopt_blobs(&mut self, blobs: Vec<BlobId>, holdings: &Holdings) {
         self.blobs.adopt(&blobs, holdings);
-        self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.list(blobs.iter().copied()));
+        self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.list(self.blobs.all()));
     }
 
     pub fn poll(&mut self, now: Time, durable: Position, log: &mut Log, holdings: &mut Holdings, out: &mut Vec<Event>) {
@@ -171,7 +171,7 @@ impl Primary {
             self.blobs.report_copied(everywhere, out);
         }
         if self.saved.is_some() {
-            self.blobs.sweep(holdings, out);
+            self.blobs.sweep(holdings, out).into_iter().for_each(|leftover| self.drop_blob(leftover));
         }
         self.blobs.search(now, &self.config, holdings, out);
         self.cut(log);

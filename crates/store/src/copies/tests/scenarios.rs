@@ -136,6 +136,24 @@ fn an_empty_learner_is_proven_under_steady_load_with_all_the_blobs() {
 }
 
 #[test]
+fn a_learner_proven_in_an_unsaved_epoch_has_the_blobs_that_only_another_backups_log_names() {
+    let mut world = three_copies(4);
+    let [longer, shorter] = [0, 1].map(|nth| world.coordinator.config(SHARD).backups[nth].node.0 as usize);
+    world.write_blobs(1);
+    while world.machines[shorter].disk.blobs.is_empty() {
+        world.run_for_us(10);
+    }
+    world.machines[shorter].cut_off = true;
+    world.run_for(1);
+    world.lose_power(0);
+    (world.machines[longer].cut_off, world.machines[shorter].cut_off) = (true, false);
+    world.coordinator.declare_dead(NodeId(0));
+    world.run_until(|world| world.coordinator.is_at_full_strength());
+    assert!(world.machines[shorter].led[&SHARD].tables.blobs.is_empty());
+    assert_eq!(world.machines[3].disk.blobs.len(), 1);
+}
+
+#[test]
 fn after_losing_power_everywhere_the_furthest_disk_wins_over_an_old_and_an_empty_one() {
     let mut world = three_copies(3);
     write_and_settle(&mut world, 50);

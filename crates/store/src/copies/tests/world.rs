@@ -74,7 +74,11 @@ impl World {
     }
 
     pub fn run_for(&mut self, ms: u64) {
-        let end = self.now + Duration::from_millis(ms);
+        self.run_for_us(1_000 * ms);
+    }
+
+    pub fn run_for_us(&mut self, us: u64) {
+        let end = self.now + Duration::from_micros(us);
         loop {
             self.publish();
             (0..self.machines.len()).for_each(|at| self.poll(at));
