@@ -1,1 +1,41 @@
-//! Binding.
+//! `upwell._native`. Its contract, and the documentation of each call, is `python/upwell/_native.pyi`.
+
+mod host;
+mod order;
+mod payload;
+mod recipe;
+mod refs;
+mod session;
+mod text;
+
+use pyo3::prelude::*;
+
+// The open session is found through a global that only the interpreter's lock keeps a fork away from.
+#[pymodule(gil_used = true)]
+mod _native {
+    use std::{ffi::OsString, io, path::PathBuf};
+
+    use pyo3::prelude::*;
+    use rustix::process::{Signal, set_parent_process_death_signal};
+
+    #[pymodule_export]
+    use crate::{
+        host::SessionLost,
+        order::{Checkpoint, Restore, Run},
+        payload::{Failure, digest},
+        recipe::Recipe,
+        refs::{ObjectRef, adopt},
+        session::Session,
+    };
+
+    #[pyfunction]
+    fn main(py: Python, argv: Vec<OsString>) -> PyResult<i32> {
+        let python: PathBuf = py.import("sys")?.getattr("executable")?.extract()?;
+        Ok(py.detach(|| upwell_cli::main(argv, python)))
+    }
+
+    #[pyfunction]
+    fn die_with_parent() -> io::Result<()> {
+        Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+    }
+}

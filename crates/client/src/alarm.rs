@@ -1,0 +1,109 @@
+//! Ways to sleep on a socket and still be woken. Neither takes a lock, so any destructor may use them.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+
+use crate::fork::Uninherited;
+
+/// How long a release or a returned loan waits for a write to ride on.
+pub const CHORE_DELAY: Duration = Duration::from_millis(50);
+
+/// A socket, and what to wait for on it.
+#[derive(Clone)]
+pub struct Interest {
+    pub socket: Arc<Uninherited>,
+    pub events: PollFlags,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Woken {
+    pub readable: bool,
+    pub writable: bool,
+    pub by_signal: bool,
+}
+
+/// For one sleeper at a time. A ring is remembered until that sleeper hears it.
+#[derive(Debug)]
+pub struct Bell(OwnedFd);
+
+impl Bell {
+    pub fn new() -> io::Result<Self> {
+        Ok(Bell(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    pub fn ring(&self) {
+        // This fails only if the counter is full, and then the bell is ringing already.
+        _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    pub fn sleep(&self, interest: Option<Interest>, timeout: Option<Duration>) -> Woken {
+        let bell = || PollFd::new(&self.0, PollFlags::IN);
+        let socket = interest.as_ref().map(|interest| PollFd::new(&*interest.socket, interest.events));
+        let mut watched = [bell(), socket.unwrap_or_else(bell)];
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        if poll(&mut watched[..1 + usize::from(interest.is_some())], timeout.as_ref()).is_err() {
+            return Woken { by_signal: true, ..Woken::default() };
+        }
+        if !watched[0].revents().is_empty() {
+            _ = rustix::io::read(&self.0, &mut [0; 8]);
+        }
+        let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
+        Woken { readable: happened(PollFlags::IN), writable: happened(PollFlags::OUT), by_signal: false }
+    }
+}
+
+/// The earliest time at which anyone wants the sleeper up. Setting it costs a system call only if that time moves.
+#[derive(Debug)]
+pub struct Alarm {
+    bell: Bell,
+    origin: Instant,
+    due_us: AtomicU64,
+}
+
+const NEVER: u64 = u64::MAX;
+
+impl Alarm {
+    pub fn new() -> io::Result<Self> {
+        Ok(Alarm { bell: Bell::new()?, origin: Instant::now(), due_us: AtomicU64::new(NEVER) })
+    }
+
+    /// Call this after leaving the work where the sleeper will find it.
+    pub fn ring_within(&self, delay: Duration) {
+        if self.advance(delay) {
+            self.bell.ring();
+        }
+    }
+
+    /// Sleeps until the alarm is due, `timeout` has passed or the socket is ready.
+    pub fn sleep(&self, interest: Option<Interest>, timeout: Option<Duration>) {
+        if let Some(timeout) = timeout {
+            self.advance(timeout);
+        }
+        loop {
+            let (due_us, now_us) = (self.due_us.load(SeqCst), self.now_us());
+            if due_us <= now_us {
+                self.due_us.store(NEVER, SeqCst);
+                return;
+            }
+            let woken =
+                self.bell.sleep(interest.clone(), (due_us != NEVER).then(|| Duration::from_micros(due_us - now_us)));
+            if woken.readable || woken.writable {
+                return;
+            }
+        }
+    }
+
+    fn advance(&self, delay: Duration) -> bool {
+        let due_us = self.now_us() + delay.as_micros() as u64;
+        self.due_us.fetch_min(due_us, SeqCst) > due_us
+    }
+
+    fn now_us(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+}

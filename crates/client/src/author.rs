@@ -1,0 +1,164 @@
+//! Makes new things: names them, gets their bytes to the node, and waits as long as the promises require.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use upwell_protocol::session::Op;
+use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
+
+use crate::context::{Context, Contexts};
+use crate::exchange::{Exchange, Locked};
+use crate::ledger::Answer;
+use crate::state::{Role, Staged};
+use crate::{Error, Host, Outgoing, waiters::Want, work::Step};
+
+/// Hashing more than this takes long enough to let the host's other threads run.
+const LONG_HASH_BYTES: usize = 1 << 20;
+
+/// On whose behalf something is made, and whether its maker needs to know that it is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// The user will see its ID.
+    Shown,
+    /// It is part of a submission that follows it in the log.
+    Argument,
+    /// As an argument, but it outlives the current step.
+    Code,
+}
+
+pub struct Author {
+    pub exchange: Arc<Exchange>,
+    pub contexts: Contexts,
+    pub caller: CallerId,
+    pub role: Role,
+    pub saves: bool,
+    pub positions: AtomicU64,
+}
+
+/// A new thing's ID, and how far it has got.
+pub struct Made {
+    pub id: TaskId,
+    pub step: Option<TaskId>,
+    number: u64,
+    needs_save: bool,
+}
+
+impl Author {
+    fn next_id(&self) -> TaskId {
+        TaskId { caller: self.caller, position: self.positions.fetch_add(1, Relaxed) }
+    }
+
+    /// The step for which the calling thread acts.
+    pub fn step(&self, state: &Locked) -> Option<Step> {
+        state.work.acting_for(self.contexts.get().step)
+    }
+
+    /// Only a step is ever replayed, so a driver's digests would never be compared.
+    pub fn digest(&self, host: &impl Host, payload: &Outgoing) -> Digest {
+        match self.role {
+            Role::Worker if payload.size_bytes() > LONG_HASH_BYTES => host.block(|| payload.digest()),
+            Role::Worker => payload.digest(),
+            Role::BoundDriver | Role::RoamingDriver => Digest::default(),
+        }
+    }
+
+    /// Turns a payload into a value. If that is a blob, it is added to `blobs`, which go with the request.
+    pub fn stage(
+        &self,
+        host: &impl Host,
+        payload: &Outgoing,
+        digest: impl FnOnce() -> Digest,
+        blobs: &mut Vec<Staged>,
+    ) -> Result<Value, Error> {
+        let (size_bytes, refs) = (payload.size_bytes(), payload.distinct_refs());
+        if size_bytes <= INLINE_LIMIT_BYTES {
+            return Ok(Value { body: Body::Inline(payload.to_bytes()), refs });
+        }
+        let blob = Blob { id: self.next_id().blob(), size_bytes: size_bytes as u64, digest: digest(), rebuild_us: 0 };
+        let memory = self.exchange.open()?.allocate(blob.id, blob.size_bytes);
+        let waited = self.exchange.wait(host, Want::Allocation(blob.id), None).map(drop);
+        let offset = self.exchange.lock()?.allocations.remove(&blob.id).flatten().flatten();
+        waited?;
+        blobs.push(host.block(|| {
+            let room = memory.zip(offset);
+            let placed_in = room
+                .map(|(memory, offset)| payload.with_pieces(|pieces| memory.write(offset, pieces)).map(|()| memory))
+                .transpose()?;
+            // A node may reuse the room before the blob is saved, so only a copy is sure to be there to send again.
+            let bytes = (placed_in.is_none() || self.role == Role::RoamingDriver).then(|| payload.to_bytes());
+            Ok::<_, Error>(Staged { id: blob.id, placed_in, bytes })
+        })?);
+        Ok(Value { body: Body::Blob(blob), refs })
+    }
+
+    /// Sends a submission or a put, and learns its true ID. The caller takes its refs, and then calls
+    /// [`Author::settle`], so that they are released if that wait is interrupted.
+    pub fn make(
+        &self,
+        host: &impl Host,
+        purpose: Purpose,
+        blobs: Vec<Staged>,
+        op: impl FnOnce(TaskId, CallerId) -> Op,
+    ) -> Result<Made, Error> {
+        let context = self.contexts.get();
+        let mut state = self.exchange.open()?;
+        if !state.has_room() {
+            if let Some(number) = state.ledger.last_unsaved() {
+                state.ask_confirmation(None, number);
+            }
+            drop(state);
+            state = self.exchange.wait(host, Want::Room, None)?;
+        }
+        let step = state.work.acting_for(context.step).filter(|_| purpose != Purpose::Code);
+        let needs_save = self.saves && purpose == Purpose::Shown && !step.is_some_and(|step| step.implied);
+        let replaying = step.filter(|step| step.replaying);
+        let confirm = needs_save && replaying.is_none() && context.open_batches == 0;
+
+        let id = self.next_id();
+        let within = step.map(|step| step.id);
+        let number = state.send(within, confirm, op(id, step.map_or(self.caller, |step| step.driver)), blobs);
+        let made = Made { id, step: within, number, needs_save };
+        let Some(step) = replaying else {
+            // A thread that is about to wait writes then, once it has let go of the host's lock.
+            if !confirm {
+                state.write_soon();
+            }
+            return Ok(made);
+        };
+        let ticket = state.ledger.expect_identity(number, step.id);
+        drop(state);
+        match self.exchange.answer(host, ticket, None)? {
+            Some(Answer::Identity(Some(id))) => Ok(Made { id, needs_save: false, ..made }),
+            _ => Ok(made),
+        }
+    }
+
+    /// Waits for the save, or leaves that to the end of the batch.
+    pub fn settle(&self, host: &impl Host, made: &Made) -> Result<(), Error> {
+        if !made.needs_save {
+            return Ok(());
+        }
+        let context = self.contexts.get();
+        if context.open_batches > 0 {
+            self.contexts.set(Context { owed: Some((made.number, made.id)), ..context });
+            return Ok(());
+        }
+        self.await_save(host, made.number, made.id)
+    }
+
+    /// `about` is what to ask after, should the session end first.
+    pub fn await_save(&self, host: &impl Host, number: u64, about: TaskId) -> Result<(), Error> {
+        let mut state = self.exchange.lock()?;
+        let step = self.step(&state).map(|step| step.id);
+        state.ask_confirmation(step, number);
+        drop(state);
+        let mut state = self.exchange.wait(host, Want::Saved(number), None).map_err(|error| match error {
+            Error::Ended(ending) => Error::OutcomeUnknown { id: about.result(0), ending },
+            error => error,
+        })?;
+        if let Some(step) = step {
+            state.work.confirm(step);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! The three ways in which a session begins.
+
+use std::time::{Duration, Instant};
+use std::{sync::Arc, thread};
+
+use upwell_link::Address;
+use upwell_protocol::wire::Hello;
+use upwell_protocol::{Durability, View};
+
+use crate::connection::Connection;
+use crate::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
+use crate::{Error, Host, alarm::Alarm, keeper::Roaming, local_status, state::Role};
+
+/// How often to ask after a node that has only just been started.
+const STARTUP_TICK: Duration = Duration::from_millis(2);
+/// A worker has no other node to try, so it outwaits a busy one.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Dialled {
+    pub role: Role,
+    pub connection: Connection,
+    pub roaming: Option<Roaming>,
+    /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
+    pub saves: bool,
+    pub alarm: Arc<Alarm>,
+}
+
+pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) -> Result<Dialled, Error> {
+    let alarm = Arc::new(Alarm::new()?);
+    if let Address::Local(socket) = address {
+        let unreachable = |cause| Error::Unreachable { address: address.to_string(), cause };
+        let view = await_ready(host, socket, unreachable)?.ok_or(Error::NotReady { address: address.to_string() })?;
+        let hello = Hello::Driver { resume: None };
+        let connection = host.block(|| Connection::local(socket, &hello, None, &alarm)).map_err(unreachable)?;
+        return Ok(Dialled { role: Role::BoundDriver, connection, roaming: None, saves: saves(&view), alarm });
+    }
+    let (scout, connection) = Scout::join(host, address, &alarm)?;
+    let saves = saves(scout.view());
+    let roaming = saves.then_some(Roaming { scout, caller: connection.welcome.caller, timeout: reconnect_timeout });
+    let role = if saves { Role::RoamingDriver } else { Role::BoundDriver };
+    Ok(Dialled { role, connection, roaming, saves, alarm })
+}
+
+pub fn worker(socket: &str) -> Result<Dialled, Error> {
+    let alarm = Arc::new(Alarm::new()?);
+    let saves = local_status(socket, WORKER_TIMEOUT)?.status.view.as_ref().is_none_or(saves);
+    let connection = Connection::local(socket, &Hello::Worker, Some(WORKER_TIMEOUT), &alarm)?;
+    Ok(Dialled { role: Role::Worker, connection, roaming: None, saves, alarm })
+}
+
+fn await_ready(
+    host: &impl Host,
+    socket: &str,
+    unreachable: impl Fn(upwell_link::Error) -> Error,
+) -> Result<Option<View>, Error> {
+    let start = Instant::now();
+    while start.elapsed() < READY_TIMEOUT {
+        match host.block(|| local_status(socket, STATUS_TIMEOUT)) {
+            Ok(report) if report.status.ready => return Ok(report.status.view),
+            Err(error) if error.is_mismatch() => return Err(error.into()),
+            Err(error) if start.elapsed() >= STATUS_TIMEOUT => return Err(unreachable(error)),
+            _ => host.block(|| thread::sleep(STARTUP_TICK)),
+        }
+        host.check_interrupt()?;
+    }
+    Ok(None)
+}
+
+fn saves(view: &View) -> bool {
+    view.charter.durability != Durability::None
+}

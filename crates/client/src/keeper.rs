@@ -1,0 +1,114 @@
+//! A session's background thread. It writes what nobody else has, reads for a driver that is not waiting, and finds a
+//! driver's shard again. It keeps off the socket while other threads use it, and sleeps for good when they stop.
+
+use std::time::{Duration, Instant};
+use std::{io, mem, sync::Arc, thread};
+
+use upwell_protocol::CallerId;
+
+use crate::state::{KEEPER_TICK, Role};
+use crate::{Ending, exchange::Exchange, scout::Scout};
+
+/// After this much silence, other nodes are asked whether the shard has moved. Only their word ends a connection.
+const SUSPICION_DELAY: Duration = Duration::from_millis(500);
+/// The longer a silence lasts, the likelier it is just a long task, so the less often they are asked.
+const PROBE_INTERVAL: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
+const WATCH_TICK: Duration = Duration::from_millis(100);
+
+/// What a driver needs to follow its shard.
+pub struct Roaming {
+    pub scout: Scout,
+    pub caller: CallerId,
+    /// How long to go on while no node at all answers.
+    pub timeout: Duration,
+}
+
+struct Silence {
+    signs_of_life: u64,
+    since: Instant,
+    next_probe: Instant,
+}
+
+struct Keeper {
+    exchange: Arc<Exchange>,
+    roaming: Option<Roaming>,
+    silence: Option<Silence>,
+}
+
+pub fn spawn(exchange: Arc<Exchange>, roaming: Option<Roaming>) -> io::Result<()> {
+    let keeper = Keeper { exchange, roaming, silence: None };
+    thread::Builder::new().name("upwell-keeper".into()).spawn(|| keeper.run()).map(drop)
+}
+
+impl Keeper {
+    fn run(mut self) {
+        let exchange = self.exchange.clone();
+        loop {
+            let mut state = exchange.state.lock();
+            if state.ending.is_some() {
+                return;
+            } else if state.connection.is_none() {
+                drop(state);
+                self.reconnect();
+                continue;
+            }
+
+            let may_read = state.role != Role::Worker && !state.waiters.has_leader();
+            if may_read {
+                state.read();
+            }
+            state.queue_chores();
+            if let Some(number) = state.ledger.last_unsaved() {
+                state.ask_confirmation(None, number);
+            }
+            state.try_write();
+
+            let was_busy = mem::take(&mut state.is_busy);
+            let is_watching =
+                self.roaming.is_some() && (state.ledger.awaits_anything() || !state.allocations.is_empty());
+            let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
+            let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
+            let signs_of_life = is_watching.then_some(state.signs_of_life);
+            drop(state);
+
+            if self.has_shard_moved(signs_of_life) {
+                exchange.state.lock().disconnect("its shard has moved");
+            } else {
+                exchange.alarm.sleep(interest, timeout);
+            }
+        }
+    }
+
+    /// `signs_of_life` is `None` if nothing is awaited, so that silence means nothing.
+    fn has_shard_moved(&mut self, signs_of_life: Option<u64>) -> bool {
+        let now = Instant::now();
+        self.silence.take_if(|silence| Some(silence.signs_of_life) != signs_of_life);
+        let (Some(roaming), Some(signs_of_life)) = (&mut self.roaming, signs_of_life) else { return false };
+        let silence =
+            self.silence.get_or_insert(Silence { signs_of_life, since: now, next_probe: now + SUSPICION_DELAY });
+        if silence.next_probe <= now {
+            let [shortest, longest] = PROBE_INTERVAL;
+            silence.next_probe = now + ((now - silence.since) / 8).clamp(shortest, longest);
+            roaming.scout.probe();
+        }
+        roaming.scout.has_moved(roaming.caller.shard)
+    }
+
+    fn reconnect(&mut self) {
+        let Roaming { scout, caller, timeout } = self.roaming.as_mut().expect("other sessions end with their node");
+        self.silence = None;
+        let lost_at = Instant::now();
+        while self.exchange.state.lock().ending.is_none() {
+            match scout.rejoin(*caller) {
+                Some(connection) if connection.welcome.caller == *caller => {
+                    return self.exchange.state.lock().reconnect(connection);
+                }
+                Some(_) => self.exchange.state.lock().end(Ending::LeaseExpired),
+                None if scout.answered_at().max(lost_at).elapsed() > *timeout => {
+                    self.exchange.state.lock().end(Ending::ClusterGone(*timeout));
+                }
+                None => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Counts a process's refs, so that its lease holds each object once and lets go with the last of them.
+
+use std::collections::hash_map::Entry;
+use std::{fmt, mem, sync::Arc};
+
+use parking_lot::Mutex;
+use upwell_protocol::{Map, ObjectId};
+
+use crate::alarm::{Alarm, CHORE_DELAY};
+use crate::fork::Birthplace;
+
+/// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
+pub struct Lease {
+    holds: Mutex<Holds>,
+    alarm: Arc<Alarm>,
+    birthplace: Birthplace,
+}
+
+#[derive(Default)]
+struct Holds {
+    /// All that the node believes the lease to hold. A count of zero awaits its release, and may yet rise again.
+    counts: Map<ObjectId, usize>,
+    dropped: Vec<ObjectId>,
+}
+
+/// An object's ID, and a share in the lease's hold on it, unless a step holds it instead.
+pub struct Ref {
+    id: ObjectId,
+    lease: Arc<Lease>,
+    counted: bool,
+}
+
+impl Lease {
+    pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace) -> Arc<Self> {
+        Arc::new(Lease { holds: Mutex::default(), alarm, birthplace })
+    }
+
+    /// A counted ref, and whether the hold is a new one.
+    pub fn take(self: &Arc<Self>, id: ObjectId) -> (Ref, bool) {
+        let mut holds = self.holds.lock();
+        let entry = holds.counts.entry(id);
+        let is_new = matches!(entry, Entry::Vacant(_));
+        *entry.or_default() += 1;
+        (Ref { id, lease: self.clone(), counted: true }, is_new)
+    }
+
+    /// A ref that shares the hold on its object if there is one, and takes none.
+    pub fn share(self: &Arc<Self>, id: ObjectId) -> Ref {
+        let counted = self.birthplace.is_here() && self.holds.lock().counts.get_mut(&id).map(|n| *n += 1).is_some();
+        Ref { id, lease: self.clone(), counted }
+    }
+
+    /// Forgets the objects that have no refs left. Their release must be sent before any later hold.
+    pub fn releases(&self) -> Vec<ObjectId> {
+        let mut holds = self.holds.lock();
+        let mut dropped = mem::take(&mut holds.dropped);
+        dropped.retain(|id| holds.counts.get(id) == Some(&0) && holds.counts.remove(id).is_some());
+        dropped
+    }
+}
+
+impl Ref {
+    pub fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    pub(crate) fn is_of(&self, lease: &Arc<Lease>) -> bool {
+        Arc::ptr_eq(&self.lease, lease)
+    }
+}
+
+impl Clone for Ref {
+    fn clone(&self) -> Self {
+        self.lease.share(self.id)
+    }
+}
+
+impl Drop for Ref {
+    fn drop(&mut self) {
+        if !self.counted || !self.lease.birthplace.is_here() {
+            return;
+        }
+        let mut holds = self.lease.holds.lock();
+        let count = holds.counts.get_mut(&self.id).expect("a count above zero is never removed");
+        *count -= 1;
+        if *count == 0 {
+            holds.dropped.push(self.id);
+            if holds.dropped.len() == 1 {
+                self.lease.alarm.ring_within(CHORE_DELAY);
+            }
+        }
+    }
+}
+
+impl fmt::Debug for Ref {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Ref({:?})", self.id)
+    }
+}

@@ -1,0 +1,192 @@
+//! Numbers requests, matches answers to them, and remembers all that a new connection would have to be told again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, time::Instant};
+
+use bytes::Bytes;
+use upwell_protocol::session::{NodeReport, Op, Request};
+use upwell_protocol::wire::ClientFrame;
+use upwell_protocol::{BlobId, Body, Map, TaskId};
+
+use crate::{Delivery, Ending, outbox::Outbox};
+
+/// A driver that is this far ahead of the log waits for it.
+const WINDOW_REQUESTS: usize = 1 << 16;
+const WINDOW_BYTES: usize = 256 << 20;
+
+/// Stands for a question however often it is asked. It is the number under which it was asked first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket(u64);
+
+pub enum Answer {
+    Values(Vec<Delivery>),
+    Ready(Vec<u32>),
+    Cluster(Vec<NodeReport>),
+    /// `None` if the step stopped replaying before this submission, so that its proposal stands.
+    Identity(Option<TaskId>),
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    /// Only a driver that can find its shard again has any use for what it has sent.
+    keeps_requests: bool,
+    last_number: u64,
+    last_confirm: u64,
+    saved: u64,
+    /// The last logged request that is known to be saved.
+    saved_logged: u64,
+    unsaved: VecDeque<Unsaved>,
+    unsaved_bytes: usize,
+    /// By the number under which each was asked last.
+    questions: BTreeMap<u64, Question>,
+    answers: Map<Ticket, Answer>,
+}
+
+struct Unsaved {
+    number: u64,
+    frame: ClientFrame,
+    blob: Option<(BlobId, Bytes)>,
+    size_bytes: usize,
+}
+
+struct Question {
+    ticket: Ticket,
+    /// The step whose submission awaits its identity.
+    replay_of: Option<TaskId>,
+    repeat: Option<(Op, Instant)>,
+}
+
+impl Ledger {
+    pub fn new(keeps_requests: bool) -> Self {
+        Ledger { keeps_requests, ..Ledger::default() }
+    }
+
+    /// `blob` has the bytes of the blob that `op` names, in case they must be sent again.
+    pub fn send(
+        &mut self,
+        outbox: Option<&mut Outbox>,
+        within: Option<TaskId>,
+        confirm: bool,
+        op: Op,
+        blob: Option<(BlobId, Bytes)>,
+    ) -> u64 {
+        self.last_number += 1;
+        let number = self.last_number;
+        if confirm {
+            self.last_confirm = number;
+        }
+        let is_kept = self.keeps_requests && op.is_logged();
+        let size_bytes = inline_bytes(&op) + blob.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        let frame = ClientFrame::Request(Request { number, within, confirm, op });
+        if let Some(outbox) = outbox {
+            outbox.push(&frame);
+        }
+        if is_kept {
+            self.unsaved_bytes += size_bytes;
+            self.unsaved.push_back(Unsaved { number, frame, blob, size_bytes });
+        }
+        number
+    }
+
+    pub fn ask(&mut self, outbox: Option<&mut Outbox>, within: Option<TaskId>, op: Op) -> Ticket {
+        let repeat = self.keeps_requests.then(|| (op.clone(), Instant::now()));
+        let number = self.send(outbox, within, false, op, None);
+        self.questions.insert(number, Question { ticket: Ticket(number), replay_of: None, repeat });
+        Ticket(number)
+    }
+
+    pub fn expect_identity(&mut self, number: u64, step: TaskId) -> Ticket {
+        self.questions.insert(number, Question { ticket: Ticket(number), replay_of: Some(step), repeat: None });
+        Ticket(number)
+    }
+
+    /// An answer to an abandoned question is dropped, and with it any loans.
+    pub fn answer(&mut self, number: u64, answer: Answer) {
+        if let Some(question) = self.questions.remove(&number) {
+            self.answers.insert(question.ticket, answer);
+        }
+    }
+
+    /// The request `number` was the last that its step replayed. Returns that step.
+    pub fn end_replay(&mut self, number: u64) -> Option<TaskId> {
+        let step = self.questions.get(&number)?.replay_of?;
+        let later = self.questions.extract_if(number + 1.., |_, question| question.replay_of == Some(step));
+        self.answers.extend(later.map(|(_, question)| (question.ticket, Answer::Identity(None))));
+        Some(step)
+    }
+
+    pub fn is_answered(&self, ticket: Ticket) -> bool {
+        self.answers.contains_key(&ticket)
+    }
+
+    pub fn take_answer(&mut self, ticket: Ticket) -> Option<Answer> {
+        self.answers.remove(&ticket)
+    }
+
+    /// Returns the question's number if the node should be told. An identity is still heard, as it may end a replay.
+    pub fn abandon(&mut self, ticket: Ticket) -> Option<u64> {
+        self.answers.remove(&ticket);
+        let is_it = |_: &u64, question: &mut Question| question.ticket == ticket && question.replay_of.is_none();
+        self.questions.extract_if(ticket.0.., is_it).next().map(|(number, _)| number)
+    }
+
+    pub fn handle_saved(&mut self, number: u64) {
+        self.saved = self.saved.max(number);
+        while let Some(request) = self.unsaved.pop_front_if(|request| request.number <= number) {
+            self.saved_logged = request.number;
+            self.unsaved_bytes -= request.size_bytes;
+        }
+    }
+
+    pub fn is_saved(&self, number: u64) -> bool {
+        number <= self.saved
+    }
+
+    pub fn last_unsaved(&self) -> Option<u64> {
+        self.unsaved.back().map(|request| request.number)
+    }
+
+    /// Whether a confirmation that covers this request has been asked for.
+    pub fn will_be_confirmed(&self, number: u64) -> bool {
+        number <= self.last_confirm
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.unsaved.len() < WINDOW_REQUESTS && self.unsaved_bytes < WINDOW_BYTES
+    }
+
+    pub fn awaits_anything(&self) -> bool {
+        self.saved < self.last_confirm || !self.questions.is_empty()
+    }
+
+    /// Tells a node that has `applied` this many requests all that it has missed.
+    pub fn resume(&mut self, applied: u64, outbox: &mut Outbox) -> Result<(), Ending> {
+        if applied < self.saved_logged {
+            return Err(Ending::LeaseExpired);
+        }
+        for request in self.unsaved.iter().filter(|request| request.number > applied) {
+            if let Some((blob, bytes)) = &request.blob {
+                outbox.push_blob(*blob, bytes.clone());
+            }
+            outbox.push(&request.frame);
+        }
+        self.send(Some(outbox), None, true, Op::Flush, None);
+        for question in mem::take(&mut self.questions).into_values() {
+            let (mut op, asked_at) = question.repeat.clone().expect("a ledger that resumes keeps its questions");
+            if let Op::Wait { timeout: Some(timeout), .. } = &mut op {
+                *timeout = timeout.saturating_sub(asked_at.elapsed());
+            }
+            let number = self.send(Some(outbox), None, false, op, None);
+            self.questions.insert(number, question);
+        }
+        Ok(())
+    }
+}
+
+fn inline_bytes(op: &Op) -> usize {
+    match op {
+        Op::Submit { spec, .. } => spec.args.len(),
+        Op::Put { value, .. } if let Body::Inline(bytes) = &value.body => bytes.len(),
+        _ => 0,
+    }
+}

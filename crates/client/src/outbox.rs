@@ -1,0 +1,64 @@
+//! What has been said but not yet written to the socket.
+
+use std::collections::VecDeque;
+use std::{io, mem};
+
+use bytes::Bytes;
+use upwell_link::frame::{self, CHUNK_BYTES};
+use upwell_protocol::BlobId;
+use upwell_protocol::wire::{Chunk, ClientFrame};
+
+#[derive(Default)]
+pub struct Outbox {
+    /// Being written, and done up to `written`.
+    current: Vec<u8>,
+    written: usize,
+    /// Each blob, after the frames that precede it. Chunks are cut as they are needed, so as not to copy it all.
+    blobs: VecDeque<(Vec<u8>, Chunk)>,
+    /// The frames after the last blob.
+    tail: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, frame: &ClientFrame) {
+        frame::encode_into(frame, &mut self.tail);
+    }
+
+    pub fn push_blob(&mut self, blob: BlobId, bytes: Bytes) {
+        let whole = Chunk { blob, size_bytes: bytes.len() as u64, offset: 0, bytes };
+        self.blobs.push_back((mem::take(&mut self.tail), whole));
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let queued: usize = self.blobs.iter().map(|(before, rest)| before.len() + rest.bytes.len()).sum();
+        self.current.len() - self.written + queued + self.tail.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.written == self.current.len() && self.blobs.is_empty() && self.tail.is_empty()
+    }
+
+    /// Calls `write` once. The outbox must not be empty.
+    pub fn write_to(&mut self, sink: &mut impl io::Write) -> io::Result<usize> {
+        if self.written == self.current.len() {
+            self.refill();
+        }
+        let count = sink.write(&self.current[self.written..])?;
+        self.written += count;
+        Ok(count)
+    }
+
+    fn refill(&mut self) {
+        self.current.clear();
+        self.written = 0;
+        let Some((before, rest)) = self.blobs.front_mut() else { return mem::swap(&mut self.current, &mut self.tail) };
+        self.current.append(before);
+        let bytes = rest.bytes.split_to(rest.bytes.len().min(CHUNK_BYTES));
+        let chunk = Chunk { bytes, ..*rest };
+        rest.offset += chunk.bytes.len() as u64;
+        frame::encode_into(&ClientFrame::Chunk(chunk), &mut self.current);
+        if rest.bytes.is_empty() {
+            self.blobs.pop_front();
+        }
+    }
+}

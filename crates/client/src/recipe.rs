@@ -1,0 +1,79 @@
+use upwell_protocol::{CallerId, Digest, Kind, ObjectId, Spec, TaskId, codec};
+
+use crate::{Ref, digest::Hash};
+
+/// All of a submission but its arguments. It keeps its code or its actor alive.
+#[derive(Clone, Debug)]
+pub struct Recipe {
+    label: String,
+    kind: Kind,
+    /// The code of a task or an actor, or the actor that is called.
+    pub(crate) target: Option<Ref>,
+    returns: u32,
+    deterministic: bool,
+    digest: Digest,
+}
+
+impl Recipe {
+    /// A task or an actor. Each process puts code under an ID of its own, so `fingerprint` stands for it in digests.
+    pub fn with_code(label: String, kind: Kind, code: Ref, fingerprint: &[u8], returns: u32, declared: bool) -> Self {
+        let recipe = Self::new(label, kind, Some(code), returns, declared);
+        Recipe { digest: Hash::from(recipe.digest).then_bytes(fingerprint).into(), ..recipe }
+    }
+
+    pub fn call(label: String, actor: Ref, returns: u32, declared: bool) -> Self {
+        Self::new(label, Kind::Call(actor.id()), Some(actor), returns, declared)
+    }
+
+    pub fn kill(actor: Ref, restart: bool) -> Self {
+        Self::new("kill".into(), Kind::Kill { actor: actor.id(), restart }, Some(actor), 1, false)
+    }
+
+    pub(crate) fn lookup(key: String) -> Self {
+        Self::new("lookup".into(), Kind::Lookup(key), None, 1, false)
+    }
+
+    fn new(label: String, kind: Kind, target: Option<Ref>, returns: u32, deterministic: bool) -> Self {
+        // A demand is left out: a step that is replayed elsewhere may well ask for its children to be near it there.
+        let meaning = match &kind {
+            Kind::Task(_) => codec::encode(&"task"),
+            Kind::Actor(_, options) => {
+                codec::encode(&("actor", options.name.as_ref().map(|name| &name.key), options.detached))
+            }
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) => codec::encode(&("other", &kind)),
+        };
+        let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
+        Recipe { label, kind, target, returns, deterministic, digest }
+    }
+
+    pub fn is_actor(&self) -> bool {
+        matches!(self.kind, Kind::Actor(..))
+    }
+
+    pub(crate) fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {
+        needs.iter().fold(Hash::from(self.digest).then(args), |hash, need| hash.then_bytes(&need.to_bytes())).into()
+    }
+
+    /// A spec with no arguments yet. A named actor needs its own claim, so that it starts only once that is settled.
+    pub(crate) fn spec(&self, id: TaskId, driver: CallerId, needs: &[ObjectId]) -> Spec {
+        let has_code = matches!(self.kind, Kind::Task(_) | Kind::Actor(..));
+        let code = self.target.as_ref().filter(|_| has_code).map(Ref::id);
+        let claim = (self.is_actor() && self.returns == 1).then(|| id.result(0));
+        Spec {
+            id,
+            driver,
+            kind: self.kind.clone(),
+            label: self.label.clone(),
+            args: bytes::Bytes::new(),
+            needs: code.into_iter().chain(needs.iter().copied()).chain(claim).collect(),
+            refs: Vec::new(),
+            returns: self.returns,
+            deterministic: self.deterministic,
+        }
+    }
+
+    /// The results, and then the actor if it makes one.
+    pub(crate) fn creates(&self, id: TaskId) -> impl Iterator<Item = ObjectId> {
+        (0..self.returns).map(move |index| id.result(index)).chain(self.is_actor().then(|| id.actor()))
+    }
+}

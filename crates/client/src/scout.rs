@@ -1,0 +1,201 @@
+//! Finds the node for a driver. Each node is asked on a thread of its own, so a frozen one holds nothing up.
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use upwell_link::{Address, tls::Tls};
+use upwell_protocol::wire::Hello;
+use upwell_protocol::{CallerId, Peer, Set, ShardId, View};
+
+use crate::connection::Connection;
+use crate::{Error, Host, Report, alarm::Alarm, status, survey};
+
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a new driver waits for a cluster that answers to have a node that is ready.
+pub const READY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a preferred node may keep a new driver from one that is ready.
+const PREFERENCE_GRACE: Duration = Duration::from_millis(200);
+const ROUND: Duration = Duration::from_millis(100);
+const NODES_PER_ROUND: usize = 4;
+const NODES_PER_PROBE: usize = 2;
+
+type Answer = (SocketAddr, Result<Report, upwell_link::Error>);
+
+pub struct Scout {
+    tls: Tls,
+    alarm: Arc<Alarm>,
+    /// Every address that has been listed or has been a member's, in the order in which to ask them.
+    endpoints: VecDeque<SocketAddr>,
+    asking: Set<SocketAddr>,
+    channel: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
+    /// The newest that any node has shown.
+    view: View,
+    /// The primary to which the driver was last attached.
+    attached: Option<Peer>,
+    answered_at: Instant,
+}
+
+impl Scout {
+    /// Attaches a new driver to a ready node: one on this machine if there is any, and else the first listed.
+    pub fn join(host: &impl Host, address: &Address, alarm: &Arc<Alarm>) -> Result<(Self, Connection), Error> {
+        let unreachable = |cause| match cause {
+            cause @ upwell_link::Error::Io(_) => Error::Unreachable { address: address.to_string(), cause },
+            cause => cause.into(),
+        };
+        let (mut endpoints, key) = host.block(|| Ok((address.resolve()?, address.key()?))).map_err(unreachable)?;
+        endpoints.sort_by_cached_key(|endpoint| !is_on_this_machine(*endpoint));
+        let tls = Tls::new(&key);
+        let deadline = Instant::now() + READY_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some((endpoint, report, view)) = host.block(|| choose(&endpoints, &tls)).map_err(unreachable)? {
+                let mut scout = Scout {
+                    tls: tls.clone(),
+                    alarm: alarm.clone(),
+                    endpoints: endpoints.iter().copied().collect(),
+                    asking: Set::default(),
+                    channel: mpsc::channel(),
+                    view,
+                    attached: None,
+                    answered_at: Instant::now(),
+                };
+                scout.learn_members();
+                if let Some(connection) = host.block(|| scout.attach_nearby(endpoint, &report)) {
+                    return Ok((scout, connection));
+                }
+            }
+            host.block(|| thread::sleep(ROUND));
+            host.check_interrupt()?;
+        }
+        Err(Error::NotReady { address: address.to_string() })
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn answered_at(&self) -> Instant {
+        self.answered_at
+    }
+
+    /// Asks a few nodes for their view, without waiting.
+    pub fn probe(&mut self) {
+        self.ask_next(NODES_PER_PROBE);
+    }
+
+    /// Whether any answer so far shows that the cluster has taken the shard from the node that the driver is at.
+    pub fn has_moved(&mut self, shard: ShardId) -> bool {
+        while self.hear(Duration::ZERO).is_some() {}
+        self.view.primary(shard) != self.attached
+    }
+
+    /// One round of looking for the shard's primary.
+    pub fn rejoin(&mut self, caller: CallerId) -> Option<Connection> {
+        let end = Instant::now() + ROUND;
+        let mut asked = None;
+        self.ask_next(NODES_PER_ROUND);
+        loop {
+            let primary = self.view.primary(caller.shard);
+            if let Some(primary) = primary.filter(|primary| asked.replace(*primary) != Some(*primary)) {
+                self.ask(primary.address);
+            }
+            let (endpoint, Ok(report)) = self.hear(end.saturating_duration_since(Instant::now()))? else { continue };
+            let primary = self.view.primary(caller.shard).filter(|primary| primary.node == report.status.node);
+            if primary.is_some()
+                && let Some(connection) = self.attach(endpoint, &report, Some(caller))
+            {
+                self.attached = primary;
+                return Some(connection);
+            }
+        }
+    }
+
+    /// A member on this machine is better than a listed node on another, since it shares its memory.
+    fn attach_nearby(&mut self, endpoint: SocketAddr, report: &Report) -> Option<Connection> {
+        let working = self.view.members.keys().filter_map(|node| self.view.working(*node));
+        let nearby = working.map(|info| info.peer.address).take_while(|_| !is_on_this_machine(endpoint));
+        let nearby = nearby.filter(|address| is_on_this_machine(*address)).take(1).find_map(|address| {
+            let report = status(address, &self.tls, PREFERENCE_GRACE).ok().filter(|report| report.status.ready)?;
+            self.attach(address, &report, None)
+        });
+        let connection = nearby.or_else(|| self.attach(endpoint, report, None))?;
+        self.attached = self.view.primary(connection.welcome.caller.shard);
+        Some(connection)
+    }
+
+    fn attach(&self, endpoint: SocketAddr, report: &Report, resume: Option<CallerId>) -> Option<Connection> {
+        let hello = Hello::Driver { resume };
+        Connection::local(&report.socket, &hello, None, &self.alarm)
+            .or_else(|_| Connection::remote(endpoint, &self.tls, &hello))
+            .ok()
+    }
+
+    fn ask_next(&mut self, count: usize) {
+        for _ in 0..count.min(self.endpoints.len()) {
+            self.ask(self.endpoints[0]);
+            self.endpoints.rotate_left(1);
+        }
+    }
+
+    fn ask(&mut self, endpoint: SocketAddr) {
+        let (answers, tls) = (self.channel.0.clone(), self.tls.clone());
+        let ask = move || answers.send((endpoint, status(endpoint, &tls, STATUS_TIMEOUT))).is_ok();
+        if !self.asking.contains(&endpoint) && thread::Builder::new().spawn(ask).is_ok() {
+            self.asking.insert(endpoint);
+        }
+    }
+
+    fn hear(&mut self, timeout: Duration) -> Option<Answer> {
+        let (endpoint, mut answer) = self.channel.1.recv_timeout(timeout).ok()?;
+        self.asking.remove(&endpoint);
+        if let Ok(report) = &mut answer {
+            self.answered_at = Instant::now();
+            if let Some(view) = report.status.view.take().filter(|view| view.version > self.view.version) {
+                self.view = view;
+                self.learn_members();
+            }
+        }
+        Some((endpoint, answer))
+    }
+
+    fn learn_members(&mut self) {
+        let mut known: Set<SocketAddr> = self.endpoints.iter().copied().collect();
+        let members = self.view.members.values().map(|member| member.info.peer.address);
+        self.endpoints.extend(members.filter(|address| known.insert(*address)));
+    }
+}
+
+/// The earliest of `endpoints` that is ready, `None` if some answer but none is ready, and else why none answers.
+fn choose(endpoints: &[SocketAddr], tls: &Tls) -> Result<Option<(SocketAddr, Report, View)>, upwell_link::Error> {
+    let answers = survey(endpoints.iter().copied(), tls, STATUS_TIMEOUT);
+    let rank = |endpoint| endpoints.iter().position(|listed| *listed == endpoint);
+    let mut unheard = endpoints.to_vec();
+    let mut deadline = Instant::now() + 2 * STATUS_TIMEOUT;
+    let mut best = Err(upwell_link::Error::Io(std::io::ErrorKind::TimedOut.into()));
+    while let Ok((endpoint, answer)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+        unheard.retain(|listed| *listed != endpoint);
+        best = match (best, answer) {
+            (Ok(Some((ours, report, view))), _) if rank(ours) < rank(endpoint) => Ok(Some((ours, report, view))),
+            (_, Ok(report))
+                if report.status.ready
+                    && let Some(view) = report.status.view.clone() =>
+            {
+                deadline = deadline.min(Instant::now() + PREFERENCE_GRACE);
+                Ok(Some((endpoint, report, view)))
+            }
+            (Err(_), Ok(_)) => Ok(None),
+            (Err(earlier), Err(error)) if !earlier.is_mismatch() => Err(error),
+            (best, _) => best,
+        };
+        if matches!(&best, Ok(Some((chosen, ..))) if unheard.iter().all(|other| rank(*other) > rank(*chosen))) {
+            break;
+        }
+    }
+    best
+}
+
+fn is_on_this_machine(endpoint: SocketAddr) -> bool {
+    UdpSocket::bind((endpoint.ip(), 0)).is_ok()
+}

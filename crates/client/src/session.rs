@@ -1,0 +1,286 @@
+//! What drivers and workers can both ask for.
+
+use std::sync::{Arc, atomic::AtomicU64};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use upwell_link::Address;
+use upwell_protocol::session::{NodeReport, Notice, Op};
+use upwell_protocol::wire::ClientFrame;
+use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, Spec};
+
+use crate::author::{Author, Made, Purpose};
+use crate::connection::breach;
+use crate::context::{Context, Contexts};
+use crate::dial::{self, Dialled};
+use crate::exchange::Exchange;
+use crate::ledger::Answer;
+use crate::payload::ARGS_ELSEWHERE;
+use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
+use crate::{alarm::Bell, fork::Birthplace, keeper, lease::Lease, state::State, waiters::Want};
+
+/// Long enough for a whole cluster to be restarted.
+pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A larger get is made in parts, so that no answer is too large for a frame.
+const OBJECTS_PER_GET: usize = 8192;
+/// How long after its timeout a wait is given up without the node's answer.
+const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Each request is made for the calling thread's step, or else for the actor's running step, or else on the lease.
+/// Objects are passed by ID, and the caller keeps its refs to them until the call returns.
+pub struct Session {
+    pub(crate) author: Author,
+    lease: Arc<Lease>,
+}
+
+impl Session {
+    /// From then on the driver follows its shard, until no node at all has answered for `reconnect_timeout`.
+    pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) -> Result<Self, Error> {
+        Self::new(dial::driver(host, address, reconnect_timeout)?)
+    }
+
+    pub(crate) fn new(Dialled { role, connection, roaming, saves, alarm }: Dialled) -> Result<Self, Error> {
+        let (birthplace, caller) = (Birthplace::here(), connection.welcome.caller);
+        let lease = Lease::new(alarm.clone(), birthplace);
+        let state = Mutex::new(State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?));
+        let exchange = Arc::new(Exchange { state, alarm, birthplace });
+        keeper::spawn(exchange.clone(), roaming)?;
+        let author = Author { exchange, contexts: Contexts::new(), caller, role, saves, positions: AtomicU64::new(1) };
+        Ok(Session { author, lease })
+    }
+
+    pub fn caller(&self) -> CallerId {
+        self.author.caller
+    }
+
+    /// The node that the process is attached to, or was last.
+    pub fn node(&self) -> Result<NodeId, Error> {
+        Ok(self.author.exchange.lock()?.node)
+    }
+
+    pub fn id_of(&self, object: &Ref) -> Result<ObjectId, Error> {
+        if object.is_of(&self.lease) { Ok(object.id()) } else { Err(Error::ForeignRef(object.id())) }
+    }
+
+    /// Returns refs to the results, and then to the actor if this makes one.
+    pub fn submit(
+        &self,
+        host: &impl Host,
+        recipe: &Recipe,
+        args: &Outgoing,
+        needs: &[ObjectId],
+    ) -> Result<Vec<Ref>, Error> {
+        recipe.target.as_ref().map(|target| self.id_of(target)).transpose()?;
+        let digest = self.author.digest(host, args);
+        let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
+        let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
+        let (args, refs) =
+            if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
+        let digest = recipe.digest(digest, needs);
+        let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, driver| {
+            let mut spec = Spec { args, refs, ..recipe.spec(id, driver, needs) };
+            spec.needs.extend(elsewhere.as_ref().map(Ref::id));
+            Op::Submit { spec, digest }
+        })?;
+        let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
+        self.author.settle(host, &made).map(|()| refs)
+    }
+
+    pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
+        self.put_as(host, Purpose::Shown, payload, self.author.digest(host, payload))
+    }
+
+    /// Puts on the lease, and does not wait, since whatever uses the code comes later in the log.
+    pub fn put_code(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
+        self.put_as(host, Purpose::Code, payload, Digest::default())
+    }
+
+    fn put_as(&self, host: &impl Host, purpose: Purpose, payload: &Outgoing, digest: Digest) -> Result<Ref, Error> {
+        let mut blobs = Vec::new();
+        let value = self.author.stage(host, payload, || digest, &mut blobs)?;
+        let made = self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest })?;
+        let object = self.own(&made, made.id.result(0));
+        self.author.settle(host, &made).map(|()| object)
+    }
+
+    /// Whoever made an object holds it already.
+    fn own(&self, made: &Made, id: ObjectId) -> Ref {
+        if made.step.is_some() { self.lease.share(id) } else { self.lease.take(id).0 }
+    }
+
+    /// Until the matching [`Session::end_batch`], this thread's submissions and puts do not wait for their save.
+    pub fn begin_batch(&self) {
+        let context = self.author.contexts.get();
+        self.author.contexts.set(Context { open_batches: context.open_batches + 1, ..context });
+    }
+
+    pub fn end_batch(&self, host: &impl Host) -> Result<(), Error> {
+        let Context { step, open_batches, owed } = self.author.contexts.get();
+        self.author.contexts.set(Context { step, open_batches: open_batches.saturating_sub(1), owed: None });
+        match owed {
+            Some((number, last)) => self.author.await_save(host, number, last),
+            None => self.author.exchange.lock().map(|mut state| state.write()),
+        }
+    }
+
+    /// `None` if the time runs out.
+    pub fn get(
+        &self,
+        host: &impl Host,
+        objects: &[ObjectId],
+        timeout: Option<Duration>,
+    ) -> Result<Option<Vec<Outcome>>, Error> {
+        if timeout.is_some() {
+            let mut distinct = objects.to_vec();
+            distinct.sort_unstable();
+            distinct.dedup();
+            if self.wait(host, &distinct, distinct.len(), timeout)?.len() < distinct.len() {
+                return Ok(None);
+            }
+        }
+        let mut outcomes = Vec::with_capacity(objects.len());
+        for part in objects.chunks(OBJECTS_PER_GET) {
+            for delivery in self.fetch(host, part)? {
+                outcomes.push(self.open(delivery)?);
+            }
+        }
+        Ok(Some(outcomes))
+    }
+
+    fn fetch(&self, host: &impl Host, objects: &[ObjectId]) -> Result<Vec<Delivery>, Error> {
+        match self.ask(host, Op::Get(objects.to_vec()), None)? {
+            Some(Answer::Values(deliveries)) if deliveries.len() == objects.len() => Ok(deliveries),
+            _ => Err(breach("gave a get the wrong answer").into()),
+        }
+    }
+
+    /// The indices of at most `count` objects that are ready, in ascending order.
+    pub fn wait(
+        &self,
+        host: &impl Host,
+        objects: &[ObjectId],
+        count: usize,
+        timeout: Option<Duration>,
+    ) -> Result<Vec<u32>, Error> {
+        let op = Op::Wait { objects: objects.to_vec(), count: count.min(objects.len()) as u32, timeout };
+        match self.ask(host, op, timeout)? {
+            Some(Answer::Ready(indices)) => Ok(indices),
+            None => Ok(Vec::new()),
+            Some(_) => Err(breach("gave a wait the wrong answer").into()),
+        }
+    }
+
+    pub fn describe(&self, host: &impl Host) -> Result<Vec<NodeReport>, Error> {
+        match self.ask(host, Op::Describe, None)? {
+            Some(Answer::Cluster(nodes)) => Ok(nodes),
+            _ => Err(breach("did not describe the cluster").into()),
+        }
+    }
+
+    fn ask(&self, host: &impl Host, op: Op, timeout: Option<Duration>) -> Result<Option<Answer>, Error> {
+        let mut state = self.author.exchange.open()?;
+        let step = self.author.step(&state).map(|step| step.id);
+        let ticket = state.ask(step, op);
+        drop(state);
+        // A step's timeout is a choice in its history, so only the node may call it.
+        let timeout = timeout.filter(|_| step.is_none());
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_add(TIMEOUT_GRACE)));
+        self.author.exchange.answer(host, ticket, deadline)
+    }
+
+    /// A named actor, and its name's handle.
+    pub fn lookup(&self, host: &impl Host, key: String) -> Result<Result<(Ref, Bytes), Failure>, Error> {
+        let result = self.submit(host, &Recipe::lookup(key), &Outgoing::default(), &[])?;
+        let bytes = match self.fetch(host, &[result[0].id()])?.remove(0).body {
+            Ok(bytes) => bytes,
+            Err(failure) => return Ok(Err(failure)),
+        };
+        let actor = ObjectId::from_bytes(*bytes.first_chunk().ok_or(Error::BadPayload)?);
+        Ok(Ok((self.hold(actor)?, bytes.slice(ObjectId::BYTES..))))
+    }
+
+    /// Takes a value apart. Outside a step its refs are held on the lease, so the value must still be held itself.
+    pub fn open(&self, Delivery { body, refs }: Delivery) -> Result<Outcome, Error> {
+        match body {
+            Ok(bytes) if refs.is_empty() => Incoming::parse(bytes, Vec::new()).map(Ok),
+            Ok(bytes) => Incoming::parse(bytes, self.hold_all(&refs, false)?).map(Ok),
+            Err(failure) => Ok(Err(failure)),
+        }
+    }
+
+    /// Takes a hold on an object whose ID came from outside the engine.
+    pub fn hold(&self, object: ObjectId) -> Result<Ref, Error> {
+        Ok(self.hold_all(&[object], true)?.remove(0))
+    }
+
+    fn hold_all(&self, objects: &[ObjectId], from_outside: bool) -> Result<Vec<Ref>, Error> {
+        let mut state = self.author.exchange.open()?;
+        let step = self.author.step(&state).map(|step| step.id);
+        let mut unheld = Vec::new();
+        let take = |id: &ObjectId| {
+            let (object, is_new) =
+                if step.is_some() { (self.lease.share(*id), from_outside) } else { self.lease.take(*id) };
+            unheld.extend(is_new.then_some(*id));
+            object
+        };
+        let refs = objects.iter().map(take).collect();
+        if !unheld.is_empty() {
+            state.send(step, false, Op::Hold(unheld), Vec::new());
+            state.write_soon();
+        }
+        Ok(refs)
+    }
+
+    /// A ref to an object that something else keeps alive for now. It shares any hold that the lease has.
+    pub fn adopt(&self, object: ObjectId) -> Ref {
+        self.lease.share(object)
+    }
+
+    /// Makes an ID safe to write down: once this returns, the object is saved, and is kept for the retention period.
+    pub fn pin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {
+        let mut state = self.author.exchange.open()?;
+        let step = self.author.step(&state).map(|step| step.id);
+        let number = state.send(step, self.author.saves, Op::Pin(object), Vec::new());
+        state.write();
+        drop(state);
+        if self.author.saves { self.author.await_save(host, number, object.task) } else { Ok(()) }
+    }
+
+    pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
+        let mut state = self.author.exchange.open()?;
+        state.send(None, false, Op::Notify { driver, notice }, Vec::new());
+        state.write();
+        Ok(())
+    }
+
+    /// Waits for notices. Those that came before the session ended are returned before the error.
+    pub fn next_notices(&self, host: &impl Host) -> Result<Vec<Notice>, Error> {
+        Ok(self.author.exchange.wait(host, Want::Notice, None)?.notices.drain(..).collect())
+    }
+
+    /// Gives what is pending a little time to be saved, and says goodbye. Blocked calls fail.
+    pub fn close(&self) {
+        let exchange = &self.author.exchange;
+        let Ok(mut state) = exchange.open() else { return };
+        let deadline = Some(Instant::now() + CLOSE_TIMEOUT);
+        state.queue_chores();
+        let unsaved = state.ledger.last_unsaved().filter(|_| state.connection.is_some());
+        unsaved.inspect(|number| state.ask_confirmation(None, *number));
+        drop(state);
+        if let Ok(mut state) = exchange.wait(&Plain, Want::Saved(unsaved.unwrap_or(0)), deadline) {
+            // The last prints may have come since anyone looked.
+            state.read();
+            state.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Goodbye));
+        }
+        drop(exchange.wait(&Plain, Want::Written, deadline));
+        exchange.state.lock().end(Ending::Closed);
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,327 @@
+//! All that the threads of a session share, under one lock. Nothing here blocks, or calls the host.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use std::{sync::Arc, thread::ThreadId};
+
+use bytes::Bytes;
+use upwell_protocol::session::{Notice, Op, Reply};
+use upwell_protocol::wire::ClientFrame;
+use upwell_protocol::{BlobId, Map, NodeId, TaskId};
+
+use crate::alarm::{Alarm, Bell};
+use crate::connection::{Connection, Heard, breach};
+use crate::ledger::{Answer, Ledger, Ticket};
+use crate::waiters::{Waiters, Want};
+use crate::work::{Order, Work};
+use crate::{Delivery, Ending, lease::Lease, memory::Memory};
+
+/// Submissions closer together than this are a burst.
+const BURST_GAP: Duration = Duration::from_micros(50);
+/// This many of a burst are written one by one. The rest share writes, within the next two limits.
+const BURST_START: u32 = 8;
+const COALESCE_DELAY: Duration = Duration::from_micros(200);
+const COALESCE_BYTES: usize = 32 << 10;
+/// A sender waits while more than this is unwritten.
+const BACKLOG_BYTES: usize = 4 << 20;
+/// The oldest notices are dropped if nobody collects them.
+const NOTICE_LIMIT: usize = 1 << 16;
+/// How often the keeper looks in on a driver that is busy.
+pub const KEEPER_TICK: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Worker,
+    /// A driver that ends with its node.
+    BoundDriver,
+    /// A driver that follows its shard from node to node.
+    RoamingDriver,
+}
+
+/// A blob that is ready to be named in a request.
+pub struct Staged {
+    pub id: BlobId,
+    /// The shared memory that it has been written to.
+    pub placed_in: Option<Arc<Memory>>,
+    /// Present if it was not placed, or may have to be sent to another node.
+    pub bytes: Option<Bytes>,
+}
+
+pub struct State {
+    pub role: Role,
+    pub node: NodeId,
+    /// `None` after the ending, and while a driver looks for its shard.
+    pub connection: Option<Connection>,
+    pub ending: Option<Ending>,
+    pub ledger: Ledger,
+    pub work: Work,
+    pub waiters: Waiters,
+    pub notices: VecDeque<Notice>,
+    /// Each blob for which room has been asked, and the answer once there is one.
+    pub allocations: Map<BlobId, Option<Option<u64>>>,
+    /// Counts the times that the node has answered anything.
+    pub signs_of_life: u64,
+    /// Some thread has used the session since the keeper last looked.
+    pub is_busy: bool,
+    /// When the last submission was made, and how many came just before it.
+    burst: (Instant, u32),
+    lease: Arc<Lease>,
+    alarm: Arc<Alarm>,
+}
+
+impl State {
+    pub fn new(role: Role, connection: Connection, lease: Arc<Lease>, alarm: Arc<Alarm>, bell: Bell) -> Self {
+        let mut state = State {
+            role,
+            node: connection.welcome.node,
+            connection: Some(connection),
+            ending: None,
+            ledger: Ledger::new(role == Role::RoamingDriver),
+            work: Work::default(),
+            waiters: Waiters::new(bell),
+            notices: VecDeque::new(),
+            allocations: Map::default(),
+            signs_of_life: 0,
+            is_busy: false,
+            burst: (Instant::now(), 0),
+            lease,
+            alarm,
+        };
+        // More may have come along with the welcome.
+        state.read();
+        state
+    }
+
+    /// Queues a request, after the blobs that it names, and returns its number.
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, blobs: Vec<Staged>) -> u64 {
+        self.begin_write();
+        let mut kept = None;
+        for Staged { id, placed_in, bytes } in blobs {
+            if let Some(Connection { outbox, memory, .. }) = &mut self.connection {
+                if placed_in.zip(memory.as_ref()).is_some_and(|(theirs, ours)| Arc::ptr_eq(&theirs, ours)) {
+                    outbox.push(&ClientFrame::Written(id));
+                } else {
+                    outbox.push_blob(id, bytes.clone().expect("only a driver changes nodes, and it keeps the bytes"));
+                }
+            }
+            kept = bytes.map(|bytes| (id, bytes));
+        }
+        self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), within, confirm, op, kept)
+    }
+
+    pub fn ask(&mut self, within: Option<TaskId>, op: Op) -> Ticket {
+        self.begin_write();
+        self.ledger.ask(self.connection.as_mut().map(|it| &mut it.outbox), within, op)
+    }
+
+    /// Asks for room in the node's shared memory, if this process has it.
+    pub fn allocate(&mut self, blob: BlobId, size_bytes: u64) -> Option<Arc<Memory>> {
+        self.queue_chores();
+        let connection = self.connection.as_mut()?;
+        let memory = connection.memory.clone()?;
+        connection.outbox.push(&ClientFrame::Allocate { blob, size_bytes });
+        self.allocations.insert(blob, None);
+        Some(memory)
+    }
+
+    /// Sees to it that a confirmation of this request will come.
+    pub fn ask_confirmation(&mut self, within: Option<TaskId>, number: u64) {
+        if !self.ledger.will_be_confirmed(number) {
+            self.send(within, true, Op::Flush, Vec::new());
+        }
+    }
+
+    /// Chores ride at the front of a write, where the confirmation of any request in it covers them too.
+    fn begin_write(&mut self) {
+        self.note_use();
+        if self.connection.as_ref().is_some_and(|connection| connection.outbox.is_empty()) {
+            self.queue_chores();
+        }
+    }
+
+    /// Queues the releases and the returned loans that destructors have left.
+    pub fn queue_chores(&mut self) {
+        let mut outbox = self.connection.as_mut().map(|Connection { outbox, memory, .. }| {
+            let returns = memory.iter().flat_map(|memory| memory.returns());
+            returns.for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
+            outbox
+        });
+        let releases = self.lease.releases();
+        if !releases.is_empty() {
+            self.ledger.send(outbox.take(), None, false, Op::Release(releases), None);
+        }
+    }
+
+    pub fn note_use(&mut self) {
+        if !self.is_busy && self.role != Role::Worker {
+            self.is_busy = true;
+            self.alarm.ring_within(KEEPER_TICK);
+        }
+    }
+
+    /// Writes now, unless this is the middle of a burst.
+    pub fn write_soon(&mut self) {
+        let (now, (last, count)) = (Instant::now(), self.burst);
+        let count = if now - last < BURST_GAP { count.saturating_add(1) } else { 0 };
+        if count < BURST_START || self.unwritten_bytes() >= COALESCE_BYTES {
+            self.write();
+            // The write's own time is no gap, or a slow socket would keep every burst from being seen as one.
+            self.burst = (Instant::now(), count);
+        } else {
+            self.alarm.ring_within(COALESCE_DELAY);
+            self.burst = (now, count);
+        }
+    }
+
+    /// Writes what the socket will take, and leaves the rest to the keeper.
+    pub fn write(&mut self) {
+        self.try_write();
+        if self.connection.as_ref().is_some_and(Connection::has_unwritten) {
+            self.alarm.ring_within(COALESCE_DELAY);
+        }
+    }
+
+    pub fn try_write(&mut self) {
+        let Some(connection) = self.connection.as_mut().filter(|it| it.has_unwritten()) else { return };
+        if let Err(error) = connection.write() {
+            return self.disconnect(&error.to_string());
+        }
+        let senders = self.waiters.iter().filter(|waiter| matches!(waiter.want, Want::Room | Want::Written));
+        senders.filter(|it| self.is_met(it.want, it.thread.id())).for_each(|waiter| self.waiters.wake(waiter));
+    }
+
+    /// Reads what the socket has, and wakes the threads that it is for.
+    pub fn read(&mut self) {
+        let Some(connection) = &mut self.connection else { return };
+        let outcome = connection.read();
+        match self.hear_all().and(outcome) {
+            Ok(()) => self.wake_satisfied(),
+            Err(error) => self.disconnect(&error.to_string()),
+        }
+    }
+
+    fn hear_all(&mut self) -> Result<(), upwell_link::Error> {
+        let mut is_alive = true;
+        while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
+            // A node that has been cut off may well go on printing.
+            is_alive = !matches!(heard, Heard::Reply(Reply::Notice(_), _));
+            self.signs_of_life += u64::from(is_alive);
+            match heard {
+                Heard::Reply(reply, deliveries) => self.handle(reply, deliveries)?,
+                Heard::Allocated(blob, offset) => _ = self.allocations.entry(blob).and_modify(|it| *it = Some(offset)),
+            }
+        }
+        // A read with nothing to hear in it is the middle of a long transfer.
+        self.signs_of_life += u64::from(is_alive);
+        Ok(())
+    }
+
+    fn handle(&mut self, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), upwell_link::Error> {
+        match reply {
+            Reply::Welcome { .. } | Reply::Redirect(_) => return Err(breach("no longer serves this session")),
+            Reply::Saved(number) => self.ledger.handle_saved(number),
+            Reply::Identity { number, id, replaying } => {
+                if !replaying && let Some(step) = self.ledger.end_replay(number) {
+                    self.work.end_replay(step);
+                }
+                self.ledger.answer(number, Answer::Identity(Some(id)));
+            }
+            Reply::Values { number, .. } => self.ledger.answer(number, Answer::Values(deliveries)),
+            Reply::Ready { number, indices } => self.ledger.answer(number, Answer::Ready(indices)),
+            Reply::Cluster { number, nodes } => self.ledger.answer(number, Answer::Cluster(nodes)),
+            Reply::Notice(notice) => {
+                if self.notices.len() == NOTICE_LIMIT {
+                    self.notices.pop_front();
+                }
+                self.notices.push_back(notice);
+            }
+            Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
+            Reply::Restore { spec, .. } => self.work.push(Order::Restore(spec, deliveries.remove(0))),
+            Reply::Checkpoint => self.work.push(Order::Checkpoint),
+        }
+        Ok(())
+    }
+
+    pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {
+        match want {
+            Want::Answer(ticket) => self.ledger.is_answered(ticket),
+            Want::Saved(number) => self.ledger.is_saved(number),
+            Want::Allocation(blob) => self.allocations.get(&blob) != Some(&None),
+            Want::Room => self.has_room(),
+            Want::Written => !self.connection.as_ref().is_some_and(Connection::has_unwritten),
+            Want::Order => self.work.queued() > 0 && self.work.serves(thread),
+            Want::Notice => !self.notices.is_empty(),
+            Want::Nothing => false,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.ledger.has_room() && self.unwritten_bytes() < BACKLOG_BYTES
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        self.connection.as_ref().map_or(0, |connection| connection.outbox.size_bytes())
+    }
+
+    /// Idle threads leave the socket to busy ones, whose answers then need no hand-off. No task comes to a worker
+    /// while one of its steps is running, and a step that blocks reads for itself.
+    pub fn may_lead(&self, want: Want, thread: ThreadId) -> bool {
+        match want {
+            Want::Order => self.work.is_idle() && self.work.serves(thread),
+            Want::Notice => false,
+            _ => true,
+        }
+    }
+
+    /// Finds the socket a reader, if it has none and anyone is waiting.
+    pub fn hand_over(&self) {
+        if !self.waiters.has_leader()
+            && let Some(heir) = self.waiters.iter().find(|waiter| self.may_lead(waiter.want, waiter.thread.id()))
+        {
+            self.waiters.wake(heir);
+        }
+    }
+
+    fn wake_satisfied(&self) {
+        // A leader that wants an order is awake already, and takes the first.
+        let mut orders = usize::from(self.waiters.leader_wants(Want::Order))..self.work.queued();
+        for waiter in self.waiters.iter().filter(|waiter| self.is_met(waiter.want, waiter.thread.id())) {
+            if waiter.want != Want::Order || orders.next().is_some() {
+                self.waiters.wake(waiter);
+            }
+        }
+    }
+
+    pub fn disconnect(&mut self, reason: &str) {
+        if self.role != Role::RoamingDriver {
+            return self.end(Ending::NodeGone(reason.to_owned()));
+        }
+        self.connection = None;
+        self.allocations.clear();
+        self.wake_everyone();
+    }
+
+    pub fn reconnect(&mut self, mut connection: Connection) {
+        if self.ending.is_some() {
+            return;
+        }
+        if let Err(ending) = self.ledger.resume(connection.welcome.applied, &mut connection.outbox) {
+            return self.end(ending);
+        }
+        self.node = connection.welcome.node;
+        self.connection = Some(connection);
+        self.read();
+        self.wake_everyone();
+    }
+
+    pub fn end(&mut self, ending: Ending) {
+        self.ending.get_or_insert(ending);
+        self.connection = None;
+        self.wake_everyone();
+    }
+
+    fn wake_everyone(&self) {
+        self.waiters.iter().for_each(|waiter| self.waiters.wake(waiter));
+        self.alarm.ring_within(Duration::ZERO);
+    }
+}

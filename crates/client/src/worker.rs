@@ -1,0 +1,128 @@
+//! What only a worker does: take orders, and answer them.
+
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use upwell_protocol::session::{Finish, Op};
+use upwell_protocol::{Digest, Failure, Kind, Spec, codec};
+
+use crate::context::Context;
+use crate::payload::ARGS_ELSEWHERE;
+use crate::{Delivery, Error, Host, Order, Outgoing, Session, dial, digest::Hash, waiters::Want};
+
+/// How long an actor that has ended waits for its node to take note.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The worker's side of a [`Session`].
+#[derive(Clone, Copy)]
+pub struct Worker<'a>(pub &'a Session);
+
+/// What a step is handed, sorted back into what its caller gave to [`Session::submit`].
+#[derive(Debug)]
+pub struct Inputs {
+    /// `None` for a call.
+    pub code: Option<Delivery>,
+    pub args: Delivery,
+    pub values: Vec<Delivery>,
+}
+
+impl Inputs {
+    /// Takes the arguments out of `spec`.
+    pub fn sort(spec: &mut Spec, mut values: Vec<Delivery>) -> Result<Self, Error> {
+        let args = match mem::take(&mut spec.args) {
+            args if args == ARGS_ELSEWHERE => values.pop().ok_or(Error::BadPayload)?,
+            args => Delivery { body: Ok(args), refs: mem::take(&mut spec.refs) },
+        };
+        let has_code = !matches!(spec.kind, Kind::Call(_)) && !values.is_empty();
+        Ok(Inputs { code: has_code.then(|| values.remove(0)), args, values })
+    }
+}
+
+impl Worker<'_> {
+    /// A worker's session ends with its node.
+    pub fn connect(socket: &str) -> Result<Session, Error> {
+        Session::new(dial::worker(socket)?)
+    }
+
+    /// `None` if the time runs out. A run becomes the calling thread's step. After finishing it, the thread must come
+    /// back here at least once, since idle threads do not take over the socket until it does.
+    pub fn next_order(self, host: &impl Host, timeout: Option<Duration>) -> Result<Option<Order>, Error> {
+        let author = &self.0.author;
+        let me = thread::current().id();
+        let mut state = author.exchange.open()?;
+        state.work.begin_idling();
+        // No other thread could take over from an actor's.
+        let timeout = timeout.filter(|_| !state.work.is_actor_thread(me));
+        drop(state);
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let waited = author.exchange.wait(host, Want::Order, deadline);
+        let mut state = waited.inspect_err(|_| author.exchange.state.lock().work.end_idling())?;
+        state.work.end_idling();
+        let order = state.work.take(me);
+        if let Some(Order::Run(run, _)) = &order {
+            author.contexts.set(Context { step: Some(run.spec.id), ..Context::default() });
+        }
+        Ok(order)
+    }
+
+    /// Ends the thread's step. An actor's step is compared, on a replay, by `digest_of` or else by its results.
+    pub fn finish(
+        self,
+        host: &impl Host,
+        results: &[Result<Outgoing, Failure>],
+        checkpoint: Option<&Outgoing>,
+        digest_of: Option<&Outgoing>,
+    ) -> Result<(), Error> {
+        let author = &self.0.author;
+        let own = author.contexts.get().step.ok_or(Error::NoStep)?;
+        let step = author.exchange.open()?.work.acting_for(Some(own)).ok_or(Error::NoStep)?;
+        let digests_results = !step.is_task && digest_of.is_none();
+
+        let mut hash = digest_of.filter(|_| !step.is_task).map(|it| author.digest(host, it)).unwrap_or_default().into();
+        let (mut values, mut blobs) = (Vec::with_capacity(results.len()), Vec::new());
+        for result in results {
+            let digest_now = || match result {
+                Ok(payload) => author.digest(host, payload),
+                Err(failure) => Hash::default().then_bytes(&codec::encode(failure)).into(),
+            };
+            let digest = digests_results.then(digest_now);
+            hash = digest.map_or(hash, |digest| Hash::then(hash, digest));
+            match result {
+                _ if step.finished => {}
+                Ok(payload) => {
+                    values.push(author.stage(host, payload, || digest.unwrap_or_else(digest_now), &mut blobs)?)
+                }
+                Err(failure) => values.push(failure.clone().into()),
+            }
+        }
+        let checkpoint = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
+
+        let mut state = author.exchange.open()?;
+        let finish = Finish { results: values, digest: hash.into(), checkpoint };
+        state.send(Some(own), false, Op::Finish(finish), blobs);
+        state.work.finish(own);
+        state.write();
+        author.contexts.set(Context::default());
+        Ok(())
+    }
+
+    /// Answers [`Order::Checkpoint`].
+    pub fn checkpoint(self, host: &impl Host, checkpoint: Option<&Outgoing>) -> Result<(), Error> {
+        let (author, mut blobs) = (&self.0.author, Vec::new());
+        let value = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
+        let mut state = author.exchange.open()?;
+        state.send(None, false, Op::Checkpoint(value), blobs);
+        state.write();
+        Ok(())
+    }
+
+    /// Ends the actor for good, and waits for the node to hang up, so that it does not take what follows for a crash.
+    pub fn exit(self, host: &impl Host, reason: String) {
+        let author = &self.0.author;
+        let Ok(mut state) = author.exchange.open() else { return };
+        let step = author.step(&state).map(|step| step.id);
+        state.send(step, false, Op::Exit { reason }, Vec::new());
+        drop(state);
+        drop(author.exchange.wait(host, Want::Nothing, Some(Instant::now() + EXIT_TIMEOUT)));
+    }
+}

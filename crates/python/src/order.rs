@@ -1,0 +1,146 @@
+//! What a worker is told to do.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::types::{PyBytes, PyString};
+use pyo3::{IntoPyObjectExt, intern, prelude::*};
+use upwell_client::{Delivery, Inputs, Order, Session};
+use upwell_protocol::{Kind, Spec, session};
+
+use crate::text::{Amounts, amounts_of, caller_to_hex};
+use crate::{host::OrRaise, payload, refs::id_bytes};
+
+pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> PyResult<Bound<'py, PyAny>> {
+    match order {
+        Order::Run(mut run, values) => {
+            let Inputs { code, args, values } = Inputs::sort(&mut run.spec, values).or_raise()?;
+            Run { client: client.clone(), run, code, unopened: Mutex::new(Some((args, values))) }.into_bound_py_any(py)
+        }
+        Order::Restore(spec, checkpoint) => {
+            Restore { client: client.clone(), spec, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
+        }
+        Order::Checkpoint => Checkpoint.into_bound_py_any(py),
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Run {
+    client: Arc<Session>,
+    run: session::Run,
+    code: Option<Delivery>,
+    unopened: Mutex<Option<(Delivery, Vec<Delivery>)>>,
+}
+
+type Opened<'a, 'py> = (&'a str, u32, Bound<'py, PyAny>, Vec<Bound<'py, PyAny>>);
+
+#[pymethods]
+impl Run {
+    #[getter]
+    fn kind<'py>(&self, py: Python<'py>) -> &Bound<'py, PyString> {
+        match self.run.spec.kind {
+            Kind::Actor(..) => intern!(py, "constructor"),
+            Kind::Call(_) => intern!(py, "call"),
+            _ => intern!(py, "task"),
+        }
+    }
+
+    #[getter]
+    fn id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        id_bytes(py, self.run.spec.id.result(0))
+    }
+
+    #[getter]
+    fn actor_id<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyBytes>> {
+        match self.run.spec.kind {
+            Kind::Actor(..) => Some(id_bytes(py, self.run.spec.id.actor())),
+            Kind::Call(actor) => Some(id_bytes(py, actor)),
+            _ => None,
+        }
+    }
+
+    #[getter]
+    fn driver(&self) -> String {
+        caller_to_hex(self.run.spec.driver)
+    }
+
+    #[getter]
+    fn resources(&self) -> Amounts {
+        demanded(&self.run.spec)
+    }
+
+    #[getter]
+    fn finished(&self) -> bool {
+        self.run.finished
+    }
+
+    #[getter]
+    fn replaying(&self) -> bool {
+        self.run.replaying
+    }
+
+    #[getter]
+    fn code_id<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        self.code.as_ref().map(|_| id_bytes(py, self.run.spec.needs[0])).ok_or_else(no_code)
+    }
+
+    fn code<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        open(py, &self.client, self.code.clone().ok_or_else(no_code)?)
+    }
+
+    fn open<'py>(&self, py: Python<'py>) -> PyResult<Opened<'_, 'py>> {
+        let (args, values) = self.unopened.lock().take().ok_or_else(opened_already)?;
+        let values = values.into_iter().map(|value| open(py, &self.client, value)).collect::<PyResult<_>>()?;
+        Ok((&self.run.spec.label, self.run.spec.returns, open(py, &self.client, args)?, values))
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Restore {
+    client: Arc<Session>,
+    spec: Spec,
+    unopened: Mutex<Option<Delivery>>,
+}
+
+#[pymethods]
+impl Restore {
+    #[getter]
+    fn actor_id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        id_bytes(py, self.spec.id.actor())
+    }
+
+    #[getter]
+    fn driver(&self) -> String {
+        caller_to_hex(self.spec.driver)
+    }
+
+    #[getter]
+    fn resources(&self) -> Amounts {
+        demanded(&self.spec)
+    }
+
+    fn open<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let checkpoint = self.unopened.lock().take().ok_or_else(opened_already)?;
+        open(py, &self.client, checkpoint)
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Checkpoint;
+
+fn open<'py>(py: Python<'py>, client: &Session, delivery: Delivery) -> PyResult<Bound<'py, PyAny>> {
+    payload::to_python(py, client.open(delivery).or_raise()?)
+}
+
+fn demanded(spec: &Spec) -> Amounts {
+    spec.demand().map(|demand| amounts_of(&demand.resources)).unwrap_or_default()
+}
+
+fn no_code() -> PyErr {
+    PyRuntimeError::new_err("a call has no code of its own")
+}
+
+fn opened_already() -> PyErr {
+    PyRuntimeError::new_err("an order can be opened only once")
+}

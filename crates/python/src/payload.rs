@@ -1,0 +1,133 @@
+//! Payloads, from Python's objects and back to them.
+
+use std::ffi::c_int;
+
+use bytes::Bytes;
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::types::{PyBytes, PyList};
+use pyo3::{IntoPyObjectExt, ffi, prelude::*};
+use upwell_client::{Incoming, Outcome, Outgoing, Session};
+use upwell_protocol::{self as protocol, INLINE_LIMIT_BYTES};
+
+use crate::refs::{ObjectRef, Refs};
+
+/// Keeps alive, and in place, all that an [`Outgoing`] points to.
+pub enum Source<'py> {
+    Plain(Bound<'py, PyBytes>),
+    Full { tag: u8, stream: Vec<Piece<'py>>, buffers: Vec<Piece<'py>>, refs: Refs<'py> },
+}
+
+pub enum Piece<'py> {
+    Bytes(Bound<'py, PyBytes>),
+    Buffer(PyUntypedBuffer),
+}
+
+impl<'py> Source<'py> {
+    /// Without a session, the refs are left out.
+    pub fn new(client: Option<&Session>, payload: &Bound<'py, PyAny>) -> PyResult<Self> {
+        if let Ok(bytes) = payload.cast::<PyBytes>() {
+            return Ok(Source::Plain(bytes.clone()));
+        }
+        let (tag, stream, buffers, refs): (u8, Bound<PyList>, Bound<PyList>, Bound<PyList>) = payload.extract()?;
+        let pieces = |list: Bound<'py, PyList>| list.iter().map(Piece::new).collect::<PyResult<_>>();
+        let refs = client.map(|client| Refs::new(client, refs.iter().map(Ok))).transpose()?.unwrap_or_default();
+        Ok(Source::Full { tag, stream: pieces(stream)?, buffers: pieces(buffers)?, refs })
+    }
+
+    pub fn outgoing(&self) -> Outgoing<'_> {
+        match self {
+            Source::Plain(bytes) => Outgoing::plain(bytes.as_bytes()),
+            Source::Full { tag, stream, buffers, refs } => Outgoing {
+                tag: *tag,
+                stream: stream.iter().map(Piece::bytes).collect(),
+                buffers: buffers.iter().map(Piece::bytes).collect(),
+                refs: refs.ids.clone(),
+            },
+        }
+    }
+}
+
+impl<'py> Piece<'py> {
+    fn new(object: Bound<'py, PyAny>) -> PyResult<Self> {
+        if let Ok(bytes) = object.cast::<PyBytes>() {
+            return Ok(Piece::Bytes(bytes.clone()));
+        }
+        let buffer = PyUntypedBuffer::get(&object)?;
+        if !buffer.is_c_contiguous() && !buffer.is_fortran_contiguous() {
+            return Err(PyValueError::new_err("a payload's buffers must be contiguous"));
+        }
+        Ok(Piece::Buffer(buffer))
+    }
+
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Piece::Bytes(bytes) => bytes.as_bytes(),
+            Piece::Buffer(buffer) if buffer.len_bytes() == 0 => &[],
+            // SAFETY: the buffer is contiguous, and its exporter keeps it in place until it is released. The bytes are
+            // only copied and hashed, so a user's thread that writes to them meanwhile spoils nothing but that value.
+            Piece::Buffer(buffer) => unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) },
+        }
+    }
+}
+
+pub fn to_python(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAny>> {
+    let Incoming { tag, stream, buffers, refs } = match outcome {
+        Ok(incoming) => incoming,
+        Err(failure) => return Failure(failure).into_bound_py_any(py),
+    };
+    let is_small = stream.len() <= INLINE_LIMIT_BYTES;
+    let stream = if is_small { PyBytes::new(py, &stream).into_any() } else { View(stream).into_bound_py_any(py)? };
+    if is_small && tag == 0 && buffers.is_empty() && refs.is_empty() {
+        return Ok(stream);
+    }
+    let buffers = PyList::new(py, buffers.into_iter().map(View))?;
+    (tag, stream, buffers, PyList::new(py, refs.into_iter().map(ObjectRef))?).into_bound_py_any(py)
+}
+
+/// Read-only bytes, often in shared memory, which stay on loan for as long as any array is made of them.
+#[pyclass(frozen, module = "upwell._native")]
+struct View(Bytes);
+
+#[pymethods]
+impl View {
+    unsafe fn __getbuffer__(this: Bound<Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let bytes = &this.get().0;
+        let (start, length, read_only) = (bytes.as_ptr().cast_mut().cast(), bytes.len() as isize, 1);
+        // SAFETY: Python supplies `view`. It takes a reference to `this`, whose bytes never move or change, and it
+        // refuses a request to write.
+        match unsafe { ffi::PyBuffer_FillInfo(view, this.as_ptr(), start, length, read_only, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(this.py())),
+        }
+    }
+
+    fn __len__(&self) -> usize {
+        self.0.len()
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Failure(pub protocol::Failure);
+
+#[pymethods]
+impl Failure {
+    #[getter]
+    fn kind(&self) -> String {
+        format!("{:?}", self.0).chars().take_while(char::is_ascii_alphanumeric).collect()
+    }
+
+    #[getter]
+    fn message(&self) -> String {
+        self.0.to_string()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{:?}", self.0)
+    }
+}
+
+#[pyfunction]
+pub fn digest<'py>(payload: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
+    Ok(PyBytes::new(payload.py(), &Source::new(None, payload)?.outgoing().digest().0))
+}

@@ -1,0 +1,69 @@
+//! `Recipe`.
+
+#![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
+
+use pyo3::prelude::*;
+use upwell_protocol::{ActorOptions, Demand, Kind, Name, Placement};
+
+use crate::refs::ObjectRef;
+use crate::text::{Amounts, parse_id, resources_from};
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Recipe(pub upwell_client::Recipe);
+
+#[derive(FromPyObject)]
+enum Strategy {
+    Node(String, bool),
+    Spread(#[allow(dead_code, reason = "the only strategy that is a string is SPREAD")] String),
+}
+
+#[pymethods]
+impl Recipe {
+    #[staticmethod]
+    fn task(
+        label: String,
+        code: &ObjectRef,
+        fingerprint: &[u8],
+        resources: Amounts,
+        placement: Option<Strategy>,
+        max_retries: i64,
+        deterministic: bool,
+        returns: u32,
+    ) -> PyResult<Self> {
+        let kind = Kind::Task(demand(resources, placement, max_retries)?);
+        Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
+    }
+
+    #[staticmethod]
+    fn actor(
+        label: String,
+        code: &ObjectRef,
+        fingerprint: &[u8],
+        resources: Amounts,
+        placement: Option<Strategy>,
+        max_retries: i64,
+        deterministic: bool,
+        name: Option<(String, Vec<u8>)>,
+        detached: bool,
+    ) -> PyResult<Self> {
+        let returns = u32::from(name.is_some());
+        let name = name.map(|(key, handle)| Name { key, handle: handle.into() });
+        let kind = Kind::Actor(demand(resources, placement, max_retries)?, Box::new(ActorOptions { name, detached }));
+        Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
+    }
+
+    #[staticmethod]
+    fn call(label: String, actor: &ObjectRef, deterministic: bool, returns: u32) -> Self {
+        Recipe(upwell_client::Recipe::call(label, actor.0.clone(), returns, deterministic))
+    }
+}
+
+fn demand(resources: Amounts, strategy: Option<Strategy>, max_retries: i64) -> PyResult<Demand> {
+    let placement = match strategy {
+        None => Placement::Anywhere,
+        Some(Strategy::Spread(_)) => Placement::Spread,
+        Some(Strategy::Node(node, soft)) => Placement::Node { node: parse_id(&node)?, soft },
+    };
+    let max_retries = u32::try_from(max_retries).unwrap_or(u32::MAX);
+    Ok(Demand { resources: resources_from(resources), placement, max_retries })
+}

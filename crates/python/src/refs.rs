@@ -1,0 +1,106 @@
+//! `ObjectRef`.
+
+use std::hash::{Hash, Hasher};
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyType};
+use upwell_client::{Ref, Session};
+use upwell_protocol::ObjectId;
+
+use crate::host::OrRaise;
+use crate::{session, text::parse_id};
+
+#[pyclass(frozen, eq, hash, generic, weakref, module = "upwell")]
+pub struct ObjectRef(pub Ref);
+
+impl PartialEq for ObjectRef {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.id() == other.0.id()
+    }
+}
+
+impl Hash for ObjectRef {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.id().hash(hasher);
+    }
+}
+
+#[pymethods]
+impl ObjectRef {
+    #[getter]
+    fn _id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        id_bytes(py, self.0.id())
+    }
+
+    fn hex(&self, py: Python) -> PyResult<String> {
+        Ok(self.write_down(py)?.to_string())
+    }
+
+    fn binary<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        Ok(id_bytes(py, self.write_down(py)?))
+    }
+
+    #[staticmethod]
+    fn from_hex(py: Python, text: &str) -> PyResult<Self> {
+        let id = parse_id(text)?;
+        session::current(py)?.get().client.hold(id).map(ObjectRef).or_raise()
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (String,))> {
+        Ok((PyType::new::<Self>(py).getattr("from_hex")?, (self.hex(py)?,)))
+    }
+
+    fn __copy__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __deepcopy__(this: Py<Self>, _memo: &Bound<PyAny>) -> Py<Self> {
+        this
+    }
+
+    /// It has no side effect, so what it shows is not promised to be readable later.
+    fn __repr__(&self) -> String {
+        format!("ObjectRef({})", self.0.id())
+    }
+}
+
+impl ObjectRef {
+    fn write_down(&self, py: Python) -> PyResult<ObjectId> {
+        let session = session::current(py)?;
+        let session = session.get();
+        let id = session.client.id_of(&self.0).or_raise()?;
+        session.client.pin(&session.host(py), id).or_raise().map(|()| id)
+    }
+}
+
+#[pyfunction]
+pub fn adopt(py: Python, id: &[u8]) -> PyResult<ObjectRef> {
+    let id = id.try_into().map_err(|_| PyValueError::new_err(format!("an ID has {} bytes", ObjectId::BYTES)))?;
+    Ok(ObjectRef(session::current(py)?.get().client.adopt(ObjectId::from_bytes(id))))
+}
+
+pub fn id_bytes(py: Python<'_>, id: ObjectId) -> Bound<'_, PyBytes> {
+    PyBytes::new(py, &id.to_bytes())
+}
+
+/// Refs, kept alive for a call even if another thread empties the list that they came in, and their IDs.
+#[derive(Default)]
+pub struct Refs<'py> {
+    pub objects: Vec<Bound<'py, ObjectRef>>,
+    pub ids: Vec<ObjectId>,
+}
+
+impl<'py> Refs<'py> {
+    pub fn new(client: &Session, items: impl Iterator<Item = PyResult<Bound<'py, PyAny>>>) -> PyResult<Self> {
+        let mut refs = Refs::default();
+        for item in items {
+            let object = item?.cast_into::<ObjectRef>().map_err(|error| {
+                PyTypeError::new_err(format!("expected only ObjectRefs, but got {}", error.into_inner().get_type()))
+            })?;
+            refs.ids.push(client.id_of(&object.get().0).or_raise()?);
+            refs.objects.push(object);
+        }
+        Ok(refs)
+    }
+}

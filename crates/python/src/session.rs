@@ -1,0 +1,218 @@
+//! `Session`.
+
+use std::{env, sync::Arc};
+
+use parking_lot::Mutex;
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::types::{PyBytes, PyDict, PyList};
+use pyo3::{IntoPyObjectExt, prelude::*};
+use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
+use upwell_protocol::Set;
+use upwell_protocol::session::NodeReport;
+
+use crate::host::{Interpreter, OrRaise};
+use crate::payload::{self, Failure, Source};
+use crate::refs::{ObjectRef, Refs};
+use crate::text::{self, NoticeParts, amounts_of, timeout_from};
+use crate::{order, recipe::Recipe};
+
+/// How many seconds a driver goes on looking while no node answers.
+const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
+
+static CURRENT: Mutex<Option<Py<Session>>> = Mutex::new(None);
+
+/// The process's open session.
+pub fn current(py: Python) -> PyResult<Py<Session>> {
+    let session = CURRENT.lock().as_ref().map(|session| session.clone_ref(py));
+    session.ok_or_else(|| PyRuntimeError::new_err("this process is not connected to a cluster: call upwell.init()"))
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Session {
+    pub client: Arc<client::Session>,
+    need_thread: Option<Py<PyAny>>,
+}
+
+impl Session {
+    fn install(py: Python, client: client::Session, need_thread: Option<Py<PyAny>>) -> PyResult<Py<Self>> {
+        let session = Py::new(py, Session { client: Arc::new(client), need_thread })?;
+        // Dropped only once the lock is free, since dropping it can run any code.
+        let _earlier = CURRENT.lock().replace(session.clone_ref(py));
+        Ok(session)
+    }
+
+    pub fn host<'a>(&'a self, py: Python<'a>) -> Interpreter<'a> {
+        Interpreter { py, need_thread: self.need_thread.as_ref() }
+    }
+
+    fn source<'py>(&self, payload: &Bound<'py, PyAny>) -> PyResult<Source<'py>> {
+        Source::new(Some(&self.client), payload)
+    }
+}
+
+#[pymethods]
+impl Session {
+    #[staticmethod]
+    fn driver(py: Python, address: &str) -> PyResult<Py<Self>> {
+        let address = address.parse().map_err(Error::Link).or_raise()?;
+        let seconds = env::var(RECONNECT_VARIABLE).ok().map(|text| text.parse()).transpose();
+        let seconds = seconds.map_err(|_| PyValueError::new_err(format!("{RECONNECT_VARIABLE} must be a number")))?;
+        let timeout = timeout_from(seconds).unwrap_or(RECONNECT_TIMEOUT);
+        Self::install(py, client::Session::driver(&Interpreter::new(py), &address, timeout).or_raise()?, None)
+    }
+
+    #[staticmethod]
+    fn worker(py: Python, socket: &str, need_thread: Py<PyAny>) -> PyResult<Py<Self>> {
+        Self::install(py, py.detach(|| Worker::connect(socket)).or_raise()?, Some(need_thread))
+    }
+
+    #[getter]
+    fn node_id(&self) -> PyResult<String> {
+        Ok(self.client.node().or_raise()?.to_string())
+    }
+
+    #[getter]
+    fn caller_id(&self) -> String {
+        text::caller_to_hex(self.client.caller())
+    }
+
+    fn close(this: &Bound<Self>) {
+        let _closing = CURRENT.lock().take_if(|current| current.is(this));
+        let client = &this.get().client;
+        this.py().detach(|| client.close());
+    }
+
+    fn submit<'py>(
+        &self,
+        recipe: &Recipe,
+        args: &Bound<'py, PyAny>,
+        needs: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = args.py();
+        let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
+        let made = self.client.submit(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids);
+        let mut made = made.or_raise()?.into_iter().map(ObjectRef);
+        match made.len() {
+            _ if recipe.0.is_actor() => (made.next_back(), made.next()).into_bound_py_any(py),
+            0 | 1 => made.next().into_bound_py_any(py),
+            _ => PyList::new(py, made).map(Bound::into_any),
+        }
+    }
+
+    fn put(&self, py: Python, payload: &Bound<PyAny>) -> PyResult<ObjectRef> {
+        self.client.put(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
+    }
+
+    fn put_code(&self, py: Python, payload: &Bound<PyAny>) -> PyResult<ObjectRef> {
+        self.client.put_code(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
+    }
+
+    fn begin_batch(&self) {
+        self.client.begin_batch();
+    }
+
+    fn end_batch(&self, py: Python) -> PyResult<()> {
+        self.client.end_batch(&self.host(py)).or_raise()
+    }
+
+    fn get<'py>(&self, refs: &Bound<'py, PyList>, timeout_s: Option<f64>) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
+        let (py, refs) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
+        let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
+        outcomes.map(|all| all.into_iter().map(|outcome| payload::to_python(py, outcome)).collect()).transpose()
+    }
+
+    fn wait<'py>(
+        &self,
+        refs: &Bound<'py, PyList>,
+        count: usize,
+        timeout_s: Option<f64>,
+    ) -> PyResult<(Bound<'py, PyList>, Bound<'py, PyList>)> {
+        let (py, Refs { objects, ids }) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
+        if ids.iter().collect::<Set<_>>().len() < ids.len() {
+            return Err(PyValueError::new_err("Wait requires a list of unique object refs."));
+        }
+        let indices = self.client.wait(&self.host(py), &ids, count, timeout_from(timeout_s)).or_raise()?;
+        let mut indices = indices.into_iter().peekable();
+        let (ready, rest) = (PyList::empty(py), PyList::empty(py));
+        for (index, object) in (0..).zip(objects) {
+            (if indices.next_if_eq(&index).is_some() { &ready } else { &rest }).append(object)?;
+        }
+        Ok((ready, rest))
+    }
+
+    fn kill(&self, py: Python, actor: &ObjectRef, restart: bool) -> PyResult<ObjectRef> {
+        let recipe = client::Recipe::kill(actor.0.clone(), restart);
+        Ok(ObjectRef(self.client.submit(&self.host(py), &recipe, &Outgoing::default(), &[]).or_raise()?.remove(0)))
+    }
+
+    fn lookup<'py>(&self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyAny>> {
+        match self.client.lookup(&self.host(py), key).or_raise()? {
+            Ok((actor, handle)) => (ObjectRef(actor), PyBytes::new(py, &handle)).into_bound_py_any(py),
+            Err(failure) => Failure(failure).into_bound_py_any(py),
+        }
+    }
+
+    fn describe<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyDict>>> {
+        self.client.describe(&self.host(py)).or_raise()?.into_iter().map(|node| describe(py, node)).collect()
+    }
+
+    fn next_notices(&self, py: Python) -> PyResult<Option<Vec<NoticeParts>>> {
+        match self.client.next_notices(&self.host(py)) {
+            Err(Error::Ended(_)) => Ok(None),
+            notices => Ok(Some(notices.or_raise()?.into_iter().map(text::parts_of).collect())),
+        }
+    }
+
+    fn next_order<'py>(&self, py: Python<'py>, timeout_s: Option<f64>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let order = Worker(&self.client).next_order(&self.host(py), timeout_from(timeout_s)).or_raise()?;
+        order.map(|order| order::to_python(py, &self.client, order)).transpose()
+    }
+
+    fn finish(
+        &self,
+        results: &Bound<PyList>,
+        checkpoint: Option<&Bound<PyAny>>,
+        digest_of: Option<&Bound<PyAny>>,
+    ) -> PyResult<()> {
+        let sources = results.iter().map(|result| match result.cast::<Failure>() {
+            Ok(failure) => Ok(Err(failure.get().0.clone())),
+            Err(_) => self.source(&result).map(Ok),
+        });
+        let sources: Vec<_> = sources.collect::<PyResult<_>>()?;
+        let outgoing: Vec<_> =
+            sources.iter().map(|it| it.as_ref().map(Source::outgoing).map_err(Clone::clone)).collect();
+        let checkpoint = checkpoint.map(|payload| self.source(payload)).transpose()?;
+        let digest_of = digest_of.map(|payload| self.source(payload)).transpose()?;
+        let [checkpoint, digest_of] = [&checkpoint, &digest_of].map(|source| source.as_ref().map(Source::outgoing));
+        let host = self.host(results.py());
+        Worker(&self.client).finish(&host, &outgoing, checkpoint.as_ref(), digest_of.as_ref()).or_raise()
+    }
+
+    fn checkpoint(&self, py: Python, state: Option<&Bound<PyAny>>) -> PyResult<()> {
+        let state = state.map(|payload| self.source(payload)).transpose()?;
+        Worker(&self.client).checkpoint(&self.host(py), state.as_ref().map(Source::outgoing).as_ref()).or_raise()
+    }
+
+    fn exit(&self, py: Python, reason: String) {
+        Worker(&self.client).exit(&self.host(py), reason);
+        // SAFETY: it has no preconditions. Unlike `exit`, it runs no library's handlers under the other threads' feet.
+        unsafe { libc::_exit(0) }
+    }
+
+    fn notify(&self, driver: &str, stream: &str, source: String, text: String) -> PyResult<()> {
+        self.client.notify(text::caller_from_hex(driver)?, text::notice_from(stream, source, text)?).or_raise()
+    }
+}
+
+fn describe(py: Python<'_>, NodeReport { info, alive, free }: NodeReport) -> PyResult<Bound<'_, PyDict>> {
+    let node = PyDict::new(py);
+    node.set_item("id", info.peer.node.to_string())?;
+    node.set_item("alive", alive)?;
+    node.set_item("host", info.peer.address.ip().to_string())?;
+    node.set_item("port", info.peer.address.port())?;
+    node.set_item("machine", info.machine)?;
+    node.set_item("rack", info.rack)?;
+    node.set_item("resources", amounts_of(&info.resources))?;
+    node.set_item("free", amounts_of(&free))?;
+    Ok(node)
+}

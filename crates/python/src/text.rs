@@ -1,0 +1,65 @@
+//! How the protocol's small types are spelled in Python.
+
+use std::{collections::BTreeMap, str::FromStr, time::Duration};
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use upwell_protocol::session::Notice;
+use upwell_protocol::{BadId, CallerId, ObjectId, Resources, TaskId, UNIT};
+
+const CPU: &str = "CPU";
+/// A caller is spelled as the first half of the ID of anything that it names.
+const CALLER_DIGITS: usize = ObjectId::BYTES;
+
+pub type Amounts = BTreeMap<String, f64>;
+
+pub fn parse_id<T: FromStr<Err = BadId>>(text: &str) -> PyResult<T> {
+    text.parse().map_err(|error: BadId| PyValueError::new_err(error.to_string()))
+}
+
+pub fn caller_to_hex(caller: CallerId) -> String {
+    let mut digits = TaskId { caller, position: 0 }.result(0).to_string();
+    digits.truncate(CALLER_DIGITS);
+    digits
+}
+
+pub fn caller_from_hex(text: &str) -> PyResult<CallerId> {
+    Ok(parse_id::<ObjectId>(&format!("{text}{:0CALLER_DIGITS$}", 0))?.task.caller)
+}
+
+pub fn resources_from(amounts: Amounts) -> Resources {
+    // A demand too small to count still asks for something.
+    let units = |amount: f64| ((amount * UNIT as f64).round() as i64).max(1);
+    let wanted = amounts.into_iter().filter(|(_, amount)| *amount > 0.0);
+    let mut other: BTreeMap<_, _> = wanted.map(|(name, amount)| (name, units(amount))).collect();
+    Resources { cpu: other.remove(CPU).unwrap_or(0), other }
+}
+
+pub fn amounts_of(resources: &Resources) -> Amounts {
+    let all = resources.other.iter().map(|(name, units)| (name.as_str(), *units)).chain([(CPU, resources.cpu)]);
+    all.filter(|(_, units)| *units != 0).map(|(name, units)| (name.to_owned(), units as f64 / UNIT as f64)).collect()
+}
+
+/// A span too long to represent is no limit at all.
+pub fn timeout_from(seconds: Option<f64>) -> Option<Duration> {
+    Duration::try_from_secs_f64(seconds?.max(0.0)).ok()
+}
+
+pub fn notice_from(stream: &str, source: String, text: String) -> PyResult<Notice> {
+    match stream {
+        "stdout" => Ok(Notice::Stdout { source, text }),
+        "stderr" => Ok(Notice::Stderr { source, text }),
+        "warning" => Ok(Notice::Warning(text)),
+        _ => Err(PyValueError::new_err(format!("{stream:?} is not stdout, stderr or warning"))),
+    }
+}
+
+pub type NoticeParts = (&'static str, String, String);
+
+pub fn parts_of(notice: Notice) -> NoticeParts {
+    match notice {
+        Notice::Stdout { source, text } => ("stdout", source, text),
+        Notice::Stderr { source, text } => ("stderr", source, text),
+        Notice::Warning(text) => ("warning", String::new(), text),
+    }
+}
