@@ -21,7 +21,13 @@ _PROTOCOL = 5
 _REUSE_LIMIT_BYTES = 4096
 
 _dump = pickle.Pickler.dump
-_reduce_code = cloudpickle.Pickler.reducer_override
+_reduce_by_value = cloudpickle.Pickler.reducer_override
+
+
+def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
+    """cloudpickle 3.1.3 blanks the file's name, which would leave tracebacks without their files and lines."""
+    make, fields = cloudpickle.Pickler.dispatch_table[types.CodeType](code)
+    return make, tuple(code.co_filename if type(f) is str and f == "<dynamic-code>" else f for f in fields)
 
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -37,7 +43,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is ObjectRef:
             self.refs.append(obj)
             return adopt, (obj._id,)
-        return _reduce_code(self, obj)
+        if type(obj) is types.CodeType:
+            return _reduce_code(obj)
+        return _reduce_by_value(self, obj)
 
     def payload(self, value: Any, tag: int = VALUE_TAG) -> tuple[int, list[Any], list[Any], list[ObjectRef[Any]]]:
         """Uses this pickler up."""

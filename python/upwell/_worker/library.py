@@ -1,10 +1,7 @@
-"""The functions and classes that a worker has unpickled, and the surroundings that they expect."""
+"""The functions and classes that a worker has unpickled."""
 
 from __future__ import annotations
 
-import contextlib
-import os
-import sys
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._code import Parcel
@@ -12,6 +9,7 @@ from upwell._errors import exception_of, is_error
 from upwell._native import digest
 from upwell._process import Attachment, process
 from upwell._serialization import forwarded
+from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, Run, Session
@@ -32,16 +30,14 @@ class Library:
         self._by_id: dict[bytes, Loaded] = {}
         # Every process that submits a function puts its own copy.
         self._by_content: dict[bytes, Loaded] = {}
-        self._own_path = sys.path[:]
-        self._displaced_env: dict[str, str | None] = {}
-        self._token = ""
+        self._surroundings = Surroundings()
 
     def for_run(self, run: Run) -> Loaded:
         loaded = self._by_id.get(run.code_id)
         if loaded is None:
             loaded = self.load(run.code())
             _remember(self._by_id, run.code_id, loaded)
-        if loaded.attachment.program.token != self._token:
+        if loaded.attachment.program.token != self._surroundings.token:
             self._enter(loaded.attachment, loaded.path)
         return loaded
 
@@ -61,22 +57,8 @@ class Library:
         return loaded
 
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
-        """Makes this process look like the program's driver."""
-        program = attachment.program
-        if program.token == self._token:
-            sys.path[:] = dict.fromkeys([*sys.path, *path])
-            return
-        self._token, process.attachment = program.token, attachment
-        sys.path[:] = dict.fromkeys([*path, program.directory, *self._own_path])
-        with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
-            os.chdir(program.directory)
-        for name, value in self._displaced_env.items():
-            if value is None:
-                os.environ.pop(name, None)
-            else:
-                os.environ[name] = value
-        self._displaced_env = {name: os.environ.get(name) for name in program.env_vars}
-        os.environ.update(program.env_vars)
+        self._surroundings.enter(attachment.program, path)
+        process.attachment = attachment
 
 
 def _remember(cache: dict[bytes, Loaded], key: bytes, loaded: Loaded) -> None:

@@ -96,7 +96,7 @@ class Worker:
             checkpoint = actor.save()
         if self._output.unfinished:
             self._output.finish_lines()
-        thread.run = None
+        thread.run = thread.attachment = None
         self._session.finish(results, checkpoint, digest_of)
 
     def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
@@ -120,7 +120,6 @@ class Worker:
 
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> HostedActor:
         self._output.driver, self._output.owner = order.driver, loaded.target.__name__
-        thread.attachment = loaded.attachment
         process.actor = HostedActor(order, code, loaded)
         return process.actor
 
