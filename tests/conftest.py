@@ -1,0 +1,50 @@
+"""The clusters that tests run on."""
+
+import os
+import tempfile
+
+import pytest
+
+import upwell
+from support import CLUSTER_NODES, CPUS, LocalCluster
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _no_ambient_cluster():
+    os.environ.pop("UPWELL_ADDRESS", None)
+
+
+@pytest.fixture(scope="session")
+def shared_cluster():
+    """For tests that leave every node alive."""
+    with tempfile.TemporaryDirectory(prefix="upwell-test-") as directory:
+        cluster = LocalCluster(directory)
+        try:
+            cluster.up(CLUSTER_NODES, CPUS // 2)
+            yield cluster
+        finally:
+            cluster.down()
+
+
+@pytest.fixture(scope="module", params=["embedded", "cluster"])
+def engine(request):
+    """Runs a whole module twice, connected to each kind of cluster."""
+    if request.param == "embedded":
+        connection = upwell.init(num_cpus=CPUS)
+    else:
+        connection = upwell.init(request.getfixturevalue("shared_cluster").address)
+    with connection:
+        yield
+
+
+@pytest.fixture
+def on_cluster(shared_cluster):
+    with upwell.init(shared_cluster.address):
+        yield shared_cluster
+
+
+@pytest.fixture
+def disconnected():
+    """For tests that call init() themselves."""
+    yield
+    upwell.shutdown()

@@ -1,0 +1,99 @@
+"""What several test modules share. Workers import it too, so it does without pytest."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from pathlib import Path
+
+import upwell
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+CPUS = 4
+CLUSTER_NODES = 3
+PATIENCE_S = 60
+
+
+class LocalCluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.address = None
+
+    def command(self, verb, *flags):
+        command = [sys.executable, "-m", "upwell", verb, "--dir", self.directory, *map(str, flags)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S).stdout
+
+    def up(self, nodes, cpus):
+        self.address = json.loads(self.command("up", "--nodes", nodes, "--cpus", cpus, "--json"))["address"]
+
+    def down(self):
+        self.command("down")
+
+
+def until(condition):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.005)
+    return value
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def crash():
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def attempt(path):
+    """Counts its calls in a file, from 1, across processes."""
+    with open(path, "a") as tally:
+        tally.write(".")
+        return tally.tell()
+
+
+def on_node(node_id, soft=False):
+    return {"scheduling_strategy": NodeAffinitySchedulingStrategy(node_id, soft)}
+
+
+def script(source, *arguments):
+    return [sys.executable, "-c", textwrap.dedent(source), *map(str, arguments)]
+
+
+def run_script(source, *arguments, **options):
+    done = subprocess.run(script(source, *arguments), capture_output=True, text=True, timeout=PATIENCE_S, **options)
+    assert done.returncode == 0, done.stderr
+    return done
+
+
+@upwell.remote
+def echo(value):
+    return value
+
+
+@upwell.remote(num_cpus=0)
+def once_exists(path, value=None):
+    """A task that the test can hold back."""
+    until(path.exists)
+    return value
+
+
+@upwell.remote
+class Counter:
+    def __init__(self, count=0):
+        self.count = count
+
+    def add(self, amount=1):
+        self.count += amount
+        return self.count
+
+    def pid(self):
+        return os.getpid()

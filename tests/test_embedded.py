@@ -1,0 +1,153 @@
+"""The life of a script and of the cluster that it starts."""
+
+import os
+import signal
+import subprocess
+import threading
+
+import numpy
+import psutil
+import pytest
+
+import upwell
+from support import Counter, echo, is_running, once_exists, run_script, script, until
+from upwell import get, put, remote
+
+pytestmark = pytest.mark.usefixtures("disconnected")
+
+
+def test_importing_is_light():
+    run_script("import sys, upwell; assert 'numpy' not in sys.modules")
+
+
+def test_first_use_connects_and_definitions_outlive_a_shutdown():
+    for _ in range(2):
+        assert not upwell.is_initialized()
+        assert get(echo.remote(Counter.remote().add.remote())) == 1
+        assert upwell.is_initialized()
+        upwell.shutdown()
+
+
+def test_a_second_init_is_an_error_unless_ignored():
+    upwell.init(num_cpus=1, include_dashboard=False, local_mode=False, _system_config={}, redis_address=None)
+    with pytest.raises(RuntimeError, match="twice"):
+        upwell.init()
+    upwell.init(ignore_reinit_error=True)
+
+
+def test_after_a_shutdown_arrays_stay_readable_and_refs_are_refused():
+    ref = put(numpy.ones(1 << 20))
+    array = get(ref)
+    upwell.shutdown()
+    assert array.all()
+    with pytest.raises(ValueError):
+        get(ref)
+
+
+def test_resources_are_reported_held_and_given_back():
+    upwell.init(num_cpus=2, num_gpus=1, resources={"licence": 1})
+    total = {"CPU": 2, "GPU": 1, "licence": 1}
+    assert upwell.cluster_resources() == total
+    holder = Counter.options(num_gpus=0.5, resources={"licence": 1}).remote()
+    get(holder.add.remote())
+    until(lambda: upwell.available_resources() == {"CPU": 1, "GPU": 0.5})
+    waiting = echo.options(resources={"licence": 1}).remote("my turn")
+    assert upwell.wait([waiting], timeout=0.05) == ([], [waiting])
+    upwell.kill(holder)
+    assert get(waiting) == "my turn"
+    until(lambda: upwell.available_resources() == total)
+
+
+def test_workers_get_the_drivers_path_and_the_programs_environment(tmp_path, monkeypatch):
+    monkeypatch.delenv("OMP_NUM_THREADS", raising=False)
+    upwell.init(num_cpus=1, runtime_env={"env_vars": {"FLAVOUR": "salt"}, "working_dir": str(tmp_path)})
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib" / "only_here.py").write_text("ANSWER = 42")
+    monkeypatch.syspath_prepend(tmp_path / "lib")
+
+    @remote
+    def look():
+        return __import__("only_here").ANSWER, os.environ["FLAVOUR"], os.environ["OMP_NUM_THREADS"], os.getcwd()
+
+    assert get(remote(lambda: get(look.remote())).remote()) == (42, "salt", "1", str(tmp_path))
+
+
+def test_ctrl_c_interrupts_a_get_and_spares_the_cluster(tmp_path):
+    ref = once_exists.remote(tmp_path / "go", "done")
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.05, signal.pthread_kill, (threading.get_ident(), signal.SIGINT)).start()
+        get(ref)
+    (tmp_path / "go").touch()
+    assert get(ref) == "done"
+
+
+@pytest.mark.parametrize("ending", ["pass", "raise ValueError", "os._exit(0)", "os.kill(os.getpid(), 9)"])
+def test_the_cluster_ends_however_the_script_does(ending):
+    source = f"""
+        import os, upwell
+        actor = upwell.remote(type("Idle", (), {{}})).remote()
+        print(upwell.get(actor.__ray_ready__.remote()), flush=True)
+        input()
+        {ending}
+    """
+    with subprocess.Popen(script(source), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as driver:
+        assert driver.stdout.readline() == "True\n"
+        family = [child.pid for child in psutil.Process(driver.pid).children(recursive=True)]
+        driver.communicate("\n")
+    assert family
+    until(lambda: not any(map(is_running, family)))
+
+
+def test_a_forked_child_leaves_its_parents_cluster_alone():
+    run_script("""
+        import os, sys, upwell
+        ref = upwell.put(1)
+        if os.fork() == 0:
+            sys.exit(upwell.is_initialized())
+        assert os.wait()[1] == 0
+        assert upwell.get(ref) == 1
+    """)
+
+
+@pytest.mark.parametrize("shown", [True, False])
+def test_prints_reach_the_driver_in_whole_lines(shown):
+    done = run_script(f"""
+        import sys, upwell
+        upwell.init(log_to_driver={shown})
+
+        @upwell.remote
+        def chatty():
+            print("one", "line")
+            print("unfinished", end="", file=sys.stderr)
+
+        upwell.get(chatty.remote())
+    """)
+    assert (done.stdout.startswith("(chatty pid=") and done.stdout.endswith(") one line\n")) == shown
+    assert (") unfinished\n" in done.stderr) == shown
+
+
+def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
+    done = run_script("""
+        import threading, upwell
+
+        @upwell.remote
+        class Locked:
+            def __init__(self):
+                self.lock = threading.Lock()
+
+            def say(self, word):
+                print(word)
+
+        actor = Locked.remote()
+        upwell.get(actor.say.remote("before"))
+        upwell.kill(actor, no_restart=False)
+        upwell.get(actor.say.remote("after"))
+    """)
+    assert [line.split()[-1] for line in done.stdout.splitlines()] == ["before", "after"]
+    assert done.stderr.count("Locked cannot be checkpointed") == 1
+
+
+def test_work_that_no_node_can_fit_says_so(capsys):
+    upwell.init(num_cpus=1)
+    _waiting = echo.options(num_cpus=64).remote(1)
+    until(lambda: "echo" in capsys.readouterr().err)

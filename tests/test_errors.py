@@ -1,0 +1,112 @@
+import errno
+import os
+import pickle
+import sys
+import threading
+
+import pytest
+
+import upwell
+from support import attempt, echo
+from upwell import get, put, remote
+from upwell.exceptions import RayError, RayTaskError, WorkerCrashedError
+
+pytestmark = pytest.mark.usefixtures("engine")
+
+
+@remote
+def throw(make_error):
+    raise make_error()
+
+
+def test_an_error_is_both_the_users_class_and_a_task_error():
+    class Refusal(Exception):
+        def __init__(self, code):
+            super().__init__(code)
+            self.code = code
+
+    with pytest.raises(Refusal) as caught:
+        get(throw.remote(lambda: Refusal(7)))
+    assert isinstance(caught.value, RayTaskError)
+    assert type(caught.value.cause) is Refusal
+    assert (caught.value.code, caught.value.args) == (7, (7,))
+
+
+def test_an_error_keeps_its_built_in_fields_even_when_pickled_again():
+    with pytest.raises(FileNotFoundError) as caught:
+        get(remote(os.stat).remote("/no/such/file"))
+    for error in (caught.value, pickle.loads(pickle.dumps(caught.value))):
+        assert isinstance(error, RayTaskError)
+        assert (error.errno, error.filename) == (errno.ENOENT, "/no/such/file")
+
+
+def test_a_class_that_forbids_subclasses_gives_a_plain_task_error():
+    class Final(Exception):
+        def __init_subclass__(cls):
+            raise TypeError
+
+    with pytest.raises(RayTaskError) as caught:
+        get(throw.remote(Final))
+    assert not isinstance(caught.value, Final)
+    assert isinstance(caught.value.cause, Final)
+
+
+def test_an_error_that_does_not_survive_pickling_keeps_its_traceback():
+    class Demanding(Exception):
+        def __init__(self, first, second):
+            super().__init__("the message")
+
+    for make_error in (lambda: Exception("the message", threading.Lock()), lambda: Demanding(1, 2)):
+        with pytest.raises(RayTaskError, match="the message") as caught:
+            get(throw.remote(make_error))
+        assert type(caught.value.cause) is RayError
+
+
+def test_a_ref_inside_an_error_stays_readable():
+    with pytest.raises(ValueError, match="ValueError") as caught:
+        get(throw.remote(lambda: ValueError(put("evidence"))))
+    assert get(caught.value.args[0]) == "evidence"
+
+
+def test_a_dependent_task_inherits_the_failure_without_running(tmp_path):
+    dependent = remote(lambda path, _value: path.touch()).remote(tmp_path / "ran", throw.remote(KeyError))
+    with pytest.raises(KeyError):
+        get(echo.remote(dependent))
+    assert not (tmp_path / "ran").exists()
+
+
+def test_a_traceback_shows_the_users_frames_through_nested_tasks():
+    @remote
+    def inner():
+        return 1 / 0
+
+    @remote
+    def outer():
+        return get(inner.remote())
+
+    with pytest.raises(ZeroDivisionError) as caught:
+        get(outer.remote())
+    assert type(caught.value.cause) is ZeroDivisionError
+    assert "return 1 / 0" in str(caught.value)
+    assert "return get(inner.remote())" in str(caught.value)
+    assert os.path.dirname(upwell.__file__) not in str(caught.value)
+
+
+def test_an_exception_is_not_retried(tmp_path):
+    with pytest.raises(ZeroDivisionError):
+        get(remote(lambda path: attempt(path) / 0).remote(tmp_path / "attempts"))
+    assert (tmp_path / "attempts").read_text() == "."
+
+
+def test_a_returned_exception_is_a_value():
+    assert isinstance(get(echo.remote(ValueError())), ValueError)
+
+
+def test_an_unpicklable_result_fails_its_task():
+    with pytest.raises(TypeError, match="Could not serialize the result"):
+        get(remote(lambda: threading.Lock()).remote())
+
+
+def test_exiting_counts_as_a_crash():
+    with pytest.raises(WorkerCrashedError):
+        get(remote(max_retries=0)(lambda: sys.exit(0)).remote())

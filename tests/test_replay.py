@@ -1,0 +1,173 @@
+"""What comes back when a worker process dies."""
+
+import os
+import random
+import signal
+import threading
+
+import numpy
+import pytest
+
+import upwell
+from support import Counter, attempt, crash, echo, is_running, until
+from upwell import get, put, remote
+from upwell.exceptions import NondeterminismError
+
+pytestmark = pytest.mark.usefixtures("engine")
+
+
+def inside(actor, function, *args):
+    return get(actor.__ray_call__.remote(function, *args))
+
+
+def kill_process(actor, path):
+    """The ID leaves by a file, so that the call gives the same reply when it is replayed."""
+
+    def sign(_self, path):
+        path.write_text(str(os.getpid()))
+
+    inside(actor, sign, path)
+    pid = int(path.read_text())
+    os.kill(pid, signal.SIGKILL)
+    until(lambda: not is_running(pid))
+
+
+@pytest.mark.parametrize("options", [{}, {"deterministic": True}, {"checkpoint": "every_call"}], ids=str)
+def test_an_actor_comes_back_with_each_call_applied_once(tmp_path, options):
+    counter = Counter.options(**options).remote()
+    get(counter.add.remote_many([1] * 20))
+    with pytest.raises(TypeError):
+        get(counter.add.remote("text"))
+    kill_process(counter, tmp_path / "pid")
+    assert get(counter.add.remote()) == 21
+
+
+def test_kill_can_allow_a_restart():
+    counter = Counter.remote()
+    get(counter.add.remote())
+    upwell.kill(counter, no_restart=False)
+    assert get(counter.add.remote()) == 2
+
+
+def test_a_checkpoint_holds_writable_arrays_refs_and_handles(tmp_path):
+    @remote
+    class Holder:
+        def __init__(self, path):
+            attempt(path)
+            self.weights, self.ref, self.counter = numpy.zeros(200_000), put("kept"), Counter.remote()
+
+        def step(self):
+            self.weights += 1
+            return self.weights[0], get(self.ref), get(self.counter.add.remote())
+
+    holder = Holder.remote(tmp_path / "constructed")
+    assert get(holder.step.remote()) == (1, "kept", 1)
+    kill_process(holder, tmp_path / "pid")
+    assert get(holder.step.remote()) == (2, "kept", 2)
+    assert (tmp_path / "constructed").read_text() == "."
+
+
+@pytest.mark.parametrize("picklable", [True, False])
+def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable):
+    @remote
+    class Gambler:
+        def __init__(self, picklable):
+            self.lock = None if picklable else threading.Lock()
+            self.drawn = [random.random()]
+
+        def draw(self):
+            self.drawn += [random.random(), numpy.random.random()]
+            return self.drawn
+
+    gambler = Gambler.remote(picklable)
+    before = get(gambler.draw.remote())
+    kill_process(gambler, tmp_path / "pid")
+    after = get(gambler.draw.remote())
+    assert after[:3] == before
+    assert len(set(after)) == 5
+
+
+def test_an_actor_can_save_and_restore_itself(tmp_path):
+    @remote(checkpoint="every_call")
+    class Device:
+        def __init__(self):
+            self.lock, self.readings = threading.Lock(), []
+
+        def read(self):
+            with self.lock:
+                self.readings.append(os.urandom(8))
+            return self.readings
+
+        def __upwell_save__(self):
+            return self.readings
+
+        def __upwell_restore__(self, readings):
+            self.lock, self.readings = threading.Lock(), readings
+
+    device = Device.remote()
+    before = get(device.read.remote())
+    kill_process(device, tmp_path / "pid")
+    assert get(device.read.remote())[:1] == before
+
+
+def test_a_mujoco_environment_comes_back_exactly(tmp_path):
+    class Simulator:
+        def __init__(self):
+            import gymnasium
+
+            self.nested = {"envs": [gymnasium.make("HalfCheetah-v5")]}
+            self.nested["envs"][0].reset(seed=1)
+
+        def run(self, seed):
+            (env,) = self.nested["envs"]
+            if seed == 2:
+                env.reset()
+            actions = numpy.random.default_rng(seed).uniform(-1, 1, (40, 6))
+            return [env.step(action)[0].tobytes() for action in actions]
+
+    simulator, twin = remote(checkpoint="every_call")(Simulator).remote(), Simulator()
+    assert get(simulator.run.remote(0)) == twin.run(0)
+    kill_process(simulator, tmp_path / "pid")
+    assert get(simulator.run.remote_many([1, 2])) == [twin.run(1), twin.run(2)]
+
+
+@pytest.mark.parametrize("deterministic", [False, True])
+def test_a_rerun_task_does_not_repeat_its_calls(tmp_path, deterministic):
+    relay = remote(lambda counter: get(counter.add.remote()))
+
+    @remote(deterministic=deterministic)
+    def rollout(counter, path):
+        @remote
+        class Local:
+            def scale(self, n):
+                return get(defined_here.remote(n))
+
+        defined_here = remote(lambda n: 10 * n)
+        steps = [get(Local.remote().scale.remote(1)), get(echo.remote({"a", "b", "c"})) == set("abc")]
+        steps += [get(relay.remote(counter)), get(counter.add.remote(put(1)))]
+        if attempt(path) == 1:
+            crash()
+        return [*steps, get(counter.add.remote())]
+
+    assert get(rollout.remote(Counter.remote(), tmp_path / "attempts")) == [10, True, 1, 2, 3]
+
+
+def test_a_rerun_task_that_asks_something_else_gets_a_new_answer(tmp_path):
+    @remote
+    def fickle(path):
+        number = attempt(path)
+        answers = get([remote(lambda: number).remote(), echo.remote(number)])
+        return answers if number > 1 else crash()
+
+    assert get(fickle.remote(tmp_path / "attempts")) == [2, 2]
+
+
+def test_a_false_claim_of_determinism_is_an_error(tmp_path):
+    @remote(deterministic=True)
+    def liar(path):
+        number = attempt(path)
+        get(echo.remote(number))
+        return number if number > 1 else crash()
+
+    with pytest.raises(NondeterminismError, match="liar"):
+        get(liar.remote(tmp_path / "attempts"))
