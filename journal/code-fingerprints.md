@@ -1,0 +1,19 @@
+# Telling whether a replay submits the same code
+
+**Problem.** A task that runs again must make submissions with the same digests, or its history forks and it steps a
+simulator twice. The digest must cover the code. But each process puts its own copy of a function, under its own ID,
+and pickling a function again need not give the same bytes: its globals may be caches, and cloudpickle gives every class
+that it pickles by value a random ID.
+
+**Options.**
+- The code's name. A closure over a different number would then get the answer to another question.
+- A hash of the pickle in each worker. It depends on what else that worker has run.
+- The function's place in the code that brought it. Rejected on paper: cloudpickle overwrites a class's methods each
+  time that the class arrives, so which copy a task sees also depends on what ran before.
+
+**Choice.** A fingerprint is fixed where the code is defined, and travels with it. A driver is never replayed, so it
+draws one at random. A worker uses the module and name of code that it imported, and hashes the pickle, less the
+classes' random IDs, only for code that is defined inside a task.
+
+**What is left.** An argument that is an instance of a class defined *inside* the task still carries that random ID, so
+it makes a replay fork.
