@@ -56,7 +56,8 @@ class Surroundings:
         """Those of packages that are not installed, and have no extension, which could not be loaded twice."""
         installed = (os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages())
         names = sys.modules.keys() - self._own_modules
-        own, fixed = set(), {name.partition(".")[0] for name in self._own_modules}
+        own: set[str] = set()
+        fixed = {name.partition(".")[0] for name in self._own_modules}
         for name in names:
             # Not by getattr, which would set off a lazy module.
             if file := getattr(sys.modules[name], "__dict__", {}).get("__file__"):
