@@ -208,11 +208,11 @@ impl Delivery<'_> {
     /// The submission lacks nothing now: a job is ready, and a call goes, with those behind it, if it is first in line.
     pub fn proceed(&mut self, id: TaskId) {
         let Some((caller, actor)) = self.tables.lanes.find(id) else { return self.effects.push(Effect::Ready(id)) };
-        while let Some(spec) = self.tables.lanes.pop_if(caller, actor, |call| !self.tables.lacking.contains_key(&call))
+        while let Some(call) = self.tables.lanes.pop_if(caller, actor, |call| !self.tables.lacking.contains_key(&call))
         {
-            let holds: Vec<_> = spec.holds().collect();
+            let holds: Vec<_> = call.holds().collect();
             let turn = self.tables.objects.take_turn(actor);
-            self.send_to_actor(actor, Errand::Call(Call { spec, turn }));
+            self.send_to_actor(actor, Errand::Call(Call { spec: call.spec, turn }));
             self.tables.objects.release_all(holds);
         }
     }

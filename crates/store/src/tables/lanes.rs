@@ -15,9 +15,22 @@ pub(super) struct Lanes {
 #[derive(Debug, Serialize, Deserialize)]
 struct Lane {
     /// Calls that wait for an argument, or are behind one that does.
-    unsent: VecDeque<Spec>,
+    unsent: VecDeque<Unsent>,
     unfinished: u32,
     last: TaskId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Unsent {
+    pub spec: Spec,
+    /// The call holds this itself, since its caller may end or move on before it is sealed.
+    pub barrier: Option<ObjectId>,
+}
+
+impl Unsent {
+    pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        self.spec.holds().chain(self.barrier)
+    }
 }
 
 /// An object that is sealed when the call finishes. It exists only if something must wait for that.
@@ -26,12 +39,13 @@ pub(super) fn completion(call: TaskId) -> ObjectId {
 }
 
 impl Lanes {
-    pub fn push(&mut self, caller: TaskId, actor: ActorId, spec: Spec) {
+    pub fn push(&mut self, caller: TaskId, actor: ActorId, call: Unsent) {
+        let spec = &call.spec;
         self.lane_of.insert(spec.id, (caller, actor));
         let lane = self.lanes.entry(caller).or_default().entry(actor);
         let lane = lane.or_insert_with(|| Lane { unsent: VecDeque::new(), unfinished: 0, last: spec.id });
         (lane.unfinished, lane.last) = (lane.unfinished + 1, spec.id);
-        lane.unsent.push_back(spec);
+        lane.unsent.push_back(call);
     }
 
     /// The lane that `call` is in, as a caller and an actor.
@@ -39,8 +53,8 @@ impl Lanes {
         self.lane_of.get(&call).copied()
     }
 
-    pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Spec> {
-        self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|spec| is_ready(spec.id))
+    pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Unsent> {
+        self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|call| is_ready(call.spec.id))
     }
 
     /// Returns the actor, if `task` was a call.

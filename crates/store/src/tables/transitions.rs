@@ -6,7 +6,7 @@ use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskI
 use super::Tables;
 use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, Step, StepId};
-use super::lanes::completion;
+use super::lanes::{Unsent, completion};
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Letter, MoveReason, Record};
 
@@ -115,9 +115,10 @@ fn submit(d: &mut Delivery, by: By, spec: Spec) {
         }
         &Kind::Call(actor) => {
             let barrier = parent.and_then(|(job, _)| job.barriers.get(&actor).copied());
-            tables.objects.hold_all(spec.holds().chain([actor]));
-            let lacks_nothing = await_values(tables, id, spec.needs.iter().copied().chain(barrier));
-            tables.lanes.push(caller, actor, spec);
+            let call = Unsent { spec, barrier };
+            tables.objects.hold_all(call.holds().chain([actor]));
+            let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
+            tables.lanes.push(caller, actor, call);
             if lacks_nothing {
                 d.proceed(id);
             }
