@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::session::Request;
-use upwell_protocol::{CallerId, Map, SessionId, Time};
+use upwell_protocol::{CallerId, Lsn, Map, SessionId, Time};
 
 pub(super) struct Callers {
     /// The last ID given out.
@@ -17,6 +17,8 @@ pub(super) struct Callers {
 pub(super) struct Caller {
     pub id: CallerId,
     pub driver: bool,
+    /// Its welcome, which nothing may overtake, waits for the log to be saved this far.
+    pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
     pub backlog: VecDeque<Request>,
 }
@@ -33,7 +35,7 @@ impl Callers {
         });
         self.absent.remove(&id);
         self.session_of.insert(id, session);
-        self.sessions.insert(session, Caller { id, driver, backlog: VecDeque::new() });
+        self.sessions.insert(session, Caller { id, driver, welcomed_at: Lsn(0), backlog: VecDeque::new() });
         id
     }
 

@@ -228,7 +228,16 @@ impl Shard {
         }
         let caller = self.callers.add(session, resume, true);
         let applied = self.ledger.tables().leases().get(caller).map_or(0, |lease| lease.applied);
-        cx.reply(session, Reply::Welcome { caller, node: cx.me(), applied });
+        let welcome = Reply::Welcome { caller, node: cx.me(), applied };
+        if resume.is_none() {
+            return cx.reply(session, welcome);
+        }
+        // A primary that has been replaced may not know it, and would tell the driver that its saved requests are
+        // gone. Saving any new record proves that this one is current.
+        self.ledger.commit(cx, Record::Settle);
+        let proof = self.ledger.appended();
+        self.callers.get(session).expect("it was just added").welcomed_at = proof;
+        self.ledger.after(proof, Deferred::Reply(session, Box::new(welcome)));
     }
 
     pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
@@ -288,7 +297,9 @@ impl Shard {
     }
 
     pub fn handle_notice(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
-        if let Some(session) = self.callers.session_of(driver) {
+        if let Some(session) = self.callers.session_of(driver)
+            && self.callers.get(session).is_some_and(|caller| self.ledger.is_saved(caller.welcomed_at))
+        {
             cx.reply(session, Reply::Notice(notice));
         }
     }
