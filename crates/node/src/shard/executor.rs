@@ -216,10 +216,12 @@ impl Executor {
         results: &mut [Value],
     ) {
         let (tables, Some(attempt)) = (ledger.tables(), self.attempt(session, task)) else { return };
-        let is_task = tables.job(attempt.step.job).is_some_and(|job| job.actor.is_none());
+        // A task that may run on one node only could not run again once that node is gone.
+        let is_free = |job: &Job| job.actor.is_none() && super::placer::mobility_of(job) != Mobility::Pinned;
+        let can_rerun = tables.job(attempt.step.job).is_some_and(is_free);
         // Running a step that has a history again would need that history, which ends with the step.
         let step =
-            tables.step(attempt.step).filter(|step| is_task && step.spec.deterministic && step.history.is_empty());
+            tables.step(attempt.step).filter(|step| can_rerun && step.spec.deterministic && step.history.is_empty());
         let Some(step) = step else { return };
         for value in results {
             let Body::Blob(blob) = &mut value.body else { continue };
