@@ -222,8 +222,10 @@ impl Blobs {
                 (None, Some(primary)) if primary != out.me => Some(primary.address),
                 (None, primary) => {
                     self.events.extend(primary.map(|_| BlobEvent::Missing(blob)));
-                    // A primary whose own copy was damaged asks its backups in turn.
-                    config.backups.iter().cycle().nth(tries as usize).filter(|_| kept).map(|backup| backup.address)
+                    // A primary whose own copy was damaged asks the others in turn. After a restart of all of them,
+                    // they are only learners, and stay so until it has the blob.
+                    let copies = config.backups.iter().chain(&config.learners);
+                    copies.cycle().nth(tries as usize).filter(|_| kept).map(|copy| copy.address)
                 }
             };
             if let Some(source) = source {
