@@ -91,12 +91,13 @@ impl Shard {
         let id = first.shard;
         let tables = snapshot.map_or_else(|| Ok(Tables::new(id, cx.view.registry)), |bytes| codec::decode(&bytes));
         let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
+        let snapshot_entries = tables.entry_count();
         batches.iter().for_each(|batch| tables.replay(batch).expect("a log that passed its checksums is well formed"));
         cx.copies.adopt_blobs(cx.now, id, tables.objects().copied_blobs());
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
         let ready = tables.ready_jobs();
 
-        let mut ledger = Ledger::new(id, tables, end);
+        let mut ledger = Ledger::new(id, tables, end, snapshot_entries, cx.now);
         let resources = cx.view.living(id.home()).filter(|_| id.home() == cx.me()).map(|info| info.resources.clone());
         let mut callers = Callers::new(first);
         let mailer = Mailer::recover(&mut ledger);

@@ -156,6 +156,11 @@ impl Copies {
         self.copies.get(&shard).is_some_and(ShardCopy::wants_snapshot)
     }
 
+    /// Whether the shard's snapshot and log are together large enough to be worth making smaller.
+    pub fn is_large(&self, shard: ShardId) -> bool {
+        self.copies.get(&shard).is_some_and(|copy| copy.bytes() > self.limits.snapshot_after_bytes)
+    }
+
     /// Flushes. `tables` is the state after every record so far, and replaces them on all copies once they are saved.
     pub fn snapshot(&mut self, now: Time, shard: ShardId, tables: Bytes) {
         if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {

@@ -115,6 +115,12 @@ impl Tables {
         self.jobs.len()
     }
 
+    /// A rough measure of how large a snapshot would be.
+    pub fn entry_count(&self) -> usize {
+        let letters: usize = self.post.channels().map(|(_, channel)| channel.outbox.len()).sum();
+        self.jobs.len() + self.objects.count() + letters
+    }
+
     /// Every job for which [`Effect::Ready`] has been given, oldest first within each caller.
     pub fn ready_jobs(&self) -> Vec<TaskId> {
         let is_ready = |id: &TaskId| self.job(*id).is_some() && !self.lacking.contains_key(id);
