@@ -17,8 +17,8 @@ const RETENTION_PERIODS: u32 = 3;
 const JUMPS_PER_PERIOD: u32 = 4;
 const TIME_BETWEEN_JUMPS: Duration = Duration::from_millis(200);
 const COLLECTION_LIMIT: Duration = Duration::from_secs(20);
-/// What logs may take up once they have nothing to say.
-const MAX_IDLE_DISK_BYTES: usize = 4 << 20;
+/// What a disk may hold once its logs have nothing to say. A log is cut only when it is worth it, so this is not zero.
+const MAX_IDLE_SEGMENTS: usize = 16;
 
 /// All work ends, its results can be read by ID, and then everything is collected.
 pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
@@ -73,9 +73,10 @@ fn read_and_clear_up(objects: &[ObjectId], names: Vec<String>) -> Function {
 }
 
 fn is_collected(sim: &Simulation) -> bool {
+    let max_idle_bytes = MAX_IDLE_SEGMENTS * sim.setup.limits.segment_bytes;
     sim.members().all(|host| {
         let is_empty = |Counts { jobs, objects, blobs, letters, .. }| jobs + objects + blobs + letters == 0;
-        let is_small = host.blob_count() == 0 && host.disk_bytes() <= MAX_IDLE_DISK_BYTES;
+        let is_small = host.blob_count() == 0 && host.disk_bytes() <= max_idle_bytes;
         is_small && host.status().is_some_and(|status| status.ready && is_empty(status.counts))
     })
 }

@@ -11,6 +11,7 @@ use crate::oracle::{Promise, Violation};
 use crate::rng::Rng;
 use crate::setup::Setup;
 use crate::simulation::Simulation;
+use crate::workload::FunctionId;
 
 /// No fault begins later than this after the first, so that a gone driver's refs outlast them all.
 const LONGEST_TORMENT: Duration = Duration::from_secs(15);
@@ -111,10 +112,12 @@ impl Nemesis {
         self.kinds.contains(&Kind::CrashWorkers)
     }
 
-    pub fn torment(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
+    /// Runs the scripts, and more of them whenever the cluster would otherwise be struck while it is idle.
+    pub fn torment(&mut self, sim: &mut Simulation, scripts: &[FunctionId]) -> Result<(), Violation> {
         let end = sim.now() + LONGEST_TORMENT;
         let nodes = sim.setup.machines.len();
         let mut latecomers = nodes - sim.setup.latecomers..nodes;
+        scripts.iter().for_each(|script| _ = sim.start_driver(*script, self.rng.below(nodes)));
         for _ in 0..self.rng.pick(&[1, 2, 4, 8, 16]) {
             let kind = self.rng.pick(&self.kinds);
             if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
@@ -122,6 +125,9 @@ impl Nemesis {
             }
             if self.kinds.contains(&Kind::DamageDisk) && self.rng.percent(50) {
                 sim.strike(Fault::BackUpDisks);
+            }
+            if sim.living_drivers().len() < 2 {
+                sim.start_driver(self.rng.pick(scripts), self.rng.below(nodes));
             }
             self.bide(sim)?;
             if sim.now() > end {

@@ -7,7 +7,6 @@ use std::{ops::Range, thread};
 use crate::audit::audit;
 use crate::nemesis::{Nemesis, RECOVERY_LIMIT};
 use crate::oracle::{Promise, Violation};
-use crate::rng::Rng;
 use crate::setup::Setup;
 use crate::simulation::Simulation;
 use crate::trace::Detail;
@@ -27,13 +26,9 @@ pub fn run_seed(seed: u64, detail: Detail) -> Report {
     let Workload { library, scripts } = Workload::draw(seed, nodes, nemesis.crashes_workers());
     let mut simulation = Simulation::new(setup, library, detail);
     let verdict = catching_panics(|| {
-        let (sim, mut rng) = (&mut simulation, Rng::new(seed, "drivers"));
-        sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
-        for script in scripts {
-            sim.start_driver(script, rng.below(nodes));
-        }
-        nemesis.torment(sim)?;
-        audit(sim)
+        simulation.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
+        nemesis.torment(&mut simulation, &scripts)?;
+        audit(&mut simulation)
     });
     Report { seed, verdict, simulation }
 }

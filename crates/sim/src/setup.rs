@@ -1,5 +1,6 @@
 //! The cluster that a run starts with, and what things cost in it.
 
+use upwell_node::Limits;
 use upwell_protocol::{Charter, Durability, Duration};
 
 use crate::rng::Rng;
@@ -16,6 +17,7 @@ pub struct Setup {
     /// How many of the last nodes stay off until they are told to join.
     pub latecomers: usize,
     pub cpus_per_node: u32,
+    pub limits: Limits,
     pub costs: Costs,
 }
 
@@ -44,6 +46,7 @@ impl Setup {
             machines: (0..machines).collect(),
             latecomers: 0,
             cpus_per_node: 2,
+            limits: Limits::default(),
             costs: Costs {
                 latency: micros(&[50, 500, 2_000, 8_000]),
                 bandwidth_bytes_per_us: 200,
@@ -70,6 +73,16 @@ impl Setup {
         }
         setup.latecomers = usize::from(setup.machines.len() > 3 && rng.percent(15));
         setup.cpus_per_node = rng.pick(&[2, 2, 4]);
+        if rng.percent(80) {
+            // Small enough that a short run takes snapshots, sends them in chunks and removes segments.
+            let unit_bytes = rng.pick(&[256, 1024]);
+            setup.limits = Limits {
+                message_bytes: unit_bytes,
+                window_bytes: 16 * unit_bytes,
+                snapshot_after_bytes: 4 * unit_bytes,
+                segment_bytes: 8 * unit_bytes,
+            };
+        }
         setup
     }
 }

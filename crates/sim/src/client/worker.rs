@@ -190,7 +190,7 @@ impl Work {
             (Kind::Call(_), _, Some(actor)) => {
                 memory.slots.truncate(actor.memory.slots.len());
                 actor.memory = memory;
-                actor.applied.push(Applied { token, state: number });
+                actor.applied.push(Applied { call: spec.id, token, state: number });
             }
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! A node across all of its lives: what is still there when the process is not.
 
-use upwell_node::Config;
+use upwell_node::{Config, Limits};
 use upwell_protocol::{
     CallerId, Charter, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time,
 };
@@ -33,6 +33,7 @@ pub struct Host {
     disk: Disk,
     old_disk: Disk,
     charter: Charter,
+    limits: Limits,
     cpus: u32,
     cluster_size: usize,
 }
@@ -50,6 +51,7 @@ impl Host {
             disk: Disk::default(),
             old_disk: Disk::default(),
             charter: setup.charter,
+            limits: setup.limits,
             cpus: setup.cpus_per_node,
             cluster_size: setup.machines.len(),
         }
@@ -95,6 +97,7 @@ impl Host {
             found: (self.id == 0 && self.lives == 1).then_some(self.charter),
             contacts: self.others().take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),
+            limits: self.limits,
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
         self.process = Some(Process::start(Life { host: self.id, number: self.lives }, config, &mut self.disk, cx));

@@ -10,6 +10,7 @@ use super::{Origin, Promise, Violation};
 /// One call in an actor's past, and the state that it left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
+    pub call: TaskId,
     pub token: u64,
     pub state: u64,
 }
@@ -22,6 +23,7 @@ pub struct Actors {
     saved_calls: Map<(TaskId, ActorId), Vec<u64>>,
     /// Those that there were when each call was made. A fork's calls queue behind them.
     behind: Map<TaskId, Vec<u64>>,
+    saved: Set<TaskId>,
     /// Someone has tried to end these.
     doomed: Set<ActorId>,
     claims: BTreeMap<ActorId, String>,
@@ -46,6 +48,7 @@ impl Actors {
 
     pub fn saved(&mut self, spec: &Spec, origin: &Origin) {
         if let (Kind::Call(actor), Some(step)) = (&spec.kind, origin.step) {
+            self.saved.insert(spec.id);
             self.saved_calls.entry((step, *actor)).or_default().push(origin.token);
         }
     }
@@ -55,8 +58,7 @@ impl Actors {
         if has(token) {
             return Promise::ActorCalls.broken(format!("{call:?} is applied to a state that has it already"));
         }
-        let mut earlier = follows.iter().chain(self.behind.get(&call).into_iter().flatten());
-        if earlier.any(|earlier| *earlier != token && !has(*earlier)) {
+        if follows.is_some_and(|earlier| !has(earlier)) {
             return Promise::ActorCalls.broken(format!("{call:?} is applied before an earlier call of its caller"));
         }
         Ok(())
@@ -64,11 +66,20 @@ impl Actors {
 
     pub fn acknowledge(&mut self, actor: ActorId, past: &[Applied]) -> Result<(), Violation> {
         let known = self.acknowledged.entry(actor).or_default();
-        if let Some(index) = known.iter().zip(past).position(|(known, new)| known != new) {
+        if let Some(index) = known.iter().zip(past).position(|(known, new)| known.state != new.state) {
             let (known, new) = (known[index], past[index]);
             return Promise::ActorCalls.broken(format!("call {index} of {actor:?} was {known:?}, and is now {new:?}"));
         }
-        known.extend(past.iter().skip(known.len()));
+        for next in past.iter().skip(known.len()) {
+            known.push(*next);
+            // A fenced node may go on for a moment with calls that are never saved, and those owe the others nothing.
+            let mut behind =
+                self.behind.get(&next.call).filter(|_| self.saved.contains(&next.call)).into_iter().flatten();
+            if behind.any(|earlier| known.iter().all(|applied| applied.token != *earlier)) {
+                return Promise::ActorCalls
+                    .broken(format!("{:?} overtook a saved call of an earlier attempt", next.call));
+            }
+        }
         Ok(())
     }
 

@@ -82,6 +82,10 @@ impl Ledger {
         products.iter().rfind(|product| product.outcomes.get(object.index as usize) == Some(outcome))
     }
 
+    pub fn finished_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(|entry| !entry.products.is_empty())
+    }
+
     pub fn saved_but_unfinished(&self) -> impl Iterator<Item = &Spec> {
         self.entries.values().filter(|entry| entry.is_saved && entry.products.is_empty()).flat_map(|entry| &entry.spec)
     }

@@ -126,7 +126,10 @@ impl Oracle {
     pub(crate) fn started(&mut self, run: &Run, host: HostId) {
         let spec = &run.spec;
         let same = |asked: &Spec| (&asked.args, &asked.needs, &asked.refs) == (&spec.args, &spec.needs, &spec.refs);
-        let Some(entry) = self.ledger.get(spec.id).filter(|entry| entry.spec.as_ref().is_some_and(same)) else {
+        // The engine may run a declared task again under an ID of its own, to rebuild a result.
+        let is_rerun = |entry: &&Entry| entry.spec.as_ref().is_some_and(|asked| asked.deterministic && same(asked));
+        let asked = self.ledger.get(spec.id).filter(|entry| entry.spec.as_ref().is_some_and(same));
+        let Some(entry) = asked.or_else(|| self.ledger.finished_entries().find(is_rerun)) else {
             return self.flag(Promise::Contract, format!("nobody submitted {spec:?}"));
         };
         if let Some(function) = entry.origin.function {

@@ -88,7 +88,7 @@ impl Workload {
 
         let mut library = Library::default();
         library.max_retries = if workers_crash { AMPLE_RETRIES } else { 0 };
-        library.padding_bytes = rng.pick(&[0, 0, 0, 0, 0, 0, 1_000, 30_000]);
+        library.padding_bytes = rng.pick(&[0, 0, 0, 300]);
         let mut generator = Generator {
             declared_percent: rng.pick(&[0, 50, 50, 100]),
             large_percent: rng.pick(&[0, 20, 70]),

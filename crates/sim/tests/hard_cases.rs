@@ -1,0 +1,241 @@
+//! Each hard case is staged on purpose, with several timings. The oracle judges every read on the way, so a test need
+//! only assert that the case really arose, and what is special about its end.
+
+use upwell_protocol::{Duration, Failure, NodeId, Placement};
+use upwell_sim::workload::scenes::{self, Rollout, Scene};
+use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library};
+use upwell_sim::{Damage, Death, Detail, Fault, HostId, Promise, Setup, Simulation, Violation, audit, finish_work};
+
+const TIMINGS: u64 = 8;
+const MACHINES: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough for a fault to strike, and be noticed, in the middle of it.
+const PAUSE: Duration = Duration::from_secs(8);
+const STEPS: usize = 40;
+
+/// Where the driver is, and where the work that it starts is sent.
+const HOME: HostId = 1;
+const AWAY: HostId = 2;
+const GO_AWAY: Placement = Placement::Node { node: NodeId(AWAY as u32), soft: true };
+
+type Outcome = Result<(), Violation>;
+
+fn stage(write: impl Fn(&mut Library) -> Scene, play: impl Fn(&mut Simulation, FunctionId) -> Outcome) {
+    for seed in 0..TIMINGS {
+        let mut library = Library::default();
+        let Scene { script, star } = write(&mut library);
+        let mut sim = Simulation::new(Setup::plain(seed, MACHINES), library, Detail::Faults);
+        let outcome = sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).and_then(|()| {
+            sim.start_driver(script, HOME);
+            play(&mut sim, star)?;
+            audit(&mut sim)
+        });
+        outcome.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", sim.trace().story()));
+    }
+}
+
+fn run_until_started(sim: &mut Simulation, function: FunctionId, times: usize) -> Outcome {
+    assert!(sim.run_until(PATIENCE, |sim| sim.oracle().starts_of(function).len() >= times)?, "{}", sim.describe());
+    Ok(())
+}
+
+fn destroy(host: HostId) -> Fault {
+    Fault::Destroy { hosts: vec![host], how: Death::PowerLost }
+}
+
+fn rollout(declared: bool, seeded: bool, checkpoints: Checkpoints) -> impl Fn(&mut Library) -> Scene {
+    let step_time = Duration::from_millis(50);
+    move |library| {
+        scenes::rollout(library, Rollout { steps: STEPS, step_time, declared, seeded, checkpoints, placement: GO_AWAY })
+    }
+}
+
+/// Destroys the simulator's machine half way through, and counts the calls that it has applied in the end.
+fn kill_half_way(sim: &mut Simulation, step: FunctionId) -> Result<usize, Violation> {
+    run_until_started(sim, step, STEPS / 2)?;
+    sim.strike(destroy(sim.oracle().starts_of(step)[0]));
+    finish_work(sim)?;
+    Ok(sim.oracle().acknowledged_calls())
+}
+
+#[test]
+fn a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice() {
+    for declared in [false, true] {
+        stage(rollout(declared, true, Checkpoints::OnRequest), |sim, step| {
+            assert_eq!(kill_half_way(sim, step)?, STEPS + 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice() {
+    stage(rollout(false, false, Checkpoints::OnRequest), |sim, step| {
+        run_until_started(sim, step, STEPS / 2)?;
+        sim.strike(Fault::Stop { hosts: vec![HOME, AWAY], how: Death::Killed, damage: None, downtime: PAUSE });
+        finish_work(sim)?;
+        assert!(sim.oracle().acknowledged_calls() > STEPS + 1, "the rollout never forked");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_actor_that_cannot_be_pickled_comes_back_exactly() {
+    stage(rollout(false, true, Checkpoints::Never), |sim, step| {
+        assert_eq!(kill_half_way(sim, step)?, STEPS + 1);
+        Ok(())
+    });
+}
+
+/// Has one task read a result, destroys the machine that made it, and has the driver read it too.
+fn reread_after_loss(maker: Function, expect: impl Fn(&[Failure]) -> bool) {
+    stage(
+        |library| scenes::reread(library, maker.clone(), GO_AWAY, PAUSE),
+        |sim, reader| {
+            run_until_started(sim, reader, 1)?;
+            sim.run_for(PAUSE / 4)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)?;
+            assert!(expect(sim.oracle().failures_shown()), "{:?}", sim.oracle().failures_shown());
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn an_unseeded_result_once_read_is_the_same_for_every_later_reader() {
+    for large in [false, true] {
+        reread_after_loss(Function { large, ..Function::of([Unseeded]) }, <[Failure]>::is_empty);
+    }
+}
+
+#[test]
+fn a_false_claim_to_be_deterministic_raises_an_error_and_never_gives_a_second_value() {
+    let liar = Function { declared: true, large: true, ..Function::of([Unseeded]) };
+    reread_after_loss(liar, |failures| matches!(failures, [Failure::Diverged { .. }, ..]));
+}
+
+#[test]
+fn a_result_outlives_the_task_and_the_machine_that_made_it() {
+    let write = |library: &mut Library| {
+        let star =
+            library.add(Function { export: Some(0), ..Function::of([Unseeded, Put { large: true, export: None }]) });
+        let body = [Task(star.with(&[], &[]), GO_AWAY), Open(0), Release(0), Compute(PAUSE), Get(vec![1])];
+        Scene { script: library.add(Function::of(body)), star }
+    };
+    stage(write, |sim, maker| {
+        run_until_started(sim, maker, 1)?;
+        sim.run_for(PAUSE / 4)?;
+        sim.strike(destroy(AWAY));
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().starts_of(maker), [AWAY]);
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_results_of_declared_tasks_are_rebuilt_from_their_lineage() {
+    const LINKS: usize = 6;
+    let link = Function { declared: true, large: true, ..Function::default() };
+    stage(
+        |library| scenes::chain(library, LINKS, link.clone(), GO_AWAY, PAUSE),
+        |sim, link| {
+            run_until_started(sim, link, LINKS)?;
+            sim.run_for(PAUSE / 4)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(link).len(), 2 * LINKS);
+            Ok(())
+        },
+    );
+}
+
+/// A script that submits one task after a pause, and gets its result.
+fn late_submission(body: Vec<Instruction>) -> impl Fn(&mut Library) -> Scene {
+    move |library| {
+        let star = library.add(Function::of(body.clone()));
+        let script = Function::of([Compute(PAUSE / 8), Task(star.with(&[], &[]), Placement::Anywhere), Get(vec![0])]);
+        Scene { script: library.add(script), star }
+    }
+}
+
+/// Cuts the driver's node off, and runs until the driver has made its submission there.
+fn submit_while_cut_off(sim: &mut Simulation) -> Outcome {
+    sim.run_for(PAUSE / 8 - Duration::from_millis(10))?;
+    sim.strike(Fault::split(vec![HOME], (0..MACHINES).filter(|host| *host != HOME).collect(), None, PAUSE));
+    assert!(sim.run_until(PATIENCE, |sim| sim.activity().requests >= 2)?);
+    Ok(())
+}
+
+#[test]
+fn a_submission_made_during_a_partition_is_delayed_and_not_dropped() {
+    stage(late_submission(vec![Unseeded]), |sim, _| {
+        submit_while_cut_off(sim)?;
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().failures_shown(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_submission_with_an_unknown_outcome_is_settled_by_its_id() {
+    stage(late_submission(vec![Unseeded]), |sim, _| {
+        submit_while_cut_off(sim)?;
+        sim.strike(Fault::KillDriver { driver: 0, noticed: true });
+        // The audit reads every ID that a gone driver had, and fails if one hangs.
+        Ok(())
+    });
+}
+
+#[test]
+fn saved_work_outlives_its_driver_and_another_driver_reads_it() {
+    stage(late_submission(vec![Compute(PAUSE), Unseeded]), |sim, task| {
+        run_until_started(sim, task, 1)?;
+        sim.run_for(PAUSE / 8)?;
+        sim.strike(Fault::KillDriver { driver: 0, noticed: false });
+        sim.strike(destroy(HOME));
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().starts_of(task).len(), 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_driver_carries_on_after_power_is_lost_everywhere() {
+    for damage in [None, Some(Damage::Emptied), Some(Damage::Old)] {
+        stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
+            sim.run_for(PAUSE / 8)?;
+            sim.strike(Fault::BackUpDisks);
+            run_until_started(sim, step, 3 * STEPS / 4)?;
+            let (how, downtime) = (Death::PowerLost, PAUSE / 4);
+            sim.strike(Fault::Stop { hosts: (0..MACHINES).collect(), how, damage: None, downtime });
+            sim.strike(Fault::Stop { hosts: vec![AWAY], how, damage, downtime });
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_frozen_node_is_fenced_and_then_rejoins_by_itself() {
+    stage(rollout(true, true, Checkpoints::OnRequest), |sim, step| {
+        run_until_started(sim, step, STEPS / 2)?;
+        sim.strike(Fault::Freeze(vec![AWAY], PAUSE));
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
+        assert!(sim.oracle().starts_of(step).iter().any(|host| *host != AWAY), "the actor never moved");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_task_that_always_crashes_fails_after_its_retries_with_its_name() {
+    stage(scenes::crasher, |sim, task| {
+        finish_work(sim)?;
+        let expected = Failure::WorkerCrashed { function: format!("f{}", task.0), crashes: 3 };
+        assert_eq!(sim.oracle().starts_of(task).len(), 3);
+        assert_eq!(sim.oracle().failures_shown().first(), Some(&expected));
+        Ok(())
+    });
+}

@@ -1,0 +1,25 @@
+//! Random clusters, workloads and faults.
+
+use std::thread;
+
+use upwell_sim::{Detail, run_seed, run_seeds};
+
+#[test]
+fn a_thousand_seeds_keep_every_promise() {
+    let failures = run_seeds(0..1_000, thread::available_parallelism().map_or(1, usize::from));
+    if let Some((seed, violation)) = failures.first() {
+        let seeds: Vec<_> = failures.iter().map(|(seed, _)| seed).collect();
+        let story = run_seed(*seed, Detail::Faults).simulation.trace().story().to_owned();
+        panic!("seeds {seeds:?} failed. The first:\n{story}{violation}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_whether_or_not_it_is_watched() {
+    let hash = |seed, detail| run_seed(seed, detail).simulation.trace().hash();
+    for seed in 0..20 {
+        let elsewhere = thread::spawn(move || hash(seed, Detail::Sessions)).join().unwrap();
+        assert_eq!(hash(seed, Detail::Nothing), elsewhere, "seed {seed}");
+    }
+    assert_ne!(hash(0, Detail::Nothing), hash(1, Detail::Nothing));
+}
