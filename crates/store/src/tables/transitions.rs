@@ -114,9 +114,10 @@ fn submit(d: &mut Delivery, by: By, spec: Spec) {
             d.tables.objects.release_all([id.actor()]);
         }
         &Kind::Call(actor) => {
-            let barrier = parent.and_then(|(job, _)| job.barriers.get(&actor).copied());
+            // The call takes over the job's barrier, with its hold. Later calls are behind this one.
+            let barrier = tables.jobs.get_mut(&caller).and_then(|job| job.barriers.remove(&actor));
+            tables.objects.hold_all(spec.holds().chain([actor]));
             let call = Unsent { spec, barrier };
-            tables.objects.hold_all(call.holds().chain([actor]));
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
             tables.lanes.push(caller, actor, call);
             if lacks_nothing {
@@ -237,6 +238,10 @@ fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
     let mut holds: Vec<_> = job.holds().collect();
     job.barriers.retain(|_, barrier| tables.objects.is_pending(*barrier));
     for (actor, call) in tables.lanes.last_calls(id) {
+        if job.barriers.contains_key(&actor) {
+            // No call has taken that barrier over, so the calls here are from an earlier stay, and came before it.
+            continue;
+        }
         let barrier = completion(call);
         if tables.objects.contains(barrier) {
             tables.objects.hold(barrier)
