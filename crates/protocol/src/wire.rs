@@ -8,12 +8,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::session::{Reply, Request};
-use crate::{BlobId, CallerId, Message, Peer, Status};
+use crate::{BlobId, CallerId, Peer, Status};
 
 /// The first frame on every connection, from the side that opened it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Hello {
-    /// [`PeerFrame`]s follow.
+    /// Answered in kind. [`crate::Message`]s then follow, in both directions.
     Node(Peer),
     /// [`ClientFrame`]s follow, and [`NodeFrame`]s come back. `resume` is set by a driver that has been here before.
     Driver { resume: Option<CallerId> },
@@ -21,12 +21,8 @@ pub enum Hello {
     Worker,
     /// Answered by one [`NodeFrame::Status`].
     Status,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PeerFrame {
-    Message(Message),
-    Chunk(Chunk),
+    /// From another node, and answered in kind. Blobs then follow, unframed.
+    Blobs,
 }
 
 /// Part of a blob. The chunks of one blob come in order.

@@ -1,0 +1,139 @@
+//! The shared memory. It has no name, so it is gone as soon as the node and its clients are.
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Arc, Mutex};
+use std::{io, slice};
+
+use memmap2::{MmapMut, MmapOptions, MmapRaw};
+use offset_allocator::{Allocation, Allocator, ext::min_allocator_size};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use upwell_protocol::INLINE_LIMIT_BYTES;
+
+/// The alignment of every blob, which is all that NumPy's vector instructions want.
+const UNIT_BYTES: u64 = 64;
+/// Leaves the allocator's 32 bits room to round up.
+const UNITS_LIMIT: u64 = 3 << 30;
+/// The allocator's bookkeeping is set up in advance. With more blobs than this, the arena counts as full.
+const BLOBS_LIMIT: u64 = 128 << 10;
+const BLOBS_FLOOR: u64 = 1 << 10;
+
+pub struct Arena {
+    memory: OwnedFd,
+    map: MmapRaw,
+    /// It takes the smallest hole that fits, so pages that have been touched are used again before fresh ones.
+    allocator: Mutex<Allocator>,
+}
+
+impl Arena {
+    pub fn new(size_bytes: u64) -> io::Result<Arc<Self>> {
+        let units = (size_bytes / UNIT_BYTES).clamp(1, UNITS_LIMIT);
+        let memory = memfd_create("upwell-store", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        ftruncate(&memory, units * UNIT_BYTES)?;
+        fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        let map = MmapOptions::new().map_raw(&memory)?;
+        let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);
+        let allocator = Mutex::new(Allocator::with_max_allocs(units as u32, blobs as u32));
+        Ok(Arc::new(Arena { memory, map, allocator }))
+    }
+
+    /// Whether a blob of this size would fit if the arena were empty.
+    pub fn could_hold(&self, size_bytes: u64) -> bool {
+        self.units(size_bytes).is_some()
+    }
+
+    pub fn allocate(self: &Arc<Self>, size_bytes: u64) -> Option<Buffer> {
+        let units = self.units(size_bytes)?;
+        let allocation = self.allocator.lock().unwrap().allocate(units)?;
+        Some(Buffer::Shared(Extent { arena: self.clone(), allocation, size_bytes: size_bytes as usize }))
+    }
+
+    /// Rounded up to one of the allocator's classes, or else a blob's hole would not be offered to the next blob of
+    /// the same size.
+    fn units(&self, size_bytes: u64) -> Option<u32> {
+        let capacity = self.map.len() as u64 / UNIT_BYTES;
+        let exact = Some(size_bytes.div_ceil(UNIT_BYTES).max(1)).filter(|units| *units <= capacity)?;
+        Some(min_allocator_size(exact as u32)).filter(|units| u64::from(*units) <= capacity)
+    }
+}
+
+impl AsFd for Arena {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.memory.as_fd()
+    }
+}
+
+/// A part of the arena, which is freed when this is dropped.
+pub struct Extent {
+    arena: Arc<Arena>,
+    allocation: Allocation,
+    size_bytes: usize,
+}
+
+impl Extent {
+    fn offset(&self) -> u64 {
+        u64::from(self.allocation.offset) * UNIT_BYTES
+    }
+
+    fn start(&self) -> *mut u8 {
+        self.arena.map.as_mut_ptr().wrapping_add(self.offset() as usize)
+    }
+}
+
+impl Drop for Extent {
+    fn drop(&mut self) {
+        self.arena.allocator.lock().unwrap().free(self.allocation);
+    }
+}
+
+/// Memory for one blob's bytes. Whoever has an `Arc` of one pins it.
+pub enum Buffer {
+    Shared(Extent),
+    /// For when the arena has no room. Clients get copies.
+    Private(MmapMut),
+}
+
+impl Buffer {
+    pub fn private(size_bytes: u64) -> io::Result<Self> {
+        MmapMut::map_anon(size_bytes as usize).map(Buffer::Private)
+    }
+
+    /// Where clients find it in the shared memory.
+    pub fn offset(&self) -> Option<u64> {
+        match self {
+            Buffer::Shared(extent) => Some(extent.offset()),
+            Buffer::Private(_) => None,
+        }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            // SAFETY: the extent lies within the mapping, which it keeps alive and which cannot shrink. No other
+            // extent overlaps it, and a client writes to it only before saying that it is written.
+            Buffer::Shared(extent) => unsafe { slice::from_raw_parts(extent.start(), extent.size_bytes) },
+            Buffer::Private(map) => map,
+        }
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        match self {
+            // SAFETY: as above, and an extent that the node fills has not been shown to any client.
+            Buffer::Shared(extent) => unsafe { slice::from_raw_parts_mut(extent.start(), extent.size_bytes) },
+            Buffer::Private(map) => map,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_blob_takes_the_warm_hole_that_one_of_its_size_left() {
+        let arena = Arena::new(64 << 20).unwrap();
+        let [first, _second] = [(); 2].map(|()| arena.allocate(100_001).unwrap());
+        let hole = first.offset();
+        drop(first);
+        assert_eq!(arena.allocate(100_001).unwrap().offset(), hole);
+        assert!(arena.allocate(u64::MAX).is_none());
+    }
+}

@@ -1,0 +1,141 @@
+//! Blobs on disk: persisted ones in a file each, and spilled ones in nameless files that die with the process.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::{io, sync::Arc};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use upwell_protocol::{BlobId, codec::FORMAT_VERSION};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Buffer;
+use crate::disk::{self, DRAFT_SUFFIX, direct};
+use crate::os::{self, threads::Chores};
+
+/// The size and then the checksum.
+const HEADER_BYTES: usize = 16;
+/// Spill files are only ever appended to, so a new one is begun before offsets outgrow the file system.
+const SPILL_FILE_BYTES: u64 = 64 << 30;
+
+/// Where a blob can be read back from.
+pub enum OnDisk {
+    Persisted(BlobFile),
+    Spilled(Spilled),
+}
+
+impl OnDisk {
+    /// Reads into the memory that `room` gives for the blob's size. Fails with `InvalidData` if it is damaged.
+    pub fn read(&self, room: impl FnOnce(u64) -> io::Result<Buffer>) -> io::Result<Buffer> {
+        let opened;
+        let (file, offset, size_bytes, expected) = match self {
+            OnDisk::Spilled(piece) => (&*piece.file, piece.offset, piece.size_bytes, piece.checksum),
+            OnDisk::Persisted(persisted) => {
+                opened = File::open(&persisted.path)?;
+                let mut header = [[0; HEADER_BYTES / 2]; 2];
+                opened.read_exact_at(header.as_flattened_mut(), 0)?;
+                let [size_bytes, checksum] = header.map(u64::from_le_bytes);
+                if size_bytes > opened.metadata()?.len() {
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, "its file is too short"));
+                }
+                (&opened, HEADER_BYTES as u64, size_bytes, checksum)
+            }
+        };
+        let mut buffer = room(size_bytes)?;
+        file.read_exact_at(buffer.bytes_mut(), offset)?;
+        if checksum(buffer.bytes()) != expected {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"));
+        }
+        Ok(buffer)
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, FORMAT_VERSION.into())
+}
+
+/// A persisted blob, whose file is removed when this is dropped. A reader may thus keep the file after the blob is
+/// removed, so each file has a random suffix and the same ID can be persisted again meanwhile.
+pub struct BlobFile {
+    path: PathBuf,
+    janitor: Chores,
+}
+
+impl BlobFile {
+    pub fn write(folder: &Path, blob: BlobId, bytes: &[u8], janitor: Chores) -> io::Result<Self> {
+        let name = format!("{blob}-{:016x}", os::random()?);
+        let (draft, path) = (folder.join(format!("{name}{DRAFT_SUFFIX}")), folder.join(name));
+        let header = [bytes.len() as u64, checksum(bytes)].map(u64::to_le_bytes);
+        let file = direct::open(&draft)?;
+        let end = direct::whole_blocks((HEADER_BYTES + bytes.len()) as u64);
+        direct::write(&file, 0, end, [header.as_flattened(), bytes])?;
+        file.sync_data()?;
+        fs::rename(draft, &path)?;
+        disk::sync_folder(folder)?;
+        Ok(BlobFile { path, janitor })
+    }
+
+    /// Every blob in the folder, with its file's size. Nothing is verified until it is read.
+    pub fn find(folder: &Path, janitor: &Chores) -> io::Result<Vec<(BlobId, u64, Self)>> {
+        let mut found = Vec::new();
+        for name in disk::list(folder)? {
+            if let Some(blob) = name.split_once('-').and_then(|(blob, _)| blob.parse().ok()) {
+                let path = folder.join(name);
+                found.push((blob, path.metadata()?.len(), path));
+            }
+        }
+        Ok(found
+            .into_iter()
+            .map(|(blob, size, path)| (blob, size, BlobFile { path, janitor: janitor.clone() }))
+            .collect())
+    }
+}
+
+impl Drop for BlobFile {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        self.janitor.add(move || drop(fs::remove_file(path)));
+    }
+}
+
+pub struct SpillFiles {
+    folder: PathBuf,
+    janitor: Chores,
+    current: Option<(Arc<File>, u64)>,
+}
+
+impl SpillFiles {
+    pub fn new(folder: PathBuf, janitor: Chores) -> Self {
+        SpillFiles { folder, janitor, current: None }
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<Spilled> {
+        let (file, offset) = match self.current.take() {
+            Some((file, offset)) if offset < SPILL_FILE_BYTES => (file, offset),
+            _ => (Arc::new(tempfile::tempfile_in(&self.folder)?), 0),
+        };
+        let size_bytes = bytes.len() as u64;
+        self.current = Some((file.clone(), offset + direct::whole_blocks(size_bytes)));
+        let piece = Spilled { file, offset, size_bytes, checksum: checksum(bytes), janitor: self.janitor.clone() };
+        piece.file.write_all_at(bytes, offset)?;
+        Ok(piece)
+    }
+}
+
+/// A part of a spill file, whose blocks are given back when this is dropped.
+pub struct Spilled {
+    file: Arc<File>,
+    offset: u64,
+    size_bytes: u64,
+    checksum: u64,
+    janitor: Chores,
+}
+
+impl Drop for Spilled {
+    fn drop(&mut self) {
+        let (file, offset, size_bytes) = (self.file.clone(), self.offset, direct::whole_blocks(self.size_bytes));
+        self.janitor.add(move || {
+            let _ = fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, size_bytes);
+        });
+    }
+}

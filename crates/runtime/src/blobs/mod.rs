@@ -1,0 +1,168 @@
+//! The object store: which blobs this node has. Only the event loop knows them by ID.
+
+mod arena;
+mod files;
+mod store;
+
+use std::collections::hash_map::Entry;
+use std::{env, path::Path, sync::Arc};
+
+pub use arena::Buffer;
+pub use files::BlobFile;
+use files::OnDisk;
+pub use store::{Content, Store};
+use upwell_node::Input;
+use upwell_protocol::{BlobId, Map, SessionId};
+
+use crate::Error;
+use crate::disk::{At, Folder};
+use crate::mailbox::{Event, Inbox, Mailbox, News};
+use crate::os::threads::{ChoreThread, Chores, Priority};
+
+pub struct Blobs {
+    /// It stops before `table` is dropped, so that the end of a life removes no files.
+    janitor: ChoreThread,
+    /// Spills and restores.
+    mover: ChoreThread,
+    persistence: Option<Persistence>,
+    table: Map<BlobId, Stored>,
+    pub store: Arc<Store>,
+    mailbox: Mailbox,
+}
+
+struct Persistence {
+    folder: Arc<Path>,
+    small: ChoreThread,
+    large: ChoreThread,
+}
+
+struct Stored {
+    content: Arc<Content>,
+    file: FileState,
+}
+
+enum FileState {
+    None,
+    Writing,
+    Written { _kept: Arc<OnDisk> },
+}
+
+impl Blobs {
+    pub fn open(folder: Option<&Folder>, size_bytes: u64, mailbox: Mailbox) -> Result<Self, Error> {
+        let janitor = ChoreThread::start("janitor", Priority::Normal)?;
+        let mover = ChoreThread::start("mover", Priority::Normal)?;
+        let spill_folder = folder.map_or_else(env::temp_dir, |folder| folder.path.clone());
+        let store = Arc::new(Store::new(size_bytes, spill_folder, janitor.chores.clone(), mailbox.clone())?);
+        let mut blobs = Blobs { janitor, mover, persistence: None, table: Map::default(), store, mailbox };
+        if let Some(folder) = folder.map(Folder::blobs) {
+            for (blob, size_bytes, file) in BlobFile::find(&folder, &blobs.janitor.chores).at(&folder)? {
+                let disk = Arc::new(OnDisk::Persisted(file));
+                let content = blobs.store.on_disk(size_bytes, disk.clone());
+                blobs.table.insert(blob, Stored { content, file: FileState::Written { _kept: disk } });
+            }
+            blobs.persistence = Some(Persistence {
+                folder: folder.into(),
+                small: ChoreThread::start("persist", Priority::Urgent)?,
+                large: ChoreThread::start("persist", Priority::Normal)?,
+            });
+        }
+        Ok(blobs)
+    }
+
+    pub fn janitor(&self) -> Chores {
+        self.janitor.chores.clone()
+    }
+
+    pub fn ids(&self) -> Vec<BlobId> {
+        let mut ids: Vec<_> = self.table.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    pub fn contains(&self, blob: BlobId) -> bool {
+        self.table.contains_key(&blob)
+    }
+
+    /// A blob that the node believes to be here. If it is not, the node will be told.
+    pub fn expect(&self, blob: BlobId, inbox: &mut Inbox) -> Option<Arc<Content>> {
+        let content = self.table.get(&blob).map(|stored| stored.content.clone());
+        if content.is_none() {
+            inbox.push(News::Missing(blob));
+        }
+        content
+    }
+
+    /// The first bytes to be stored under an ID are the ones that stay.
+    pub fn insert(&mut self, blob: BlobId, content: Arc<Content>) {
+        let Entry::Vacant(entry) = self.table.entry(blob) else { return };
+        if content.is_private() {
+            let (store, content) = (self.store.clone(), Arc::downgrade(&content));
+            self.mover.chores.add(move || content.upgrade().into_iter().for_each(|content| store.spill(&content)));
+        }
+        entry.insert(Stored { content, file: FileState::None });
+    }
+
+    pub fn remove(&mut self, blob: BlobId) {
+        self.table.remove(&blob);
+    }
+
+    /// Removes these bytes under each of their IDs, and returns those.
+    pub fn remove_damaged(&mut self, content: &Arc<Content>) -> Vec<BlobId> {
+        self.table.extract_if(|_, stored| Arc::ptr_eq(&stored.content, content)).map(|(blob, _)| blob).collect()
+    }
+
+    pub fn persist(&mut self, blob: BlobId, inbox: &mut Inbox) {
+        let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
+        let persistence = match (&stored.file, &self.persistence) {
+            (FileState::Writing, _) => return,
+            (FileState::Written { .. }, _) | (_, None) => return inbox.push(Input::BlobPersisted(blob)),
+            (FileState::None, Some(persistence)) => persistence,
+        };
+        stored.file = FileState::Writing;
+        let thread = match stored.content.priority() {
+            Priority::Urgent => &persistence.small,
+            Priority::Normal => &persistence.large,
+        };
+        let (content, folder) = (Arc::downgrade(&stored.content), persistence.folder.clone());
+        let (store, janitor, mailbox) = (self.store.clone(), self.janitor(), self.mailbox.clone());
+        thread.chores.add(move || {
+            let Some(content) = content.upgrade().filter(|_| !store.is_closed()) else { return };
+            let Some(buffer) = store.load(&content) else { return };
+            match BlobFile::write(&folder, blob, buffer.bytes(), janitor).at(&folder) {
+                Ok(file) => mailbox.tell(News::Persisted(blob, content, file)),
+                Err(error) => mailbox.post(Event::Failed(error)),
+            }
+        });
+    }
+
+    /// Whether the file is still wanted. If not, it is removed.
+    pub fn persisted(&mut self, blob: BlobId, content: &Arc<Content>, file: BlobFile) -> bool {
+        let waiting =
+            |stored: &&mut Stored| Arc::ptr_eq(&stored.content, content) && matches!(stored.file, FileState::Writing);
+        let Some(stored) = self.table.get_mut(&blob).filter(waiting) else { return false };
+        let disk = Arc::new(OnDisk::Persisted(file));
+        content.found_on(disk.clone());
+        stored.file = FileState::Written { _kept: disk };
+        true
+    }
+
+    /// Answered by [`Event::Room`].
+    pub fn make_room(&self, session: SessionId, blob: BlobId, size_bytes: u64) {
+        let (store, mailbox) = (self.store.clone(), self.mailbox.clone());
+        self.mover
+            .chores
+            .add(move || mailbox.post(Event::Room { session, blob, buffer: store.shared_room(size_bytes) }));
+    }
+
+    /// Answered by [`Event::Loaded`].
+    pub fn load(&self, session: SessionId, content: Arc<Content>) {
+        let (store, mailbox) = (self.store.clone(), self.mailbox.clone());
+        self.mover.chores.add(move || mailbox.post(Event::Loaded { session, buffer: store.load(&content) }));
+    }
+}
+
+impl Drop for Blobs {
+    fn drop(&mut self) {
+        self.store.close();
+    }
+}

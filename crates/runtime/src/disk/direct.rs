@@ -1,0 +1,45 @@
+//! Writes that go around the page cache. Nothing written here is read back soon, and a sync then has less to do.
+
+use std::cell::RefCell;
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+pub const BLOCK_BYTES: usize = 4 << 10;
+/// The most that one write asks of the disk. A log's sync waits behind whatever the disk has been given.
+const PIECE_BYTES: usize = 256 << 10;
+
+thread_local! {
+    static STAGE: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES + BLOCK_BYTES]);
+}
+
+/// Opens or creates a file for [`write`], even on a file system that insists on its cache.
+pub fn open(path: &Path) -> io::Result<File> {
+    let open = |flags| OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path);
+    match open(libc::O_DIRECT) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => open(0),
+        result => result,
+    }
+}
+
+/// Writes `parts` from `start`, and then zeros up to `end`. Both are whole numbers of blocks.
+pub fn write(file: &File, start: u64, end: u64, mut parts: [&[u8]; 2]) -> io::Result<()> {
+    STAGE.with_borrow_mut(|stage| {
+        let aligned = stage.as_ptr().align_offset(BLOCK_BYTES);
+        for offset in (start..end).step_by(PIECE_BYTES) {
+            let piece = &mut stage[aligned..][..PIECE_BYTES.min((end - offset) as usize)];
+            let mut filled = 0;
+            for part in &mut parts {
+                filled += part.read(&mut piece[filled..])?;
+            }
+            piece[filled..].fill(0);
+            file.write_all_at(piece, offset)?;
+        }
+        Ok(())
+    })
+}
+
+pub fn whole_blocks(bytes: u64) -> u64 {
+    bytes.next_multiple_of(BLOCK_BYTES as u64)
+}

@@ -1,0 +1,125 @@
+//! The layout of a node's folder: `id`, `log/`, `coordinator/` and `blobs/`.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use upwell_protocol::{Files, NodeId, Volume};
+
+use super::{At, DRAFT_SUFFIX};
+use crate::{Error, os};
+
+/// No other node can open the folder while this lives.
+pub struct Folder {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(path).at(path)?;
+        fs::set_permissions(path, Permissions::from_mode(0o700)).at(path)?;
+        let lock = File::open(path).at(path)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.to_owned())),
+            Err(TryLockError::Error(error)) => return Err(error).at(path),
+        }
+        let folder = Folder { path: path.canonicalize().at(path)?, _lock: lock };
+        for part in [folder.volume(Volume::Log), folder.volume(Volume::Coordinator), folder.blobs()] {
+            fs::create_dir_all(&part).at(&part)?;
+        }
+        sync_folder(path).at(path)?;
+        // The parent may be closed to this user, but then the folder is not new.
+        let _ = folder.path.parent().map(sync_folder);
+        Ok(folder)
+    }
+
+    /// The ID of the node that the folder belongs to. A folder that has none is given `wanted`, or a random one.
+    pub fn claim(&self, wanted: Option<NodeId>) -> Result<NodeId, Error> {
+        let path = self.path.join("id");
+        let found = match fs::read(&path) {
+            Ok(text) => String::from_utf8_lossy(&text).trim().parse::<NodeId>().map(Some),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => return Err(error).at(&path),
+        };
+        let id = match (found, wanted) {
+            (Ok(Some(found)), Some(wanted)) if found != wanted => {
+                return Err(Error::WrongFolder { dir: self.path.clone(), found, wanted });
+            }
+            (Ok(Some(found)), _) => return Ok(found),
+            (_, Some(wanted)) => wanted,
+            (Ok(None), None) => NodeId(os::random()? as u32),
+            (Err(damaged), None) => return Err(io::Error::new(io::ErrorKind::InvalidData, damaged)).at(&path),
+        };
+        replace(&path, format!("{id}\n").as_bytes()).and_then(|()| sync_folder(&self.path)).at(&path)?;
+        Ok(id)
+    }
+
+    pub fn volume(&self, volume: Volume) -> PathBuf {
+        self.path.join(match volume {
+            Volume::Log => "log",
+            Volume::Coordinator => "coordinator",
+        })
+    }
+
+    pub fn blobs(&self) -> PathBuf {
+        self.path.join("blobs")
+    }
+
+    /// The node will take what it finds to be lasting, but a killed process leaves unsynced writes. So each file is
+    /// synced as it is read.
+    pub fn load(&self, volume: Volume) -> Result<Files, Error> {
+        let folder = self.volume(volume);
+        let load = |name: String| {
+            let path = folder.join(&name);
+            File::open(&path).and_then(|file| file.sync_data()).at(&path)?;
+            Ok((name, fs::read(&path).at(&path)?.into()))
+        };
+        list(&folder).at(&folder)?.into_iter().map(load).collect()
+    }
+}
+
+/// The names of a folder's finished files, which will last. Removes the drafts.
+pub fn list(folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        match entry?.file_name().into_string() {
+            Ok(name) if name.ends_with(DRAFT_SUFFIX) => fs::remove_file(folder.join(name))?,
+            Ok(name) => names.push(name),
+            Err(_not_ours) => {}
+        }
+    }
+    sync_folder(folder)?;
+    Ok(names)
+}
+
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+/// All or nothing. It lasts once the folder is synced.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = path.as_os_str().to_owned();
+    draft.push(DRAFT_SUFFIX);
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    fs::rename(draft, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_serves_one_node_at_a_time_and_remembers_which() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        assert!(matches!(Folder::open(dir.path()), Err(Error::FolderInUse(_))));
+        let id = folder.claim(None).unwrap();
+        assert_eq!(folder.claim(None).unwrap(), id);
+        assert!(matches!(folder.claim(Some(NodeId(!id.0))), Err(Error::WrongFolder { .. })));
+    }
+}

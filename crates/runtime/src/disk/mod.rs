@@ -1,0 +1,27 @@
+//! The node's folder, and the threads that write its two volumes.
+
+pub mod direct;
+
+mod folder;
+mod volume;
+
+use std::{io, path::Path};
+
+pub use folder::{Folder, list, sync_folder};
+pub use volume::VolumeWriter;
+
+use crate::Error;
+
+/// Marks a file that is still being written. Any that is found at start-up is removed.
+pub const DRAFT_SUFFIX: &str = ".draft";
+
+/// Names the place where the disk failed.
+pub trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|source| Error::Disk { path: path.to_owned(), source })
+    }
+}

@@ -1,0 +1,70 @@
+//! What a node keeps from one life to the next: its folder, its ID and the places where it listens.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::BorrowedFd;
+use std::os::unix::net::UnixListener;
+
+use upwell_link::{tls::Tls, unix};
+use upwell_protocol::NodeId;
+
+use crate::disk::Folder;
+use crate::os::{self, process::Process, signals};
+use crate::{Error, Listening, Options};
+
+const LISTEN_BACKLOG: i32 = 4_096;
+
+pub struct Host {
+    pub options: Options,
+    pub listening: Listening,
+    pub tls: Tls,
+    /// It stays open between lives, since a refusal that arrived late would be held against the next one.
+    pub tcp: Option<TcpListener>,
+    pub unix: UnixListener,
+    pub folder: Option<Folder>,
+    pub stop_requests: BorrowedFd<'static>,
+    pub owner: Option<Process>,
+}
+
+impl Host {
+    pub fn open(options: Options) -> Result<Self, Error> {
+        os::allow_many_files();
+        let stop_requests = signals::stop_requests()?;
+        let owner = options.die_with.map(Process::open).transpose()?;
+        let folder = options.dir.as_deref().map(Folder::open).transpose()?;
+        let node = match (&folder, options.id) {
+            (Some(folder), id) => folder.claim(id)?,
+            (None, Some(id)) => id,
+            (None, None) => NodeId(os::random()? as u32),
+        };
+
+        let cannot_listen = |address: String| move |source| Error::Listen { address, source };
+        let tcp = folder.as_ref().map(|_| listen(options.listen)).transpose();
+        let tcp = tcp.map_err(cannot_listen(options.listen.to_string()))?;
+        let address = match &tcp {
+            Some(tcp) => advertised(tcp.local_addr()?, options.advertise)?,
+            None => (Ipv4Addr::LOCALHOST, 0).into(),
+        };
+        let socket = options.socket.clone().unwrap_or_else(unix::fresh_name);
+        let unix = unix::listen(&socket).map_err(cannot_listen(socket.clone()))?;
+        unix.set_nonblocking(true)?;
+
+        let (tls, listening) = (Tls::new(&options.key), Listening { node, address, socket });
+        Ok(Host { options, listening, tls, tcp, unix, folder, stop_requests, owner })
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+fn advertised(bound: SocketAddr, wanted: Option<SocketAddr>) -> Result<SocketAddr, Error> {
+    let mut address = wanted.unwrap_or(bound);
+    if address.port() == 0 {
+        address.set_port(bound.port());
+    }
+    if address.ip().is_unspecified() { Err(Error::Unreachable(address)) } else { Ok(address) }
+}

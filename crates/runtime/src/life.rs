@@ -1,0 +1,284 @@
+//! One incarnation of a node: the event loop. Each turn reads all that is ready, tells the node, does what it says,
+//! and writes once to each connection.
+
+use std::sync::mpsc::Receiver;
+use std::{io, mem};
+
+use mio::{Events, Poll};
+use upwell_node::{Config, Input, Node, Output};
+use upwell_protocol::wire::NodeFrame;
+use upwell_protocol::{DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Volume, earliest};
+
+use crate::blobs::Blobs;
+use crate::disk::VolumeWriter;
+use crate::host::Host;
+use crate::log::log;
+use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
+use crate::net::{Door, Peers, Transfers};
+use crate::os::{self, clock, clock::Alarm};
+use crate::sessions::{Sessions, Template};
+use crate::{Error, tokens};
+
+const EVENTS_PER_TURN: usize = 1_024;
+
+/// What the loop asks of a [`Node`]. Tests put a puppet in its place.
+pub trait Core {
+    fn handle(&mut self, now: Time, input: Input);
+    fn poll(&mut self, now: Time, outputs: &mut Vec<Output>);
+    fn deadline(&self) -> Option<Time>;
+    fn status(&self) -> Status;
+}
+
+impl Core for Node {
+    fn handle(&mut self, now: Time, input: Input) {
+        Node::handle(self, now, input);
+    }
+
+    fn poll(&mut self, now: Time, outputs: &mut Vec<Output>) {
+        Node::poll(self, now, outputs);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        Node::deadline(self)
+    }
+
+    fn status(&self) -> Status {
+        Node::status(self)
+    }
+}
+
+pub enum Ending {
+    Stop,
+    Restart { reason: String },
+}
+
+/// Dropping it kills the workers, closes every connection and waits for the disk, in the order of its fields.
+pub struct Life<C> {
+    core: C,
+    blobs: Blobs,
+    sessions: Sessions,
+    peers: Peers,
+    transfers: Transfers,
+    /// The log's and the coordinator's, unless the node is embedded.
+    volumes: Option<[VolumeWriter; 2]>,
+    poll: Poll,
+    alarm: Alarm,
+    mail: Receiver<Event>,
+    inbox: Inbox,
+    outputs: Vec<Output>,
+    socket: String,
+    ending: Option<Ending>,
+}
+
+impl<C: Core> Life<C> {
+    pub fn begin(host: &mut Host, new_core: impl FnOnce(Config, DiskImage, Time) -> C) -> Result<Self, Error> {
+        let Host { options, listening, folder, .. } = host;
+        let poll = Poll::new()?;
+        let registry = poll.registry();
+        let (mailbox, mail) = Mailbox::new(registry, tokens::MAILBOX)?;
+        os::watch(registry, host.stop_requests, tokens::STOP)?;
+        if let Some(owner) = &host.owner {
+            os::watch(registry, owner, tokens::STOP)?;
+        }
+        // First, so that it warms up while the disk is read.
+        let mut template = Template::new(options.worker_command.clone(), listening.socket.clone(), mailbox.clone());
+        template.poll(clock::now());
+
+        let blobs = Blobs::open(folder.as_ref(), options.store_bytes, mailbox.clone())?;
+        let mut image = DiskImage { blobs: blobs.ids(), ..DiskImage::default() };
+        let mut volumes = None;
+        if let Some(folder) = folder {
+            (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);
+            let start = |volume| VolumeWriter::start(volume, folder.volume(volume), blobs.janitor(), mailbox.clone());
+            volumes = Some([start(Volume::Log)?, start(Volume::Coordinator)?]);
+        }
+
+        let peer = Peer { node: listening.node, incarnation: Incarnation(os::random()?), address: listening.address };
+        let (machine, rack, resources) = (options.machine.clone(), options.rack.clone(), options.resources.clone());
+        let config = Config {
+            info: NodeInfo { peer, machine, rack, resources },
+            // A later life that founded a cluster would make a second one.
+            found: options.found.take(),
+            contacts: options.contacts.clone(),
+            seed: os::random()?,
+            limits: Default::default(),
+        };
+        let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
+        let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
+        Ok(Life {
+            core: new_core(config, image, clock::now()),
+            sessions: Sessions::new(host.unix.try_clone()?, template, registry)?,
+            peers: Peers::new(peer.address, door, registry, tokens::PEERS)?,
+            transfers: Transfers::new(host.tls.clone(), blobs.store.clone(), mailbox),
+            alarm: Alarm::new(registry, tokens::ALARM)?,
+            blobs,
+            volumes,
+            poll,
+            mail,
+            inbox: Inbox::default(),
+            outputs: Vec::new(),
+            socket: listening.socket.clone(),
+            ending: None,
+        })
+    }
+
+    pub fn run(mut self) -> Result<Ending, Error> {
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        loop {
+            self.think(clock::now());
+            if let Some(ending) = self.ending.take() {
+                return Ok(ending);
+            }
+            self.write(clock::now());
+            self.wait(&mut events)?;
+            self.read(clock::now(), &events)?;
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let deadline = earliest([self.core.deadline(), self.peers.deadline(), self.sessions.deadline()]);
+        let busy = !self.inbox.is_empty()
+            || self.peers.is_busy()
+            || self.sessions.is_busy()
+            || deadline.is_some_and(|deadline| deadline <= clock::now());
+        if let Some(deadline) = deadline.filter(|_| !busy) {
+            self.alarm.ring_by(deadline)?;
+        }
+        match self.poll.poll(events, busy.then_some(Duration::ZERO)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+
+    fn read(&mut self, now: Time, events: &Events) -> Result<(), Error> {
+        for event in events {
+            match tokens::kind(event.token()) {
+                tokens::PEERS => self.peers.notice(event),
+                tokens::SESSIONS => self.sessions.notice(event),
+                tokens::EXITS => self.sessions.exited(event.token()),
+                tokens::LISTENER => self.sessions.accept(now, &self.blobs),
+                tokens::ALARM => self.alarm.rang(),
+                tokens::STOP => self.ending = Some(Ending::Stop),
+                // The mailbox is looked at in every turn.
+                _ => {}
+            }
+        }
+        while let Ok(event) = self.mail.try_recv() {
+            match event {
+                Event::News(news) => self.inbox.push(news),
+                Event::Failed(error) => return Err(error),
+                Event::Met(meeting) => self.meet(now, meeting),
+                Event::Room { session, blob, buffer } => self.sessions.grant(session, blob, buffer, &self.blobs),
+                Event::Loaded { session, buffer } => {
+                    self.sessions.loaded(session, buffer, &self.blobs, &mut self.inbox)
+                }
+                Event::TemplateEnded(how) => self.sessions.template.ended(now, &how),
+            }
+        }
+        self.peers.receive(now, &mut self.inbox);
+        self.sessions.receive(now, &self.blobs, &mut self.inbox);
+        Ok(())
+    }
+
+    fn meet(&mut self, now: Time, meeting: Meeting) {
+        let inbox = &mut self.inbox;
+        match meeting {
+            Meeting::Peer { connection, peer, dialed } => self.peers.met(now, connection, peer, dialed, inbox),
+            Meeting::Missed { address, error } => self.peers.missed(now, address, &error, inbox),
+            Meeting::Client { connection, hello } => self.sessions.add_remote(now, connection, hello, inbox),
+            Meeting::Blobs(connection) => self.transfers.receive(connection),
+        }
+    }
+
+    fn think(&mut self, now: Time) {
+        let mut unheard = false;
+        while let Some(news) = self.inbox.pop().filter(|_| self.ending.is_none()) {
+            // A removal that the node has already decided on must not strike the bytes that it is about to hear of.
+            if mem::replace(&mut unheard, true) && matches!(news, News::Stored(..)) {
+                self.obey(now);
+            }
+            self.tell(now, news);
+        }
+        self.obey(now);
+    }
+
+    fn tell(&mut self, now: Time, news: News) {
+        match news {
+            News::Input(input) => self.core.handle(now, input),
+            News::Stored(blob, content) => {
+                self.blobs.insert(blob, content);
+                self.core.handle(now, Input::BlobStored(blob));
+            }
+            News::Persisted(blob, content, file) => {
+                if self.blobs.persisted(blob, &content, file) {
+                    self.core.handle(now, Input::BlobPersisted(blob));
+                }
+            }
+            News::Damaged(content) => {
+                for blob in self.blobs.remove_damaged(&content) {
+                    self.core.handle(now, Input::BlobDamaged(blob));
+                }
+            }
+            News::Missing(blob) => {
+                if !self.blobs.contains(blob) {
+                    log!("the blob {blob:?} is wanted, but is not here");
+                    self.core.handle(now, Input::BlobDamaged(blob));
+                }
+            }
+            News::StatusWanted(session) => {
+                let frame = NodeFrame::Status { status: Box::new(self.core.status()), socket: self.socket.clone() };
+                self.sessions.send(session, frame, &self.blobs);
+                self.sessions.close(session);
+            }
+        }
+    }
+
+    fn obey(&mut self, now: Time) {
+        let mut outputs = mem::take(&mut self.outputs);
+        self.core.poll(now, &mut outputs);
+        for output in outputs.drain(..) {
+            if self.ending.is_none() {
+                self.carry_out(now, output);
+            }
+        }
+        self.outputs = outputs;
+    }
+
+    fn carry_out(&mut self, now: Time, output: Output) {
+        let inbox = &mut self.inbox;
+        match output {
+            Output::Send { to, message } => self.peers.send(now, to, &message, inbox),
+            Output::Disk(volume, op) => match (&mut self.volumes, volume, op) {
+                (Some([writer, _]), Volume::Log, op) | (Some([_, writer]), Volume::Coordinator, op) => writer.push(op),
+                (None, _, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
+                (None, ..) => {}
+            },
+            Output::SendBlob { to, blob } => {
+                if let Some(content) = self.blobs.expect(blob, inbox) {
+                    self.transfers.send(to, blob, content);
+                }
+            }
+            Output::PersistBlob(blob) => self.blobs.persist(blob, inbox),
+            Output::CopyBlob { from, to } => {
+                if let Some(content) = self.blobs.expect(from, inbox) {
+                    inbox.push(News::Stored(to, content));
+                }
+            }
+            Output::RemoveBlob(blob) => self.blobs.remove(blob),
+            Output::StartWorker => self.sessions.template.fork(now),
+            Output::Reply { session, reply } => self.sessions.reply(session, reply, &self.blobs, inbox),
+            Output::Close(session) => {
+                self.sessions.close(session);
+                inbox.forget(session);
+            }
+            Output::Restart { reason } => self.ending = Some(Ending::Restart { reason }),
+        }
+    }
+
+    /// What is furthest from being done goes first.
+    fn write(&mut self, now: Time) {
+        self.peers.flush(now, &mut self.inbox);
+        self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
+        self.sessions.flush(now, &self.blobs);
+    }
+}

@@ -1,0 +1,174 @@
+//! Frames over a socket that never blocks, in TLS or not.
+
+use std::io::{self, IoSlice, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
+use serde::{Serialize, de::DeserializeOwned};
+use upwell_link::frame::{self, FrameReader};
+use upwell_link::{Error, rustls};
+
+/// The most that one connection encrypts or decrypts in a turn, so that a large frame delays no other connection.
+pub const TURN_BYTES: usize = 256 << 10;
+/// The most room that an empty queue keeps.
+const KEPT_ROOM_BYTES: usize = 64 << 10;
+/// TCP backs off for up to minutes. A connection is given up before that, so that traffic resumes soon after a
+/// partition heals.
+const UNACKNOWLEDGED_LIMIT_MS: u32 = 3_000;
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(20);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What to do after a read or a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flow {
+    Done,
+    /// Try again next turn.
+    More,
+    /// Try again once the socket is ready.
+    Blocked,
+}
+
+pub struct Connection {
+    socket: Socket,
+    tls: Option<Box<rustls::Connection>>,
+    incoming: FrameReader,
+    outgoing: Vec<u8>,
+    sent_bytes: usize,
+}
+
+impl Connection {
+    pub fn plain(socket: impl Into<OwnedFd>) -> Self {
+        let socket = Socket(socket.into());
+        Connection { socket, tls: None, incoming: FrameReader::default(), outgoing: Vec::new(), sent_bytes: 0 }
+    }
+
+    pub fn secure(socket: impl Into<OwnedFd>, tls: impl Into<rustls::Connection>) -> io::Result<Self> {
+        let mut tls = Box::new(tls.into());
+        tls.set_buffer_limit(Some(TURN_BYTES));
+        let connection = Connection { tls: Some(tls), ..Self::plain(socket) };
+        tune(&connection.socket)?;
+        Ok(connection)
+    }
+
+    /// Reads once. A short read shows that the socket is drained, which saves asking again. The end is an error.
+    pub fn read(&mut self, scratch: &mut [u8]) -> Result<Flow, Error> {
+        let read =
+            if self.tls.is_some() { (&self.socket).read(scratch) } else { self.incoming.read_from(&mut &self.socket) };
+        let count = match read {
+            Ok(0) => return Err(Error::Io(io::ErrorKind::UnexpectedEof.into())),
+            Ok(count) => count,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(Flow::Blocked),
+            Err(error) => return Err(Error::Io(error)),
+        };
+        let Some(tls) = &mut self.tls else { return Ok(if self.incoming.drained() { Flow::Done } else { Flow::More }) };
+        let mut records = &scratch[..count];
+        while !records.is_empty() {
+            if tls.read_tls(&mut records)? == 0 {
+                return Err(Error::Io(io::ErrorKind::UnexpectedEof.into()));
+            }
+            let mut plain_bytes = tls.process_new_packets()?.plaintext_bytes_to_read();
+            while plain_bytes > 0 {
+                plain_bytes -= self.incoming.read_from(&mut tls.reader())?;
+            }
+        }
+        Ok(if count < scratch.len() { Flow::Done } else { Flow::More })
+    }
+
+    pub fn next_frame<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
+        self.incoming.next_frame()
+    }
+
+    pub fn queue(&mut self, frame: &impl Serialize) {
+        frame::encode_into(frame, &mut self.outgoing);
+    }
+
+    pub fn queue_encoded(&mut self, frames: &[u8]) {
+        self.outgoing.extend_from_slice(frames);
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.outgoing.len() - self.sent_bytes
+    }
+
+    pub fn wants_write(&self) -> bool {
+        self.backlog_bytes() > 0 || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Writes once.
+    pub fn write(&mut self) -> io::Result<Flow> {
+        let unsent = &self.outgoing[self.sent_bytes..];
+        let written = match &mut self.tls {
+            Some(tls) => {
+                self.sent_bytes += tls.writer().write(unsent)?;
+                tls.write_tls(&mut &self.socket).map(drop)
+            }
+            None => (&self.socket).write(unsent).map(|count| self.sent_bytes += count),
+        };
+        if self.sent_bytes > self.outgoing.len() / 2 {
+            self.outgoing.drain(..self.sent_bytes);
+            self.sent_bytes = 0;
+            if self.outgoing.is_empty() {
+                self.outgoing.shrink_to(KEPT_ROOM_BYTES);
+            }
+        }
+        match written {
+            Ok(()) => Ok(if self.wants_write() { Flow::More } else { Flow::Done }),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(Flow::Blocked),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What has already arrived can still be read.
+    pub fn shut_down(&self, how: Shutdown) {
+        let _ = net::shutdown(&self.socket, how);
+    }
+
+    /// For a secure connection that has no frames waiting in either direction.
+    pub fn into_parts(self) -> Option<(Socket, rustls::Connection)> {
+        Some((self.socket, *self.tls?))
+    }
+}
+
+impl AsFd for Connection {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+pub fn tune(tcp: impl AsFd) -> io::Result<()> {
+    sockopt::set_tcp_nodelay(&tcp, true)?;
+    sockopt::set_tcp_user_timeout(&tcp, UNACKNOWLEDGED_LIMIT_MS)?;
+    sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_IDLE)?;
+    sockopt::set_tcp_keepintvl(&tcp, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_socket_keepalive(&tcp, true)?)
+}
+
+/// Of either family. It never raises SIGPIPE, whatever the host process does about that.
+pub struct Socket(OwnedFd);
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Read for &Socket {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::retry_on_intr(|| net::recv(&self.0, &mut *bytes, RecvFlags::empty()))?.0)
+    }
+}
+
+impl Write for &Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(net::send(&self.0, bytes, SendFlags::NOSIGNAL)?)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        Ok(net::sendmsg(&self.0, slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

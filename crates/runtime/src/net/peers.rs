@@ -1,0 +1,211 @@
+//! Messages to and from other nodes. Two nodes share one connection, so that TCP's acknowledgements ride on answers.
+
+use std::net::SocketAddr;
+use std::{io, mem};
+
+use mio::{Registry, Token, event::Event};
+use upwell_link::{Error, frame};
+use upwell_node::Input;
+use upwell_protocol::{Duration, Map, Message, Peer, Time};
+
+use super::{Connection, Door, Switchboard};
+use crate::log::log;
+use crate::mailbox::Inbox;
+
+/// A peer that is this far behind loses its connection and all that was queued on it.
+const BACKLOG_LIMIT_BYTES: usize = 256 << 20;
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const MISMATCH_PAUSE: Duration = Duration::from_secs(1);
+/// How often a broken connection is dialed again with nothing to send. A dying process may still accept the first try.
+const PROBES: u32 = 6;
+/// Two connections that are opened within this time have crossed, rather than one replacing the other.
+const CROSSING: Duration = Duration::from_secs(1);
+/// A connection that breaks after this much silence has lost nothing, and was probably closed for being idle.
+const RECENT: Duration = Duration::from_secs(30);
+const IDLE: Duration = Duration::from_secs(60);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// Beyond this many, a sweep closes the least recently used.
+const LINKS_LIMIT: usize = 4_096;
+
+pub struct Peers {
+    me: SocketAddr,
+    door: Door,
+    links: Switchboard<Link>,
+    /// The link on which to send to each address.
+    routes: Map<SocketAddr, u64>,
+    /// The addresses that have no route, and have been wanted lately.
+    attempts: Map<SocketAddr, Attempt>,
+    sweep_at: Time,
+}
+
+struct Link {
+    peer: Peer,
+    address: SocketAddr,
+    opened: Time,
+    used: Option<Time>,
+}
+
+#[derive(Default)]
+struct Attempt {
+    frames: Vec<u8>,
+    probes: u32,
+    dialing: bool,
+    pause: Duration,
+    not_before: Time,
+}
+
+impl Attempt {
+    fn due(&self) -> Option<Time> {
+        (!self.dialing && (self.probes > 0 || !self.frames.is_empty())).then_some(self.not_before)
+    }
+}
+
+impl Peers {
+    pub fn new(me: SocketAddr, door: Door, registry: &Registry, base: Token) -> io::Result<Self> {
+        let links = Switchboard::new(registry, base)?;
+        Ok(Peers { me, door, links, routes: Map::default(), attempts: Map::default(), sweep_at: Time::default() })
+    }
+
+    pub fn send(&mut self, now: Time, to: SocketAddr, message: &Message, inbox: &mut Inbox) {
+        if let Some(&number) = self.routes.get(&to) {
+            let link = self.links.writer(number).expect("a route has a link");
+            link.state.used = Some(now);
+            if link.connection.backlog_bytes() < BACKLOG_LIMIT_BYTES {
+                return link.connection.queue(message);
+            }
+            log!("{to} is not keeping up, so its connection is dropped");
+            self.hang_up(now, number, inbox);
+        }
+        let frames = &mut self.attempts.entry(to).or_default().frames;
+        if frames.len() >= BACKLOG_LIMIT_BYTES {
+            *frames = Vec::new();
+            inbox.push(Input::Disconnected(to));
+        }
+        frame::encode_into(message, frames);
+    }
+
+    pub fn met(
+        &mut self,
+        now: Time,
+        connection: Connection,
+        peer: Peer,
+        dialed: Option<SocketAddr>,
+        inbox: &mut Inbox,
+    ) {
+        let address = dialed.unwrap_or(peer.address);
+        let number = match self.links.add(connection, Link { peer, address, opened: now, used: None }) {
+            Ok(number) => number,
+            Err(error) => return self.missed(now, address, &Error::Io(error), inbox),
+        };
+        // The newer link wins, since the other side would not have dialed if the older one worked. But if the two
+        // crossed, both sides choose the one that the lower address dialed.
+        let rival = self.routes.get(&address).and_then(|rival| self.links.get(*rival));
+        let crossed = rival.is_some_and(|rival| rival.state.peer == peer && now - rival.state.opened < CROSSING);
+        if !crossed || dialed.is_some() == (self.me < peer.address) {
+            self.routes.insert(address, number);
+        }
+        if let Some(attempt) = self.attempts.remove(&address).filter(|attempt| !attempt.frames.is_empty()) {
+            let link = self.links.writer(number).expect("it was just added");
+            link.connection.queue_encoded(&attempt.frames);
+            link.state.used = Some(now);
+        }
+    }
+
+    pub fn missed(&mut self, now: Time, address: SocketAddr, error: &Error, inbox: &mut Inbox) {
+        // Without an attempt, the other side has connected since, and this is old news.
+        let Some(attempt) = self.attempts.get_mut(&address) else { return };
+        let lost = !mem::take(&mut attempt.frames).is_empty();
+        attempt.dialing = false;
+        attempt.probes = attempt.probes.saturating_sub(1);
+        attempt.pause = (attempt.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        attempt.not_before = now + if error.is_mismatch() { MISMATCH_PAUSE } else { attempt.pause };
+        if matches!(error, Error::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused) {
+            attempt.probes = 0;
+            inbox.push(Input::Refused(address));
+        } else if lost {
+            inbox.push(Input::Disconnected(address));
+        }
+    }
+
+    pub fn notice(&mut self, event: &Event) {
+        self.links.notice(event);
+    }
+
+    pub fn receive(&mut self, now: Time, inbox: &mut Inbox) {
+        for number in self.links.take_unread() {
+            let read = self.links.read(number);
+            if let Err(error) = self.deliver(now, number, inbox).and(read) {
+                if let (Some(link), false) = (self.links.get(number), matches!(error, Error::Io(_))) {
+                    log!("the connection with {} is dropped: {error}", link.state.address);
+                }
+                self.hang_up(now, number, inbox);
+            }
+        }
+    }
+
+    fn deliver(&mut self, now: Time, number: u64, inbox: &mut Inbox) -> Result<(), Error> {
+        let Some(link) = self.links.get(number) else { return Ok(()) };
+        while let Some(message) = link.connection.next_frame()? {
+            link.state.used = Some(now);
+            inbox.push(Input::Message { from: link.state.peer, message });
+        }
+        Ok(())
+    }
+
+    /// If the link was in use, dials again at once: a refusal is the quickest proof that the peer is dead.
+    fn hang_up(&mut self, now: Time, number: u64, inbox: &mut Inbox) {
+        let Some(link) = self.unlink(number) else { return };
+        if link.used.is_some_and(|used| now - used < RECENT) {
+            inbox.push(Input::Disconnected(link.address));
+            if !self.routes.contains_key(&link.address) {
+                self.attempts.entry(link.address).or_default().probes = PROBES;
+            }
+        }
+    }
+
+    fn unlink(&mut self, number: u64) -> Option<Link> {
+        let (_, link) = self.links.remove(number)?;
+        if self.routes.get(&link.address) == Some(&number) {
+            self.routes.remove(&link.address);
+        }
+        Some(link)
+    }
+
+    pub fn flush(&mut self, now: Time, inbox: &mut Inbox) {
+        self.links.flush();
+        for (address, attempt) in &mut self.attempts {
+            if attempt.due().is_some_and(|due| due <= now) {
+                attempt.dialing = true;
+                self.door.dial(*address);
+            }
+        }
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.sweep(now, inbox);
+        }
+    }
+
+    fn sweep(&mut self, now: Time, inbox: &mut Inbox) {
+        self.attempts.retain(|_, attempt| attempt.dialing || attempt.due().is_some());
+        let last_use = |link: &Link| link.used.unwrap_or(link.opened);
+        let mut by_use: Vec<_> = self.links.iter().map(|(number, link)| (last_use(&link.state), number)).collect();
+        by_use.sort_unstable();
+        let surplus = by_use.len().saturating_sub(LINKS_LIMIT);
+        let idle = by_use.partition_point(|(used, _)| now - *used >= IDLE);
+        for (used, number) in by_use.into_iter().take(surplus.max(idle)) {
+            if let Some(link) = self.unlink(number).filter(|_| now - used < RECENT) {
+                inbox.push(Input::Disconnected(link.address));
+            }
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.links.is_busy()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let sweep = (self.links.iter().len() > 0).then_some(self.sweep_at);
+        self.attempts.values().filter_map(Attempt::due).chain(sweep).min()
+    }
+}

@@ -1,0 +1,167 @@
+//! Many connections on one thread. In a turn each gets at most one read and one write.
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, AsRawFd};
+use std::{io, mem};
+
+use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
+use upwell_link::Error;
+
+use super::connection::{Connection, Flow, TURN_BYTES};
+
+pub struct Line<T> {
+    pub connection: Connection,
+    pub state: T,
+    unread: bool,
+    writing: Writing,
+    /// The end has been announced, and will not be again, so a short read is not the last.
+    hung_up: bool,
+}
+
+enum Writing {
+    Idle,
+    Listed,
+    /// Only now is the socket watched for room. Otherwise each read by a Unix client would wake this thread.
+    Blocked,
+    /// Reported once all that arrived before has been read.
+    Failed(io::ErrorKind),
+}
+
+/// Lines are numbered in the order added. A line's token is its number plus the board's base.
+pub struct Switchboard<T> {
+    pub registry: Registry,
+    base: usize,
+    last: u64,
+    lines: BTreeMap<u64, Line<T>>,
+    unread: Vec<u64>,
+    unsent: Vec<u64>,
+    scratch: Vec<u8>,
+}
+
+impl<T> Switchboard<T> {
+    pub fn new(registry: &Registry, base: Token) -> io::Result<Self> {
+        Ok(Switchboard {
+            registry: registry.try_clone()?,
+            base: base.0,
+            last: 0,
+            lines: BTreeMap::new(),
+            unread: Vec::new(),
+            unsent: Vec::new(),
+            scratch: vec![0; TURN_BYTES],
+        })
+    }
+
+    pub fn add(&mut self, connection: Connection, state: T) -> io::Result<u64> {
+        self.last += 1;
+        crate::os::watch(&self.registry, &connection, Token(self.base + self.last as usize))?;
+        // It may come with frames that are already buffered.
+        let line = Line { connection, state, unread: true, writing: Writing::Listed, hung_up: false };
+        self.lines.insert(self.last, line);
+        self.unread.push(self.last);
+        self.unsent.push(self.last);
+        Ok(self.last)
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<(Connection, T)> {
+        let line = self.lines.remove(&number)?;
+        let _ = self.registry.deregister(&mut SourceFd(&line.connection.as_fd().as_raw_fd()));
+        Some((line.connection, line.state))
+    }
+
+    pub fn get(&mut self, number: u64) -> Option<&mut Line<T>> {
+        self.lines.get_mut(&number)
+    }
+
+    /// As `get`, for a line on which something will be queued.
+    pub fn writer(&mut self, number: u64) -> Option<&mut Line<T>> {
+        let line = self.lines.get_mut(&number)?;
+        if matches!(line.writing, Writing::Idle) {
+            line.writing = Writing::Listed;
+            self.unsent.push(number);
+        }
+        Some(line)
+    }
+
+    /// The oldest first.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, &Line<T>)> {
+        self.lines.iter().map(|(number, line)| (*number, line))
+    }
+
+    pub fn notice(&mut self, event: &Event) {
+        let number = (event.token().0 - self.base) as u64;
+        let Some(line) = self.lines.get_mut(&number) else { return };
+        line.hung_up |= event.is_read_closed() || event.is_error();
+        if (event.is_readable() || line.hung_up) && !mem::replace(&mut line.unread, true) {
+            self.unread.push(number);
+        }
+        if event.is_writable() && matches!(line.writing, Writing::Blocked) {
+            line.writing = Writing::Listed;
+            self.unsent.push(number);
+            self.set_interest(number, Interest::READABLE);
+        }
+    }
+
+    /// Whether there is work that no event will announce.
+    pub fn is_busy(&self) -> bool {
+        !self.unread.is_empty() || !self.unsent.is_empty()
+    }
+
+    /// The lines to [`Switchboard::read`] in this turn.
+    pub fn take_unread(&mut self) -> Vec<u64> {
+        mem::take(&mut self.unread)
+    }
+
+    /// After an error the line should be removed, once its remaining frames are taken.
+    pub fn read(&mut self, number: u64) -> Result<(), Error> {
+        let Some(line) = self.lines.get_mut(&number) else { return Ok(()) };
+        let flow = line.connection.read(&mut self.scratch);
+        if let (Ok(Flow::Blocked) | Err(Error::Io(_)), Writing::Failed(kind)) = (&flow, &line.writing) {
+            return Err(Error::Io((*kind).into()));
+        }
+        line.unread = match flow? {
+            Flow::More => true,
+            Flow::Done => line.hung_up,
+            Flow::Blocked => false,
+        };
+        if line.unread {
+            self.unread.push(number);
+        }
+        // TLS answers some records by itself.
+        if line.connection.wants_write() {
+            self.writer(number);
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self) {
+        for number in mem::take(&mut self.unsent) {
+            let Some(line) = self.lines.get_mut(&number) else { continue };
+            let flow = if line.connection.wants_write() { line.connection.write() } else { Ok(Flow::Done) };
+            match flow {
+                Ok(Flow::Done) => line.writing = Writing::Idle,
+                Ok(Flow::More) => self.unsent.push(number),
+                Ok(Flow::Blocked) => {
+                    line.writing = Writing::Blocked;
+                    self.set_interest(number, Interest::READABLE | Interest::WRITABLE);
+                }
+                Err(error) => self.fail(number, error),
+            }
+        }
+    }
+
+    fn set_interest(&mut self, number: u64, interest: Interest) {
+        let socket = self.lines[&number].connection.as_fd().as_raw_fd();
+        let token = Token(self.base + number as usize);
+        if let Err(error) = self.registry.reregister(&mut SourceFd(&socket), token, interest) {
+            self.fail(number, error);
+        }
+    }
+
+    fn fail(&mut self, number: u64, error: io::Error) {
+        let Some(line) = self.lines.get_mut(&number) else { return };
+        (line.writing, line.hung_up) = (Writing::Failed(error.kind()), true);
+        if !mem::replace(&mut line.unread, true) {
+            self.unread.push(number);
+        }
+    }
+}

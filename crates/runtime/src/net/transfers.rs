@@ -1,0 +1,221 @@
+//! Blobs between nodes, on blocking connections with a thread at each end, straight from and to shared memory.
+//!
+//! Once [`Hello::Blobs`] has been said and echoed, each blob is its ID, its size as eight little-endian bytes, and
+//! its bytes.
+
+use std::collections::{VecDeque, hash_map::Entry};
+use std::io::{self, BufReader, Read, Write};
+use std::net::SocketAddr;
+use std::sync::{Arc, Condvar, Mutex, Weak};
+
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::{RecvFlags, Shutdown};
+use upwell_link::frame::{self, FrameReader};
+use upwell_link::tls::{self, Tls};
+use upwell_link::{Error, rustls};
+use upwell_protocol::{BlobId, Duration, Map, Set, wire::Hello};
+
+use super::connection::{self, Connection, Socket, TURN_BYTES};
+use crate::blobs::{Content, Store};
+use crate::log::log;
+use crate::mailbox::{Mailbox, News};
+use crate::os::threads::{self, Priority};
+
+/// For a handshake, and then for each write.
+const SEND_TIMEOUT: Duration = Duration::from_secs(3);
+const SENDER_IDLE: Duration = Duration::from_secs(20);
+/// Longer than a sender stays idle, so that the sender is the one to close.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// In each direction. Blobs that would need one more are dropped, and asked for again.
+const LANES_LIMIT: usize = 1_024;
+
+pub struct Transfers {
+    tls: Tls,
+    store: Arc<Store>,
+    mailbox: Mailbox,
+    lanes: Map<(SocketAddr, Priority), Arc<Lane>>,
+    receivers: Vec<Weak<Socket>>,
+}
+
+/// The blobs of one size class that are bound for one node.
+#[derive(Default)]
+struct Lane {
+    queue: Mutex<Queue>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<(BlobId, Arc<Content>)>,
+    /// Those waiting and the one being sent. Asking again for one of them changes nothing.
+    pending: Set<BlobId>,
+    closed: bool,
+}
+
+impl Transfers {
+    pub fn new(tls: Tls, store: Arc<Store>, mailbox: Mailbox) -> Self {
+        Transfers { tls, store, mailbox, lanes: Map::default(), receivers: Vec::new() }
+    }
+
+    pub fn send(&mut self, to: SocketAddr, blob: BlobId, content: Arc<Content>) {
+        let priority = content.priority();
+        if self.lanes.get(&(to, priority)).is_some_and(|lane| lane.push(blob, &content)) {
+            return;
+        }
+        self.lanes.retain(|_, lane| !lane.queue.lock().unwrap().closed);
+        let (true, Entry::Vacant(entry)) = (self.lanes.len() < LANES_LIMIT, self.lanes.entry((to, priority))) else {
+            return;
+        };
+        let lane = Arc::<Lane>::default();
+        lane.push(blob, &content);
+        let sender = Sender { to, tls: self.tls.clone(), store: self.store.clone(), lane: lane.clone(), stream: None };
+        match threads::spawn("send", priority, move || sender.run()) {
+            Ok(_) => drop(entry.insert(lane)),
+            Err(error) => log!("cannot start sending blobs to {to}: {error}"),
+        }
+    }
+
+    pub fn receive(&mut self, connection: Connection) {
+        self.receivers.retain(|socket| socket.strong_count() > 0);
+        let Some((socket, tls)) = connection.into_parts().filter(|_| self.receivers.len() < LANES_LIMIT) else {
+            return;
+        };
+        let (socket, store, mailbox) = (Arc::new(socket), self.store.clone(), self.mailbox.clone());
+        self.receivers.push(Arc::downgrade(&socket));
+        // However a connection ends, the blob that was on its way is dropped and its room is freed.
+        if let Err(error) =
+            threads::spawn("receive", Priority::Normal, move || drop(receive(&socket, tls, &store, &mailbox)))
+        {
+            log!("cannot start receiving blobs: {error}");
+        }
+    }
+}
+
+impl Drop for Transfers {
+    fn drop(&mut self) {
+        self.lanes.values().for_each(|lane| lane.close());
+        for socket in self.receivers.iter().filter_map(Weak::upgrade) {
+            let _ = rustix::net::shutdown(socket, Shutdown::Both);
+        }
+    }
+}
+
+impl Lane {
+    /// Whether the lane is still open.
+    fn push(&self, blob: BlobId, content: &Arc<Content>) -> bool {
+        let mut queue = self.queue.lock().unwrap();
+        if queue.closed {
+            return false;
+        }
+        if queue.pending.insert(blob) {
+            queue.waiting.push_back((blob, content.clone()));
+            drop(queue);
+            self.changed.notify_one();
+        }
+        true
+    }
+
+    /// Waits for a blob, or else closes the lane for being idle.
+    fn pop(&self) -> Option<(BlobId, Arc<Content>)> {
+        let idle = |queue: &mut Queue| queue.waiting.is_empty() && !queue.closed;
+        let (mut queue, _) = self.changed.wait_timeout_while(self.queue.lock().unwrap(), SENDER_IDLE, idle).unwrap();
+        let next = queue.waiting.pop_front();
+        queue.closed = next.is_none();
+        next
+    }
+
+    fn close(&self) {
+        *self.queue.lock().unwrap() = Queue { closed: true, ..Queue::default() };
+        self.changed.notify_one();
+    }
+}
+
+struct Sender {
+    to: SocketAddr,
+    tls: Tls,
+    store: Arc<Store>,
+    lane: Arc<Lane>,
+    stream: Option<tls::Stream>,
+}
+
+impl Sender {
+    fn run(mut self) {
+        while let Some((blob, content)) = self.lane.pop() {
+            let Some(buffer) = self.store.load(&content) else {
+                self.lane.queue.lock().unwrap().pending.remove(&blob);
+                continue;
+            };
+            if self.send(blob, buffer.bytes()).is_err() {
+                // The rest would only wait for timeouts of their own. Whoever still wants them will ask again.
+                return self.lane.close();
+            }
+        }
+    }
+
+    fn send(&mut self, blob: BlobId, bytes: &[u8]) -> Result<(), Error> {
+        let mut stream = match self.stream.take().filter(is_open) {
+            Some(stream) => stream,
+            None => self.dial()?,
+        };
+        stream.conn.writer().write_all(&[&blob.to_bytes()[..], &(bytes.len() as u64).to_le_bytes()].concat())?;
+        let (body, last) = bytes.split_at(bytes.len().saturating_sub(TURN_BYTES));
+        stream.write_all(body)?;
+        // Once the last byte is out the blob may be removed there and wanted anew, which is no duplicate.
+        self.lane.queue.lock().unwrap().pending.remove(&blob);
+        stream.write_all(last)?;
+        stream.flush()?;
+        self.stream = Some(stream);
+        Ok(())
+    }
+
+    fn dial(&self) -> Result<tls::Stream, Error> {
+        let mut stream = self.tls.dial(self.to, SEND_TIMEOUT)?;
+        connection::tune(&stream.sock)?;
+        stream.conn.set_buffer_limit(Some(TURN_BYTES));
+        stream.write_all(&frame::encode(&Hello::Blobs))?;
+        FrameReader::default().read_frame::<Hello>(&mut stream)?;
+        Ok(stream)
+    }
+}
+
+/// A write to a connection that the other side has closed would seem to succeed.
+fn is_open(stream: &tls::Stream) -> bool {
+    let peeked = rustix::net::recv(&stream.sock, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    matches!(peeked, Err(rustix::io::Errno::AGAIN))
+}
+
+fn receive(socket: &Socket, mut tls: rustls::Connection, store: &Store, mailbox: &Mailbox) -> io::Result<()> {
+    rustix::io::ioctl_fionbio(socket, false)?;
+    set_socket_timeout(socket, Timeout::Recv, Some(RECEIVE_TIMEOUT))?;
+    tls.writer().write_all(&frame::encode(&Hello::Blobs))?;
+    tls.write_tls(&mut &*socket)?;
+    let mut stream = Decrypted { tls, records: BufReader::with_capacity(TURN_BYTES, socket) };
+    while !store.is_closed() {
+        let (mut blob, mut size_bytes) = ([0; BlobId::BYTES], [0; 8]);
+        stream.read_exact(&mut blob)?;
+        stream.read_exact(&mut size_bytes)?;
+        let mut buffer = store.any_room(u64::from_le_bytes(size_bytes))?;
+        stream.read_exact(buffer.bytes_mut())?;
+        mailbox.tell(News::Stored(BlobId::from_bytes(blob), store.in_memory(buffer)));
+    }
+    Ok(())
+}
+
+/// Unlike the stream in rustls, this reads the socket in large pieces.
+struct Decrypted<'a> {
+    tls: rustls::Connection,
+    records: BufReader<&'a Socket>,
+}
+
+impl Read for Decrypted<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.tls.reader().read(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return result,
+            }
+            self.tls.read_tls(&mut self.records)?;
+            self.tls.process_new_packets().map_err(io::Error::other)?;
+        }
+    }
+}

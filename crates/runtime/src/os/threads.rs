@@ -1,0 +1,105 @@
+//! The node's threads: how soon they run, and what happens if one panics.
+
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
+use std::{io, process};
+
+const URGENT_NICE: i32 = -10;
+/// Shorter than the default, which lets a waking thread take the core from a worker in the middle of its slice.
+const URGENT_SLICE_NS: u64 = 500_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Priority {
+    /// Short bursts of work that somebody is waiting for.
+    Urgent,
+    Normal,
+}
+
+pub fn spawn(name: &str, priority: Priority, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(format!("upwell-{name}")).spawn(move || {
+        let _guard = AbortOnPanic;
+        if priority == Priority::Urgent {
+            hurry();
+        }
+        work();
+    })
+}
+
+/// Makes this thread urgent, as far as this user may. Its threads and children do not inherit that.
+pub fn hurry() {
+    let inherited = rustix::process::getpriority_process(None).unwrap_or(0);
+    for nice in [URGENT_NICE.min(inherited), inherited] {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice: nice,
+            sched_priority: 0,
+            sched_runtime: URGENT_SLICE_NS,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads the structure, which is as large as it says.
+        if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } == 0 {
+            return;
+        }
+    }
+}
+
+/// A node that has lost a thread would answer heartbeats but do no work. A dead node is simply replaced.
+pub struct AbortOnPanic;
+
+impl Drop for AbortOnPanic {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            process::abort();
+        }
+    }
+}
+
+/// A thread that is waited for when this is dropped. It must have been told to end by then.
+pub struct Joined(Option<JoinHandle<()>>);
+
+impl From<JoinHandle<()>> for Joined {
+    fn from(thread: JoinHandle<()>) -> Self {
+        Joined(Some(thread))
+    }
+}
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        let _ = self.0.take().map(JoinHandle::join);
+    }
+}
+
+type Chore = Box<dyn FnOnce() + Send>;
+
+/// A queue of slow things, for a thread that does them in order.
+#[derive(Clone)]
+pub struct Chores(Sender<Option<Chore>>);
+
+/// Dropping this finishes the chores queued so far. Later ones are never done.
+pub struct ChoreThread {
+    pub chores: Chores,
+    _thread: Joined,
+}
+
+impl Chores {
+    pub fn add(&self, chore: impl FnOnce() + Send + 'static) {
+        let _ = self.0.send(Some(Box::new(chore)));
+    }
+}
+
+impl ChoreThread {
+    pub fn start(name: &str, priority: Priority) -> io::Result<Self> {
+        let (sender, queue) = mpsc::channel::<Option<Chore>>();
+        let thread = spawn(name, priority, move || queue.iter().map_while(|chore| chore).for_each(|chore| chore()))?;
+        Ok(ChoreThread { chores: Chores(sender), _thread: thread.into() })
+    }
+}
+
+impl Drop for ChoreThread {
+    fn drop(&mut self) {
+        let _ = self.chores.0.send(None);
+    }
+}

@@ -1,0 +1,305 @@
+//! The node's side of its drivers' and workers' connections.
+
+mod holdings;
+mod outbox;
+mod template;
+
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixListener;
+use std::{io, mem, sync::Arc};
+
+use holdings::{Fault, Holdings};
+use mio::{Registry, Token, event::Event};
+use outbox::{Outbox, Progress};
+use rustix::net::Shutdown;
+pub use template::Template;
+use upwell_link::unix;
+use upwell_node::Input;
+use upwell_protocol::session::Reply;
+use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
+use upwell_protocol::{BlobId, Duration, Map, SessionId, Set, Time, Value, earliest};
+
+use crate::blobs::{Blobs, Buffer};
+use crate::log::{Throttle, log};
+use crate::mailbox::{Inbox, News};
+use crate::net::{Connection, Line, Switchboard};
+use crate::os::{self, process::Process};
+use crate::tokens;
+
+/// Output from workers is dropped for a driver that is this far behind. Everything else is an answer, and so bounded.
+const NOTICE_BACKLOG_LIMIT_BYTES: usize = 16 << 20;
+const NOTICE_BACKLOG_LIMIT_ITEMS: usize = 64 << 10;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Sessions {
+    listener: UnixListener,
+    accept_at: Option<Time>,
+    lines: Switchboard<Session>,
+    /// Those with chunks still to send, or to be shut once all is sent.
+    draining: Set<SessionId>,
+    /// An array may outlive its session, and must not change under its reader. So what a process has not given back
+    /// is kept until the process ends.
+    departed: Map<SessionId, (Process, Holdings)>,
+    pub template: Template,
+    complaints: Throttle,
+}
+
+#[derive(Default)]
+struct Session {
+    role: Role,
+    /// It shares the node's memory.
+    local: bool,
+    /// `None` if it is remote, out of sight or over.
+    process: Option<Process>,
+    holdings: Holdings,
+    outbox: Outbox,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Role {
+    #[default]
+    Unknown,
+    Driver,
+    Worker,
+    /// It is waiting for the node's status.
+    Inquirer,
+    /// The node has forgotten it. The client is left to close first, or a reset might overtake the last reply.
+    Leaving,
+}
+
+impl Sessions {
+    pub fn new(listener: UnixListener, template: Template, registry: &Registry) -> io::Result<Self> {
+        os::watch(registry, &listener, tokens::LISTENER)?;
+        let lines = Switchboard::new(registry, tokens::SESSIONS)?;
+        let (draining, departed, complaints) = Default::default();
+        Ok(Sessions { listener, accept_at: None, lines, draining, departed, template, complaints })
+    }
+
+    pub fn accept(&mut self, now: Time, blobs: &Blobs) {
+        self.accept_at = None;
+        loop {
+            let admitted = match self.listener.accept() {
+                Ok((socket, _)) => socket.set_nonblocking(true).map_err(Into::into).and_then(|()| {
+                    let pid = unix::admit(&socket, blobs.store.arena.as_fd())?;
+                    Ok::<_, upwell_link::Error>(self.add_local(Connection::plain(socket), pid)?)
+                }),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    self.accept_at = Some(now + ACCEPT_PAUSE);
+                    return self.complaints.log(format_args!("cannot accept a local client: {error}"));
+                }
+            };
+            if let Some(error) = admitted.err().filter(upwell_link::Error::is_mismatch) {
+                self.complaints.log(format_args!("a local client was turned away: {error}"));
+            }
+        }
+    }
+
+    fn add_local(&mut self, connection: Connection, pid: u32) -> io::Result<()> {
+        let number = self.lines.add(connection, Session { local: true, ..Session::default() })?;
+        let exit = Token(tokens::EXITS.0 + number as usize);
+        let process = Process::open(pid).ok().filter(|process| os::watch(&self.lines.registry, process, exit).is_ok());
+        self.lines.get(number).expect("it was just added").state.process = process;
+        Ok(())
+    }
+
+    pub fn add_remote(&mut self, now: Time, connection: Connection, hello: Hello, inbox: &mut Inbox) {
+        if let Ok(number) = self.lines.add(connection, Session::default()) {
+            let session = &mut self.lines.get(number).expect("it was just added").state;
+            session.greet(now, SessionId(number), hello, &mut self.template, inbox);
+        }
+    }
+
+    pub fn notice(&mut self, event: &Event) {
+        self.lines.notice(event);
+    }
+
+    /// The socket alone would not tell, if the process has left a child that inherited it.
+    pub fn exited(&mut self, token: Token) {
+        let number = (token.0 - tokens::EXITS.0) as u64;
+        self.departed.remove(&SessionId(number));
+        if let Some(line) = self.lines.get(number) {
+            line.state.process = None;
+            line.connection.shut_down(Shutdown::Both);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
+        for id in self.lines.take_unread().into_iter().map(SessionId) {
+            let read = self.lines.read(id.0).map_err(Fault::from);
+            if let Err(fault) = self.deliver(now, id, blobs, inbox).and(read) {
+                self.end(id, &fault, inbox);
+            }
+        }
+    }
+
+    fn deliver(&mut self, now: Time, id: SessionId, blobs: &Blobs, inbox: &mut Inbox) -> Result<(), Fault> {
+        while let Some(Line { connection, state: session, .. }) = self.lines.get(id.0) {
+            if session.role == Role::Unknown {
+                let Some(hello) = connection.next_frame()? else { break };
+                session.greet(now, id, hello, &mut self.template, inbox);
+                if session.role == Role::Unknown {
+                    self.remove(id);
+                }
+                continue;
+            }
+            let Some(frame) = connection.next_frame()? else { break };
+            match frame {
+                ClientFrame::Return(blob) => session.holdings.take_back(blob),
+                _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
+                ClientFrame::Request(request) => inbox.push(Input::Request { session: id, request }),
+                ClientFrame::Allocate { blob, .. } if !session.local => self.grant(id, blob, None, blobs),
+                ClientFrame::Allocate { blob, size_bytes } => match blobs.store.arena.allocate(size_bytes) {
+                    Some(room) => self.grant(id, blob, Some(room), blobs),
+                    None => blobs.make_room(id, blob, size_bytes),
+                },
+                ClientFrame::Written(blob) => {
+                    inbox.push(News::Stored(blob, blobs.store.in_memory(session.holdings.written(blob)?)));
+                }
+                ClientFrame::Chunk(chunk) => {
+                    if let Some(buffer) = session.holdings.add_chunk(&chunk, &blobs.store)? {
+                        inbox.push(News::Stored(chunk.blob, blobs.store.in_memory(buffer)));
+                    }
+                }
+                ClientFrame::Goodbye => {
+                    session.outbox = Outbox::default();
+                    self.close(id);
+                    inbox.push(Input::Closed { session: id, for_good: true });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn grant(&mut self, id: SessionId, blob: BlobId, room: Option<Buffer>, blobs: &Blobs) {
+        let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
+        let offset = room.as_ref().and_then(Buffer::offset);
+        if let Some(room) = room {
+            line.state.holdings.reserve(blob, room);
+        }
+        self.send(id, NodeFrame::Allocated { blob, offset }, blobs);
+    }
+
+    pub fn reply(&mut self, id: SessionId, reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
+        let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
+        let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
+            || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
+        if far_behind && matches!(reply, Reply::Notice(_)) {
+            return;
+        }
+        for blob in reply.values().iter().filter_map(Value::blob) {
+            match blobs.expect(blob.id, inbox) {
+                Some(content) => line.state.outbox.push_blob(blob.id, content),
+                None => return self.end(id, &Fault::BlobLost, inbox),
+            }
+        }
+        self.send(id, NodeFrame::Reply(reply), blobs);
+    }
+
+    pub fn send(&mut self, id: SessionId, frame: NodeFrame, blobs: &Blobs) {
+        if let Some(line) = self.lines.get(id.0) {
+            line.state.outbox.push_frame(frame);
+            self.pump(id, blobs);
+        }
+    }
+
+    pub fn loaded(&mut self, id: SessionId, buffer: Option<Arc<Buffer>>, blobs: &Blobs, inbox: &mut Inbox) {
+        match (self.lines.get(id.0), buffer) {
+            (Some(line), Some(buffer)) => {
+                line.state.outbox.loaded(buffer);
+                self.pump(id, blobs);
+            }
+            _ => self.end(id, &Fault::BlobLost, inbox),
+        }
+    }
+
+    fn pump(&mut self, id: SessionId, blobs: &Blobs) {
+        let Some(Line { connection, state: session, .. }) = self.lines.writer(id.0) else { return };
+        let lender = session.local.then_some(&mut session.holdings);
+        match session.outbox.pump(id, connection, lender, blobs) {
+            Progress::WaitingForDisk => {}
+            Progress::Empty if session.role != Role::Leaving => {}
+            Progress::Empty if !connection.wants_write() => connection.shut_down(Shutdown::Write),
+            Progress::Empty | Progress::WaitingForSocket => drop(self.draining.insert(id)),
+        }
+    }
+
+    /// Ends the session without telling the node.
+    pub fn close(&mut self, id: SessionId) {
+        match self.lines.get(id.0) {
+            Some(line) if line.state.role == Role::Worker => drop(self.remove(id)),
+            Some(line) => {
+                line.state.role = Role::Leaving;
+                self.draining.insert(id);
+            }
+            None => {}
+        }
+    }
+
+    fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
+        let Some((role, local)) = self.remove(id) else { return };
+        let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
+        if !hung_up {
+            log!("a client's session is ended: {fault}");
+        }
+        if matches!(role, Role::Driver | Role::Worker) {
+            inbox.push(Input::Closed { session: id, for_good: role == Role::Worker || (local && hung_up) });
+        }
+    }
+
+    /// Returns the session's role, and whether it was local.
+    fn remove(&mut self, id: SessionId) -> Option<(Role, bool)> {
+        let (_, session) = self.lines.remove(id.0)?;
+        session.kill_if_worker();
+        if let Some(process) = session.process.filter(|_| session.holdings.is_mapped()) {
+            self.departed.insert(id, (process, session.holdings));
+        }
+        Some((session.role, session.local))
+    }
+
+    pub fn flush(&mut self, now: Time, blobs: &Blobs) {
+        self.lines.flush();
+        for id in mem::take(&mut self.draining) {
+            self.pump(id, blobs);
+        }
+        self.template.poll(now);
+        if self.accept_at.is_some_and(|due| due <= now) {
+            self.accept(now, blobs);
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.lines.is_busy()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.accept_at, self.template.deadline()])
+    }
+}
+
+impl Drop for Sessions {
+    fn drop(&mut self) {
+        self.lines.iter().for_each(|(_, line)| line.state.kill_if_worker());
+    }
+}
+
+impl Session {
+    /// Leaves the role unknown if the client is not wanted.
+    fn greet(&mut self, now: Time, id: SessionId, hello: Hello, template: &mut Template, inbox: &mut Inbox) {
+        let (role, news) = match (hello, &self.process) {
+            (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
+            (Hello::Status, _) => (Role::Inquirer, News::StatusWanted(id)),
+            (Hello::Worker, Some(_)) if template.claim_worker(now) => (Role::Worker, Input::WorkerStarted(id).into()),
+            (Hello::Worker, Some(process)) => return process.kill(),
+            (Hello::Worker | Hello::Node(_) | Hello::Blobs, _) => return,
+        };
+        self.role = role;
+        inbox.push(news);
+    }
+
+    fn kill_if_worker(&self) {
+        if let (Role::Worker, Some(process)) = (self.role, &self.process) {
+            process.kill();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What one client is due, in order. A reply waits here while its blobs are read back from disk or sent in chunks.
+
+use std::collections::VecDeque;
+use std::{mem, sync::Arc};
+
+use bytes::Bytes;
+use upwell_link::frame::CHUNK_BYTES;
+use upwell_protocol::wire::{Chunk, NodeFrame};
+use upwell_protocol::{BlobId, SessionId};
+
+use super::holdings::Holdings;
+use crate::blobs::{Blobs, Buffer, Content};
+use crate::net::Connection;
+
+#[derive(Default)]
+pub struct Outbox {
+    items: VecDeque<Item>,
+    front: Front,
+}
+
+#[allow(clippy::large_enum_variant, reason = "nearly every item is a frame, and a box would cost each an allocation")]
+enum Item {
+    Frame(NodeFrame),
+    Blob(BlobId, Arc<Content>),
+}
+
+/// How far the blob at the front has got.
+#[derive(Default)]
+enum Front {
+    #[default]
+    Untouched,
+    Loading,
+    Loaded {
+        buffer: Arc<Buffer>,
+        sent_bytes: usize,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    Empty,
+    /// Until [`Outbox::loaded`].
+    WaitingForDisk,
+    /// Until the connection has written what it has.
+    WaitingForSocket,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    pub fn push_frame(&mut self, frame: NodeFrame) {
+        self.items.push_back(Item::Frame(frame));
+    }
+
+    pub fn push_blob(&mut self, blob: BlobId, content: Arc<Content>) {
+        self.items.push_back(Item::Blob(blob, content));
+    }
+
+    pub fn loaded(&mut self, buffer: Arc<Buffer>) {
+        if matches!(self.front, Front::Loading) {
+            self.front = Front::Loaded { buffer, sent_bytes: 0 };
+        }
+    }
+
+    /// Moves what it can to the connection. `lender` is `None` for a client that does not share the node's memory.
+    pub fn pump(
+        &mut self,
+        session: SessionId,
+        connection: &mut Connection,
+        mut lender: Option<&mut Holdings>,
+        blobs: &Blobs,
+    ) -> Progress {
+        while let Some(item) = self.items.front() {
+            let (blob, content) = match item {
+                Item::Blob(blob, content) => (*blob, content),
+                Item::Frame(frame) => {
+                    connection.queue(frame);
+                    self.items.pop_front();
+                    continue;
+                }
+            };
+            if matches!(self.front, Front::Untouched) {
+                self.front = match blobs.store.resident(content) {
+                    Some(buffer) => Front::Loaded { buffer, sent_bytes: 0 },
+                    None => {
+                        blobs.load(session, content.clone());
+                        Front::Loading
+                    }
+                };
+            }
+            let Front::Loaded { buffer, sent_bytes } = &mut self.front else { return Progress::WaitingForDisk };
+            if let (Some(holdings), Some(offset)) = (&mut lender, buffer.offset()) {
+                connection.queue(&NodeFrame::Lent { blob, offset, size_bytes: buffer.bytes().len() as u64 });
+                holdings.lend(blob, buffer.clone());
+            } else if !send_chunk(connection, blob, buffer.bytes(), sent_bytes) {
+                return Progress::WaitingForSocket;
+            }
+            self.front = Front::Untouched;
+            self.items.pop_front();
+        }
+        Progress::Empty
+    }
+}
+
+/// Queues the next chunk if the connection is ready for one. Returns whether that was the last.
+fn send_chunk(connection: &mut Connection, blob: BlobId, bytes: &[u8], sent_bytes: &mut usize) -> bool {
+    if connection.backlog_bytes() >= CHUNK_BYTES {
+        return false;
+    }
+    let end = bytes.len().min(*sent_bytes + CHUNK_BYTES);
+    let start = mem::replace(sent_bytes, end);
+    let (size_bytes, offset) = (bytes.len() as u64, start as u64);
+    let chunk = Chunk { blob, size_bytes, offset, bytes: Bytes::copy_from_slice(&bytes[start..end]) };
+    connection.queue(&NodeFrame::Chunk(chunk));
+    end == bytes.len()
+}

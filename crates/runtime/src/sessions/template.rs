@@ -1,0 +1,169 @@
+//! The warm process from which workers are forked.
+//!
+//! Its standard input is a socket, on which each byte `F` asks for one worker. The worker then connects by itself,
+//! to the socket named in `UPWELL_SOCKET`.
+
+use std::ffi::OsString;
+use std::os::fd::OwnedFd;
+use std::os::unix::{net::UnixStream, process::CommandExt};
+use std::process::{Command, ExitStatus};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{env, io};
+
+use rustix::net::SendFlags;
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use upwell_protocol::{Duration, Time};
+
+use crate::log::log;
+use crate::mailbox::{Event, Mailbox};
+use crate::os::process::Process;
+use crate::os::threads::{self, Joined, Priority};
+
+const FORK: u8 = b'F';
+/// Workers give way to the node, but are not starved by whatever else the machine runs.
+const WORKER_NICENESS: i32 = 10;
+/// A replay must see the same order in sets, and a worker has one core however many the machine has.
+const DEFAULT_ENVIRONMENT: [(&str, &str); 4] =
+    [("PYTHONHASHSEED", "0"), ("OMP_NUM_THREADS", "1"), ("OPENBLAS_NUM_THREADS", "1"), ("MKL_NUM_THREADS", "1")];
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// How long to wait for any worker before asking again. It doubles while none comes.
+const FIRST_PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Template {
+    command: Vec<OsString>,
+    socket: String,
+    mailbox: Mailbox,
+    running: Option<Running>,
+    /// Workers that the node has asked for and not yet got.
+    owed: usize,
+    /// When to start the template or, if it is running, to ask again.
+    retry_at: Time,
+    pause: Duration,
+    patience: Duration,
+}
+
+struct Running {
+    control: UnixStream,
+    process: Receiver<Process>,
+    _thread: Joined,
+}
+
+impl Template {
+    /// It starts on the first [`Template::poll`].
+    pub fn new(command: Vec<OsString>, socket: String, mailbox: Mailbox) -> Self {
+        let (retry_at, pause, patience) = (Time::default(), FIRST_PAUSE, FIRST_PATIENCE);
+        Template { command, socket, mailbox, running: None, owed: 0, retry_at, pause, patience }
+    }
+
+    pub fn fork(&mut self, now: Time) {
+        self.owed += 1;
+        if let Some(running) = &self.running {
+            running.ask(1);
+            if self.owed == 1 {
+                self.retry_at = now + self.patience;
+            }
+        }
+    }
+
+    /// Whether a worker that has just connected is wanted. One that was asked for twice may not be.
+    pub fn claim_worker(&mut self, now: Time) -> bool {
+        let wanted = self.owed > 0 && self.running.is_some();
+        if wanted {
+            self.owed -= 1;
+            (self.pause, self.patience) = (FIRST_PAUSE, FIRST_PATIENCE);
+            self.retry_at = now + self.patience;
+        }
+        wanted
+    }
+
+    pub fn ended(&mut self, now: Time, how: &str) {
+        log!("the workers' template {:?} {how}; trying again in {:?}", self.command, self.pause);
+        self.running = None;
+        self.retry_at = now + self.pause;
+        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        (self.running.is_none() || self.owed > 0).then_some(self.retry_at)
+    }
+
+    pub fn poll(&mut self, now: Time) {
+        if self.deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let running = match self.running.take() {
+            Some(running) => {
+                log!("{} worker(s) did not connect within {:?}; asking again", self.owed, self.patience);
+                self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
+                running
+            }
+            None => match self.start() {
+                Ok(running) => running,
+                Err(error) => return self.ended(now, &format!("could not be started: {error}")),
+            },
+        };
+        running.ask(self.owed);
+        self.running = Some(running);
+        self.retry_at = now + self.patience;
+    }
+
+    fn start(&self) -> io::Result<Running> {
+        let (program, arguments) = self.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+        let (control, input) = UnixStream::pair()?;
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(OwnedFd::from(input)).env("UPWELL_SOCKET", &self.socket);
+        command.envs(DEFAULT_ENVIRONMENT.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
+        // In a group of its own, it does not hear the Ctrl-C that is meant for the node or for a script.
+        command.process_group(0);
+        let node = process::getpid();
+        // SAFETY: between fork and exec the closure only makes system calls. It neither allocates nor locks.
+        unsafe { command.pre_exec(move || serve(node)) };
+
+        let ((started, process), mailbox) = (mpsc::channel(), self.mailbox.clone());
+        let thread = threads::spawn("template", Priority::Normal, move || {
+            mailbox.post(Event::TemplateEnded(match supervise(command, started) {
+                Ok(status) => format!("ended ({status})"),
+                Err(error) => format!("could not be run: {error}"),
+            }));
+        })?;
+        Ok(Running { control, process, _thread: thread.into() })
+    }
+}
+
+impl Running {
+    /// If this fails, then either the template's end is about to be reported or it will be asked again.
+    fn ask(&self, workers: usize) {
+        let _ = rustix::net::send(&self.control, &vec![FORK; workers], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Ok(process) = self.process.recv() {
+            process.kill();
+        }
+    }
+}
+
+/// Runs in the new process.
+fn serve(node: Pid) -> io::Result<()> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if process::getppid() != Some(node) {
+        return Err(io::ErrorKind::BrokenPipe.into());
+    }
+    let _ = process::nice(WORKER_NICENESS);
+    Ok(())
+}
+
+/// The signal of a parent's death follows the thread that forked, so that thread stays as long as the template does.
+fn supervise(mut command: Command, started: Sender<Process>) -> io::Result<ExitStatus> {
+    let mut child = command.spawn()?;
+    let _ = started.send(Process::open(child.id())?);
+    let pid = Pid::from_child(&child);
+    // Until it is reaped its number is not used again, so the group is still its workers and their children.
+    rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT))?;
+    let _ = process::kill_process_group(pid, Signal::KILL);
+    child.wait()
+}

@@ -1,0 +1,116 @@
+use std::{fs, thread, time::Instant};
+
+use tempfile::tempdir;
+use upwell_link::Key;
+use upwell_node::{Input, Output};
+use upwell_protocol::wire::{ClientFrame, NodeFrame};
+
+use super::rig::*;
+
+const MB: usize = 1_000_000;
+
+#[test]
+fn three_times_the_store_can_be_put_and_then_read_at_once() {
+    let rig = Rig::embedded();
+    let mut driver = rig.local_driver();
+    let numbers: Vec<u64> = (0..3 * STORE_BYTES / MB as u64).collect();
+    numbers.iter().for_each(|number| rig.put(&mut driver, *number, MB));
+    let expected: Vec<_> = numbers.iter().map(|number| pattern(*number, MB)).collect();
+    for _ in 0..2 {
+        assert!(rig.get(&mut driver, &numbers) == expected);
+    }
+}
+
+#[test]
+fn a_blob_larger_than_the_store_reaches_local_and_remote_drivers() {
+    let dir = tempdir().unwrap();
+    let rig = Rig::new(dir.path(), &Key::generate());
+    let mut drivers = [rig.local_driver(), rig.remote_driver()];
+    rig.put(&mut drivers[0], 1, 20 * MB);
+    rig.put(&mut drivers[1], 2, MB);
+    for driver in &mut drivers {
+        assert!(rig.get(driver, &[1, 2, 2]) == [pattern(1, 20 * MB), pattern(2, MB), pattern(2, MB)]);
+    }
+}
+
+#[test]
+fn a_loan_outlives_both_its_blob_and_its_session() {
+    let rig = Rig::embedded();
+    let (mut reader, mut writer) = (rig.local_driver(), rig.local_driver());
+    rig.put(&mut writer, 1, MB);
+    rig.order([values(reader.session, &[1]), Output::RemoveBlob(blob(1))]);
+    let Some(NodeFrame::Lent { offset, size_bytes, .. }) = reader.receive() else { panic!("expected a loan") };
+    reader.send(ClientFrame::Goodbye);
+    while reader.receive().is_some() {}
+    let memory = reader.memory.take();
+    drop(reader);
+    (1..10).for_each(|number| rig.put(&mut writer, number, MB - 1));
+    writer.memory = memory;
+    assert!(writer.peek(offset, size_bytes) == pattern(1, MB));
+    assert!(rig.get(&mut writer, &[1]) == [pattern(1, MB - 1)]);
+}
+
+#[test]
+fn a_copy_outlives_its_original() {
+    let rig = Rig::embedded();
+    let mut driver = rig.local_driver();
+    rig.put(&mut driver, 1, MB);
+    rig.order([Output::CopyBlob { from: blob(1), to: blob(2) }, Output::RemoveBlob(blob(1))]);
+    hear!(rig, Input::BlobStored(stored) if stored == blob(2));
+    assert!(rig.get(&mut driver, &[2]) == [pattern(1, MB)]);
+}
+
+fn persist(rig: &Rig, number: u64, size_bytes: usize) {
+    rig.put(&mut rig.local_driver(), number, size_bytes);
+    rig.order([Output::PersistBlob(blob(number))]);
+    hear!(rig, Input::BlobPersisted(persisted) if persisted == blob(number));
+}
+
+#[test]
+fn a_persisted_blob_is_found_again_and_a_reply_outruns_its_removal() {
+    let dir = tempdir().unwrap();
+    let rig = Rig::new(dir.path(), &Key::generate());
+    persist(&rig, 1, 3 * MB);
+    rig.put(&mut rig.local_driver(), 2, 100_000);
+    assert_eq!(rig.restart().1.blobs, [blob(1)]);
+
+    let mut driver = rig.local_driver();
+    rig.order([values(driver.session, &[1]), Output::RemoveBlob(blob(1))]);
+    assert!(driver.read_values() == [pattern(1, 3 * MB)]);
+    let start = Instant::now();
+    while fs::read_dir(dir.path().join("blobs")).unwrap().next().is_some() {
+        assert!(start.elapsed() < PATIENCE);
+        thread::yield_now();
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_reported_and_never_shown() {
+    let (dir, key) = (tempdir().unwrap(), Key::generate());
+    persist(&Rig::new(dir.path(), &key), 1, 100_000);
+    let path = fs::read_dir(dir.path().join("blobs")).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[50_000] ^= 1;
+    fs::write(path, bytes).unwrap();
+
+    let rig = Rig::new(dir.path(), &key);
+    let mut driver = rig.local_driver();
+    rig.order([values(driver.session, &[1])]);
+    hear!(rig, Input::BlobDamaged(damaged) if damaged == blob(1));
+    hear!(rig, Input::Closed { for_good: false, .. });
+    assert!(driver.receive().is_none());
+}
+
+#[test]
+fn blobs_of_every_size_cross_between_nodes() {
+    let (dirs, key) = ([tempdir().unwrap(), tempdir().unwrap()], Key::generate());
+    let [from, to] = dirs.each_ref().map(|dir| Rig::new(dir.path(), &key));
+    let (mut writer, mut reader) = (from.local_driver(), to.local_driver());
+    for (number, size_bytes) in (1..).zip([100_000, 0, 3 * MB, 10 * MB, MB]) {
+        from.put(&mut writer, number, size_bytes);
+        let send = || Output::SendBlob { to: to.at.address, blob: blob(number) };
+        from.order([send(), send(), Output::RemoveBlob(blob(number))]);
+        hear!(to, Input::BlobStored(stored) if stored == blob(number));
+        assert!(to.get(&mut reader, &[number]) == [pattern(number, size_bytes)]);
+    }
+}
