@@ -26,7 +26,7 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
-    BlobId, Durability, Files, Lsn, Peer, ShardChange, ShardId, Time, View, earliest, replication::Message,
+    BlobId, Durability, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest, replication::Message,
 };
 
 use self::{copy::ShardCopy, disk::Wal, timer::Timer};
@@ -79,6 +79,7 @@ impl Copies {
     pub fn handle_view(&mut self, now: Time, view: &Arc<View>) {
         let (me, charter) = (self.me, view.charter);
         self.durability = Some(charter.durability);
+        let full_strength = full_strength(view);
         let mut offers = Vec::new();
         for (&shard, config) in &view.shards {
             // A view that lists an earlier life of this node has yet to learn that it needs this disk.
@@ -93,7 +94,7 @@ impl Copies {
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
-            let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= usize::from(charter.copies);
+            let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
             if !listed && at_full_strength {
                 copy.release_blobs(&mut self.outbox);
                 self.copies.remove(&shard);
@@ -226,4 +227,11 @@ impl Copies {
         self.copies.values_mut().for_each(|copy| copy.scribe.move_past(horizon));
         self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
     }
+}
+
+/// How many copies a shard has when it can gain no more. Until then, one that it has dropped may be wanted back.
+fn full_strength(view: &View) -> usize {
+    let living = view.members.values().filter(|member| member.alive);
+    let machines: Set<_> = living.map(|member| &member.info.machine).collect();
+    usize::from(view.charter.copies).min(machines.len().max(2))
 }
