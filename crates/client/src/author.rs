@@ -36,11 +36,12 @@ pub struct Author {
 }
 
 /// A new thing's ID, and how far it has got.
+#[derive(Clone, Copy, Debug)]
 pub struct Made {
     pub id: TaskId,
     pub step: Option<TaskId>,
-    number: u64,
-    needs_save: bool,
+    pub number: u64,
+    pub needs_save: bool,
 }
 
 impl Author {
@@ -104,7 +105,7 @@ impl Author {
         let mut state = self.exchange.open()?;
         if !state.has_room() {
             if let Some(number) = state.ledger.last_unsaved() {
-                state.ask_confirmation(None, number);
+                state.ask_confirmation(number);
             }
             drop(state);
             state = self.exchange.wait(host, Want::Room, None)?;
@@ -140,20 +141,16 @@ impl Author {
         }
         let context = self.contexts.get();
         if context.open_batches > 0 {
-            self.contexts.set(Context { owed: Some((made.number, made.id)), ..context });
+            self.contexts.set(Context { owed: Some(*made), ..context });
             return Ok(());
         }
-        self.await_save(host, made.number, made.id)
+        self.await_save(host, made)
     }
 
-    /// `about` is what to ask after, should the session end first.
-    pub fn await_save(&self, host: &impl Host, number: u64, about: TaskId) -> Result<(), Error> {
-        let mut state = self.exchange.lock()?;
-        let step = self.step(&state).map(|step| step.id);
-        state.ask_confirmation(step, number);
-        drop(state);
+    pub fn await_save(&self, host: &impl Host, &Made { id, step, number, .. }: &Made) -> Result<(), Error> {
+        self.exchange.lock()?.ask_confirmation(number);
         let mut state = self.exchange.wait(host, Want::Saved(number), None).map_err(|error| match error {
-            Error::Ended(ending) => Error::OutcomeUnknown { id: about.result(0), ending },
+            Error::Ended(ending) => Error::OutcomeUnknown { id: id.result(0), ending },
             error => error,
         })?;
         if let Some(step) = step {

@@ -27,6 +27,8 @@ pub struct Connection {
     pub welcome: Welcome,
     pub outbox: Outbox,
     pub memory: Option<Arc<Memory>>,
+    /// Counts the frames that show the node to be getting work done.
+    pub signs_of_life: u64,
     socket: Socket,
     tls: Option<Box<ClientConnection>>,
     reader: FrameReader,
@@ -75,6 +77,7 @@ impl Connection {
             welcome,
             outbox: Outbox::default(),
             memory: None,
+            signs_of_life: 0,
             socket: Socket(socket),
             tls: None,
             reader,
@@ -129,6 +132,7 @@ impl Connection {
     /// The next thing of note among what has been read.
     pub fn hear(&mut self) -> Result<Option<Heard>, Error> {
         while let Some(frame) = self.reader.next_frame()? {
+            self.signs_of_life += u64::from(shows_progress(&frame));
             match frame {
                 NodeFrame::Reply(reply) => {
                     let deliveries =
@@ -181,6 +185,15 @@ fn greet(stream: &mut (impl Read + Write), hello: &Hello) -> Result<(Welcome, Fr
     match reader.read_frame(stream)? {
         NodeFrame::Reply(Reply::Welcome { caller, node, applied }) => Ok((Welcome { caller, node, applied }, reader)),
         _ => Err(breach("turned the session away")),
+    }
+}
+
+/// A node that has been cut off from its cluster may well go on printing, and timing out waits.
+fn shows_progress(frame: &NodeFrame) -> bool {
+    match frame {
+        NodeFrame::Reply(Reply::Notice(_)) => false,
+        NodeFrame::Reply(Reply::Ready { indices, .. }) => !indices.is_empty(),
+        _ => true,
     }
 }
 

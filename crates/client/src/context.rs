@@ -5,13 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use upwell_protocol::TaskId;
 
+use crate::author::Made;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context {
     /// The step that this thread took.
     pub step: Option<TaskId>,
     pub open_batches: u32,
-    /// The last request whose save a batch has put off waiting for, and what that request named.
-    pub owed: Option<(u64, TaskId)>,
+    /// The last request whose save a batch has put off waiting for.
+    pub owed: Option<Made>,
 }
 
 thread_local! {

@@ -307,3 +307,58 @@ impl<'a> Input<'a> {
         Some(self.take(size_bytes)?.iter().rev().fold(0, |number, byte| number << 8 | usize::from(*byte)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn of(pickle: &[u8]) -> Digest {
+        digest(&[pickle], &[])
+    }
+
+    #[test]
+    fn one_object_twice_equals_two_equal_objects() {
+        // [x, x] and [[1], [1]], for x = [1]; then [[1], [2]].
+        let shared = of(b"\x80\x05\x95\x0c\x00\x00\x00\x00\x00\x00\x00]\x94\x28]\x94K\x01ah\x01e\x2e");
+        assert_eq!(shared, of(b"\x80\x05\x95\x0f\x00\x00\x00\x00\x00\x00\x00]\x94\x28]\x94K\x01a]\x94K\x01ae\x2e"));
+        assert_ne!(shared, of(b"\x80\x05\x95\x0f\x00\x00\x00\x00\x00\x00\x00]\x94\x28]\x94K\x01a]\x94K\x02ae\x2e"));
+    }
+
+    #[test]
+    fn order_counts_in_a_list_but_not_in_a_set() {
+        // {0, 8} and {8, 0}; then the same as lists.
+        assert_eq!(
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00\x8f\x94\x28K\x00K\x08\x90\x2e"),
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00\x8f\x94\x28K\x08K\x00\x90\x2e")
+        );
+        assert_ne!(
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00]\x94\x28K\x00K\x08e\x2e"),
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00]\x94\x28K\x08K\x00e\x2e")
+        );
+    }
+
+    #[test]
+    fn cycles_of_different_shapes_differ() {
+        // a = [a, []] and b = [[], b]; then c = [[c]] and [d], for d = [d].
+        assert_ne!(
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00]\x94\x28h\x00]\x94e\x2e"),
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00]\x94\x28]\x94h\x00e\x2e")
+        );
+        assert_ne!(
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00]\x94]\x94h\x00aa\x2e"),
+            of(b"\x80\x05\x95\x09\x00\x00\x00\x00\x00\x00\x00]\x94]\x94h\x01aa\x2e")
+        );
+    }
+
+    #[test]
+    fn frames_and_pieces_do_not_count_and_a_cut_pickle_is_still_hashed() {
+        let pickle =
+            b"\x80\x05\x95\x13\x00\x00\x00\x00\x00\x00\x00\x8c\x04text\x94G@\x04\x00\x00\x00\x00\x00\x00\x86\x94\x2e";
+        let unframed = [&pickle[..2], &pickle[11..]];
+        assert_eq!(digest(&unframed, &[]), of(pickle));
+        for cut in 0..pickle.len() {
+            assert_eq!(digest(&[&pickle[..cut], &pickle[cut..]], &[]), of(pickle));
+            assert_ne!(of(&pickle[..cut]), of(pickle));
+        }
+    }
+}

@@ -59,7 +59,7 @@ impl Keeper {
             }
             state.queue_chores();
             if let Some(number) = state.ledger.last_unsaved() {
-                state.ask_confirmation(None, number);
+                state.ask_confirmation(number);
             }
             state.try_write();
 
@@ -68,7 +68,7 @@ impl Keeper {
                 self.roaming.is_some() && (state.ledger.awaits_anything() || !state.allocations.is_empty());
             let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
             let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
-            let signs_of_life = is_watching.then_some(state.signs_of_life);
+            let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             drop(state);
 
             if self.has_shard_moved(signs_of_life) {

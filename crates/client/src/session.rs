@@ -120,7 +120,7 @@ impl Session {
         let Context { step, open_batches, owed } = self.author.contexts.get();
         self.author.contexts.set(Context { step, open_batches: open_batches.saturating_sub(1), owed: None });
         match owed {
-            Some((number, last)) => self.author.await_save(host, number, last),
+            Some(last) => self.author.await_save(host, &last),
             None => self.author.exchange.lock().map(|mut state| state.write()),
         }
     }
@@ -245,7 +245,8 @@ impl Session {
         let number = state.send(step, self.author.saves, Op::Pin(object), Vec::new());
         state.write();
         drop(state);
-        if self.author.saves { self.author.await_save(host, number, object.task) } else { Ok(()) }
+        let pin = Made { id: object.task, step, number, needs_save: self.author.saves };
+        if pin.needs_save { self.author.await_save(host, &pin) } else { Ok(()) }
     }
 
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
@@ -267,7 +268,7 @@ impl Session {
         let deadline = Some(Instant::now() + CLOSE_TIMEOUT);
         state.queue_chores();
         let unsaved = state.ledger.last_unsaved().filter(|_| state.connection.is_some());
-        unsaved.inspect(|number| state.ask_confirmation(None, *number));
+        unsaved.inspect(|number| state.ask_confirmation(*number));
         drop(state);
         if let Ok(mut state) = exchange.wait(&Plain, Want::Saved(unsaved.unwrap_or(0)), deadline) {
             // The last prints may have come since anyone looked.

@@ -59,8 +59,6 @@ pub struct State {
     pub notices: VecDeque<Notice>,
     /// Each blob for which room has been asked, and the answer once there is one.
     pub allocations: Map<BlobId, Option<Option<u64>>>,
-    /// Counts the times that the node has answered anything.
-    pub signs_of_life: u64,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
     /// When the last submission was made, and how many came just before it.
@@ -81,7 +79,6 @@ impl State {
             waiters: Waiters::new(bell),
             notices: VecDeque::new(),
             allocations: Map::default(),
-            signs_of_life: 0,
             is_busy: false,
             burst: (Instant::now(), 0),
             lease,
@@ -125,9 +122,9 @@ impl State {
     }
 
     /// Sees to it that a confirmation of this request will come.
-    pub fn ask_confirmation(&mut self, within: Option<TaskId>, number: u64) {
+    pub fn ask_confirmation(&mut self, number: u64) {
         if !self.ledger.will_be_confirmed(number) {
-            self.send(within, true, Op::Flush, Vec::new());
+            self.send(None, true, Op::Flush, Vec::new());
         }
     }
 
@@ -201,18 +198,12 @@ impl State {
     }
 
     fn hear_all(&mut self) -> Result<(), upwell_link::Error> {
-        let mut is_alive = true;
         while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
-            // A node that has been cut off may well go on printing.
-            is_alive = !matches!(heard, Heard::Reply(Reply::Notice(_), _));
-            self.signs_of_life += u64::from(is_alive);
             match heard {
                 Heard::Reply(reply, deliveries) => self.handle(reply, deliveries)?,
                 Heard::Allocated(blob, offset) => _ = self.allocations.entry(blob).and_modify(|it| *it = Some(offset)),
             }
         }
-        // A read with nothing to hear in it is the middle of a long transfer.
-        self.signs_of_life += u64::from(is_alive);
         Ok(())
     }
 

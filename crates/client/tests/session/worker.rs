@@ -1,0 +1,143 @@
+use std::{sync::mpsc, thread};
+
+use upwell_client::{Error, Host, Inputs, Order, Outgoing, Plain, Session, Worker};
+use upwell_protocol::session::{Op, Reply, Run};
+use upwell_protocol::wire::NodeFrame;
+use upwell_protocol::{Demand, Durability, Kind, Placement, Resources, Spec};
+
+use crate::fake::*;
+
+fn start() -> (Node, Session, Wire) {
+    let node = Node::alone(Place::SameMachine, Durability::Disk);
+    let socket = node.socket.clone();
+    let (session, wire) = node.attach(|| Worker::connect(&socket).unwrap());
+    (node, session, wire)
+}
+
+fn task(position: u64) -> Run {
+    let demand = Demand { resources: Resources::cpus(1), placement: Placement::Anywhere, max_retries: 0 };
+    let spec = Spec {
+        id: object(position).task,
+        driver: CALLER,
+        kind: Kind::Task(demand),
+        label: "task".into(),
+        args: Default::default(),
+        needs: Vec::new(),
+        refs: Vec::new(),
+        returns: 1,
+        deterministic: true,
+    };
+    Run { spec, values: Vec::new(), replaying: false, finished: false, implied: false }
+}
+
+/// Carries out one order.
+fn serve<T>(session: &Session, body: impl FnOnce(Order) -> T) -> T {
+    let returned = body(Worker(session).next_order(&Plain, None).unwrap().unwrap());
+    Worker(session).finish(&Plain, &[Ok(Outgoing::plain(b"done"))], None, None).unwrap();
+    returned
+}
+
+#[test]
+fn a_declared_step_waits_for_its_first_save_only_and_its_refs_cost_nothing() {
+    let (_node, session, mut wire) = start();
+    wire.reply(Reply::Run(task(1)));
+    let client = || serve(&session, |_| (0..2).for_each(|_| drop(call(&session, b"").unwrap())));
+    together(client, || {
+        assert_eq!(wire.save_next().within, Some(object(1).task));
+        assert!(!wire.request_or_flush().confirm);
+        assert!(matches!(wire.request_or_flush().op, Op::Finish(_)));
+    });
+}
+
+#[test]
+fn a_replaying_step_takes_its_old_ids_until_its_history_ends() {
+    let (_node, session, mut wire) = start();
+    wire.reply(Reply::Run(Run { replaying: true, ..task(1) }));
+    let client = || serve(&session, |_| [b"a", b"a", b"b"].map(|args| call(&session, args).unwrap().id()));
+    let (ids, digests) = together(client, || {
+        let old = [(7, true), (8, false)].map(|(position, replaying)| {
+            let request = wire.request();
+            assert!(!request.confirm);
+            wire.reply(Reply::Identity { number: request.number, id: object(position).task, replaying });
+            request
+        });
+        let requests = old.into_iter().chain([wire.save_next()]);
+        let digest = |op| if let Op::Submit { digest, .. } = op { digest } else { panic!("expected a submission") };
+        requests.map(|request| digest(request.op)).collect::<Vec<_>>()
+    });
+    assert_eq!(ids[..2], [object(7), object(8)]);
+    assert_eq!(ids[2].task.caller, CALLER);
+    assert!(digests[0] == digests[1] && digests[1] != digests[2]);
+}
+
+#[test]
+fn a_task_that_comes_while_another_is_blocked_gets_a_thread() {
+    struct Hiring(mpsc::Sender<()>);
+    impl Host for Hiring {
+        fn start_thread(&self) -> Result<(), Error> {
+            self.0.send(()).map_err(|error| Error::Interrupted(error.into()))
+        }
+    }
+
+    let (_node, session, mut wire) = start();
+    let (hire, hired) = mpsc::channel();
+    wire.reply(Reply::Run(task(1)));
+    let parent = || serve(&session, |_| session.get(&Hiring(hire), &[object(2)], None).unwrap());
+    together(parent, || {
+        let get = wire.request();
+        wire.reply(Reply::Run(task(2)));
+        hired.recv_timeout(PATIENCE).unwrap();
+        thread::scope(|scope| _ = scope.spawn(|| serve(&session, drop)));
+        assert_eq!(wire.request().within, Some(object(2).task));
+        wire.reply(Reply::Values { number: get.number, values: vec![plain(b"")] });
+        assert_eq!(wire.request().within, Some(object(1).task));
+    });
+    assert!(hired.try_recv().is_err());
+}
+
+#[test]
+fn idle_threads_between_them_take_every_task_and_leave_when_the_node_does() {
+    let (_node, session, mut wire) = start();
+    let idler = || {
+        while Worker(&session).next_order(&Plain, None).is_ok() {
+            get(&session, object(0));
+            Worker(&session).finish(&Plain, &[], None, None).unwrap();
+        }
+    };
+    together(
+        || thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(idler))),
+        move || {
+            for round in 1..2_000 {
+                let mut gets = [0, 1].map(|second| {
+                    wire.reply(Reply::Run(task(2 * round + second)));
+                    wire.request()
+                });
+                gets.rotate_left(round as usize % 2);
+                for get in gets {
+                    wire.reply(Reply::Values { number: get.number, values: vec![plain(b"")] });
+                    assert_eq!(wire.request().within, get.within);
+                }
+            }
+        },
+    );
+}
+
+#[test]
+fn large_arguments_travel_as_a_put_and_come_back_as_arguments() {
+    let (node, session, mut wire) = start();
+    let args = vec![3; 100_000];
+    wire.reply(Reply::Run(Run { implied: true, ..task(1) }));
+    let (_, bytes) = together(|| serve(&session, |_| call(&session, &args)), || node.take_blob(&mut wire, 0));
+    let Op::Put { id, value, .. } = wire.request().op else { panic!("expected a put") };
+    let Op::Submit { spec, .. } = wire.request().op else { panic!("expected a submission") };
+    assert_eq!(spec.needs, [id.result(0)]);
+
+    let lent = value.blob().unwrap().id;
+    wire.send(NodeFrame::Lent { blob: lent, offset: 0, size_bytes: bytes.len() as u64 });
+    wire.reply(Reply::Run(Run { spec, values: vec![blob(lent, &bytes)], ..task(2) }));
+    serve(&session, |order| {
+        let Order::Run(mut run, values) = order else { panic!("expected a run") };
+        let inputs = Inputs::sort(&mut run.spec, values).unwrap();
+        assert!(inputs.values.is_empty() && session.open(inputs.args).unwrap().unwrap().stream == args);
+    });
+}
