@@ -13,7 +13,7 @@ use crate::{Error, os};
 /// No other node can open the folder while this lives.
 pub struct Folder {
     pub path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -26,7 +26,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.to_owned())),
             Err(TryLockError::Error(error)) => return Err(error).at(path),
         }
-        let folder = Folder { path: path.canonicalize().at(path)?, _lock: lock };
+        let folder = Folder { path: path.canonicalize().at(path)?, lock };
         for part in [folder.volume(Volume::Log), folder.volume(Volume::Coordinator), folder.blobs()] {
             fs::create_dir_all(&part).at(&part)?;
         }
@@ -78,6 +78,13 @@ impl Folder {
             Ok((name, fs::read(&path).at(&path)?.into()))
         };
         list(&folder).at(&folder)?.into_iter().map(load).collect()
+    }
+}
+
+impl Drop for Folder {
+    /// Closing is not enough while a child, between its fork and its exec, has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 

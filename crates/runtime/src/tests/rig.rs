@@ -110,7 +110,8 @@ impl Rig {
             Puppet { node, inputs: heard.clone(), outputs: strings.clone() }
         };
         let thread = thread::spawn(move || crate::drive(options, |at| listening.send(at).unwrap(), puppet));
-        Rig { at: at.recv().unwrap(), lives, key, inputs, outputs, owner, thread: Some(thread) }
+        let Ok(at) = at.recv() else { panic!("the node did not start: {:?}", thread.join()) };
+        Rig { at, lives, key, inputs, outputs, owner, thread: Some(thread) }
     }
 
     pub fn order(&self, outputs: impl IntoIterator<Item = Output>) {
