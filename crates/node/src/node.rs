@@ -70,7 +70,10 @@ impl Node {
                 self.blobs.handle_stored(now, blob, durability, &mut self.outbox);
             }
             Input::BlobPersisted(blob) => self.blobs.handle_persisted(blob),
-            Input::BlobDamaged(blob) => self.blobs.handle_damaged(now, blob),
+            Input::BlobDamaged(blob) => {
+                self.blobs.handle_damaged(now, blob);
+                self.copies.handle_blob_damaged(now, blob);
+            }
 
             Input::WorkerStarted(session) => {
                 self.sessions.insert(session, home);

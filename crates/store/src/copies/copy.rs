@@ -115,6 +115,13 @@ impl ShardCopy {
         }
     }
 
+    pub fn handle_blob_damaged(&mut self, blob: BlobId) {
+        self.holdings.handle_damaged(blob);
+        if let Role::Primary(primary) = &mut self.role {
+            primary.handle_blob_damaged(blob);
+        }
+    }
+
     pub fn poll(&mut self, now: Time, durability: Durability, wal: &mut Wal, events: &mut Vec<Event>) {
         let durable = if durability == Durability::Disk { self.scribe.durable() } else { self.log.tip() };
         match &mut self.role {

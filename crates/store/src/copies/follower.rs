@@ -197,7 +197,8 @@ impl Follower {
                     state.fetching.entry(blob).or_default().push(state.received);
                     continue;
                 }
-                Order::Keep(_) | Order::Spare(_) => {}
+                Order::Keep(_) => {}
+                Order::Spare(blob) => drop(state.fetching.remove(&blob)),
                 Order::Drop(blob) => {
                     holdings.release(blob, events);
                     state.fetching.remove(&blob);

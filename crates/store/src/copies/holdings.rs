@@ -40,6 +40,11 @@ impl Holdings {
         self.0.get_mut(&blob).is_some_and(|holding| std::mem::replace(holding, Holding::Kept) != Holding::Kept)
     }
 
+    /// The node goes on wanting the blob, and says when it has it again.
+    pub fn handle_damaged(&mut self, blob: BlobId) {
+        self.0.entry(blob).and_modify(|holding| *holding = Holding::Fetching { from: None });
+    }
+
     pub fn release(&mut self, blob: BlobId, events: &mut Vec<Event>) {
         if self.0.remove(&blob).is_some() {
             events.push(Event::Unkeep(blob));

@@ -138,6 +138,14 @@ impl Copies {
         }
     }
 
+    /// The blob's bytes are gone. If it was kept, the node fetches it again and calls [`Self::handle_blob_kept`].
+    pub fn handle_blob_damaged(&mut self, now: Time, blob: BlobId) {
+        if let Some(copy) = self.copies.get_mut(&blob.owner()) {
+            copy.handle_blob_damaged(blob);
+            self.due = Some(now);
+        }
+    }
+
     /// Adds a record to the open batch.
     pub fn append<R: Serialize>(&mut self, shard: ShardId, record: &R) -> Lsn {
         let primary = self.copies.get_mut(&shard).and_then(ShardCopy::leading);

@@ -16,7 +16,7 @@ pub struct Blobs {
     /// Held at promotion, and not in the inherited tables. Until those are saved, a backup with a longer log that names
     /// these may yet be promoted. So they count as needed, and no learner is proven without them.
     leftovers: Set<BlobId>,
-    /// Inherited blobs that this node lacks, as its disk has lost them. Another copy may have them still.
+    /// Blobs that this node lacks, as its disk has lost them. Another copy may have them still.
     missing: Set<BlobId>,
     searches: usize,
     next_search: Option<Time>,
@@ -86,6 +86,12 @@ impl Blobs {
     pub fn handle_kept(&mut self, blob: BlobId) -> bool {
         self.check(blob);
         self.missing.remove(&blob)
+    }
+
+    /// Whether the shard needs the blob.
+    pub fn handle_damaged(&mut self, blob: BlobId) -> bool {
+        self.missing.extend(self.is_needed(blob).then_some(blob));
+        self.is_needed(blob)
     }
 
     pub fn check(&mut self, blob: BlobId) {

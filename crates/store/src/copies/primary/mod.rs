@@ -150,6 +150,13 @@ impl Primary {
         }
     }
 
+    /// This may have been the only copy, so followers that are fetching it must not wait for it.
+    pub fn handle_blob_damaged(&mut self, blob: BlobId) {
+        if self.blobs.handle_damaged(blob) {
+            self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.drop(blob));
+        }
+    }
+
     pub fn drop_blob(&mut self, blob: BlobId) {
         self.blobs.remove(blob);
         self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.drop(blob));
