@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 
 use serde::Serialize;
 use upwell_link::{Address, tls::Tls};
-use upwell_protocol::{Counts, NodeId, Status, UNIT, View};
+use upwell_protocol::{Counts, NodeId, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
@@ -49,6 +49,19 @@ fn ask(endpoints: impl IntoIterator<Item = SocketAddr>, tls: &Tls) -> (Answers, 
 pub struct Overview {
     address: String,
     nodes: Vec<Row>,
+    shards: Vec<ShardRow>,
+}
+
+/// Which nodes hold a shard. It tells whether it is safe to take another machine away.
+#[derive(Serialize)]
+struct ShardRow {
+    home: String,
+    /// Its home node answered, and said that the shard is there and saving.
+    ready: bool,
+    primary: Option<String>,
+    backups: Vec<String>,
+    learners: Vec<String>,
+    lost: bool,
 }
 
 #[derive(Serialize)]
@@ -72,14 +85,16 @@ impl Overview {
         let account = Account::new(answers);
         let mut nodes: Vec<Row> = cluster.nodes().map(|node| account.local_row(node, cluster)).collect();
         nodes.extend(account.member_rows(|id| cluster.nodes().all(|node| node.id != id)));
-        Overview { address: cluster.address().to_string(), nodes }
+        Overview { address: cluster.address().to_string(), nodes, shards: account.shard_rows() }
     }
 
     fn of_remote(address: &Address) -> Result<Self, Error> {
         match ask(address.resolve()?, &Tls::new(&address.key()?)) {
             (answers, Some(failure)) if answers.is_empty() => Err(failure.into()),
             (answers, _) => {
-                Ok(Overview { address: address.to_string(), nodes: Account::new(&answers).member_rows(|_| true) })
+                let account = Account::new(&answers);
+                let (nodes, shards) = (account.member_rows(|_| true), account.shard_rows());
+                Ok(Overview { address: address.to_string(), nodes, shards })
             }
         }
     }
@@ -172,6 +187,19 @@ impl<'a> Account<'a> {
             },
             roles: self.roles(id, member.alive),
             counts: self.answers.get(&id).map(|status| status.counts),
+        });
+        rows.collect()
+    }
+
+    fn shard_rows(&self) -> Vec<ShardRow> {
+        let name = |peer: &Peer| peer.node.to_string();
+        let rows = self.view.iter().flat_map(|view| &view.shards).map(|(shard, config)| ShardRow {
+            home: shard.home().to_string(),
+            ready: self.answers.get(&shard.home()).is_some_and(|status| status.ready),
+            primary: config.primary.as_ref().map(name),
+            backups: config.backups.iter().map(name).collect(),
+            learners: config.learners.iter().map(name).collect(),
+            lost: config.lost,
         });
         rows.collect()
     }
