@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, mem, net::SocketAddr};
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
 use upwell_protocol::{Duration, Incarnation, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
 
-use crate::plan::{self, Draft, Evictions, Offers};
+use crate::plan::{self, Draft, Evictions, Offer, Offers};
 use crate::{inquest::Inquest, outbox::Outbox, topology};
 
 /// Every member pays for every view, so the pause between views grows with the cluster.
@@ -63,8 +63,8 @@ impl Leader {
     pub fn handle_request(&mut self, now: Time, view: &View, request: Request) {
         match request {
             Request::Suspect(peer) => self.inquest.open(now, peer),
-            Request::Change(ShardChange::Offer { shard, version, from, reach }) => {
-                self.has_news |= self.offers.record(view, shard, version, from, reach);
+            Request::Change(ShardChange::Offer { shard, version, from, reach, intact }) => {
+                self.has_news |= self.offers.record(view, shard, Offer { from, reach, intact, version });
             }
             Request::Change(change) => {
                 if plan::is_current(view, &change) && !self.changes.contains(&change) {

@@ -68,6 +68,10 @@ impl Blobs {
         self.entries.len()
     }
 
+    pub fn are_persisted(&self) -> bool {
+        self.entries.values().all(|entry| entry.persisted || !entry.kept || !entry.present)
+    }
+
     pub fn is_present(&self, blob: BlobId) -> bool {
         self.entries.get(&blob).is_some_and(|entry| entry.present)
     }

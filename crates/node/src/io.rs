@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
-use upwell_protocol::{BlobId, CallerId, Charter, DiskOp, Message, NodeInfo, Peer, SessionId, Volume};
+use upwell_protocol::{BlobId, CallerId, Charter, DiskOp, Message, NodeInfo, Peer, SessionId, ShardId, Volume};
 pub use upwell_store::copies::Limits;
 
 #[derive(Clone, Debug)]
@@ -15,7 +15,13 @@ pub struct Config {
     pub contacts: Vec<SocketAddr>,
     pub seed: u64,
     pub limits: Limits,
+    /// From the [`Output::Restart`] that ended the last life. After any other end, it is empty.
+    pub legacy: Legacy,
 }
+
+/// The shards whose copies a life wrote down in full before it ended. A disk cannot carry this, since it may be old.
+#[derive(Clone, Debug, Default)]
+pub struct Legacy(pub(crate) Vec<ShardId>);
 
 #[derive(Debug)]
 pub enum Input {
@@ -92,5 +98,6 @@ pub enum Output {
     /// again from the disk as a new incarnation.
     Restart {
         reason: String,
+        legacy: Legacy,
     },
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, CallerId, Counts, DiskImage, Map, Message, Peer, PlacementMessage, SessionId, ShardId, Status, Time, View,
-    Volume, earliest,
+    BlobId, CallerId, Counts, DiskImage, Durability, Map, Message, Peer, PlacementMessage, SessionId, ShardId, Status,
+    Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -15,7 +15,7 @@ use upwell_store::copies::{self, Copies};
 use crate::blobs::{BlobEvent, Blobs};
 use crate::context::{Context, Outbox};
 use crate::shard::{Shard, Ticket};
-use crate::{Config, Input, Output};
+use crate::{Config, Input, Legacy, Output};
 
 pub struct Node {
     coordinator: Coordinator,
@@ -29,16 +29,26 @@ pub struct Node {
     view: Option<Arc<View>>,
     outbox: Outbox,
     seed: u64,
-    /// This life has ended, and the runtime has been told to start another.
-    over: bool,
+    stage: Stage,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Living,
+    /// The cluster has moved on without this life, for this reason. It does nothing more but finish its writes.
+    Retiring(String),
+    /// The runtime has been told to start another life.
+    Over,
 }
 
 impl Node {
-    pub fn new(Config { info, found, contacts, seed, limits }: Config, disk: DiskImage, now: Time) -> Self {
+    pub fn new(Config { info, found, contacts, seed, limits, legacy }: Config, disk: DiskImage, now: Time) -> Self {
         let me = info.peer;
+        let mut copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
+        copies.inherit(legacy.0);
         Node {
             coordinator: Coordinator::new(info, found, contacts, disk.coordinator, seed, now),
-            copies: Copies::with_limits(me, disk.log, &disk.blobs, now, limits),
+            copies,
             blobs: Blobs::new(&disk.blobs),
             global: Global::default(),
             shards: BTreeMap::new(),
@@ -46,12 +56,13 @@ impl Node {
             view: None,
             outbox: Outbox { me, outputs: Vec::new(), loopback: Default::default() },
             seed,
-            over: false,
+            stage: Stage::Living,
         }
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
-        if self.over {
+        let ends_write = matches!(input, Input::Synced { .. } | Input::BlobPersisted(_) | Input::BlobDamaged(_));
+        if self.stage != Stage::Living && !ends_write {
             return;
         }
         let home = self.outbox.me.node.shard();
@@ -95,13 +106,16 @@ impl Node {
 
     /// Call after each batch of inputs, and at the deadline. Fires timers, then appends all that is to be done.
     pub fn poll(&mut self, now: Time, outputs: &mut Vec<Output>) {
-        self.poll_parts(now);
-        while !self.over {
+        if self.stage == Stage::Living {
+            self.poll_parts(now);
+        }
+        while self.stage == Stage::Living {
             self.each_shard(now, Shard::poll);
             if !self.poll_parts(now) {
                 break;
             }
         }
+        self.poll_retirement(now);
         for output in &self.outbox.outputs {
             if let Output::Close(session) = output {
                 self.sessions.remove(session);
@@ -111,10 +125,13 @@ impl Node {
     }
 
     pub fn deadline(&self) -> Option<Time> {
+        if self.stage != Stage::Living {
+            return self.copies.deadline().filter(|_| self.stage != Stage::Over);
+        }
         // Nothing can be pulled before the node has joined.
         let blobs = self.view.as_ref().and_then(|_| self.blobs.deadline());
         let parts = [self.coordinator.deadline(), self.copies.deadline(), blobs];
-        earliest(parts.into_iter().chain(self.shards.values().map(Shard::deadline))).filter(|_| !self.over)
+        earliest(parts.into_iter().chain(self.shards.values().map(Shard::deadline)))
     }
 
     pub fn status(&self) -> Status {
@@ -217,7 +234,7 @@ impl Node {
         match event {
             coordinator::Event::Send { to, message } => self.outbox.send(to, Message::Coordination(message)),
             coordinator::Event::Disk(op) => self.outbox.push(Output::Disk(Volume::Coordinator, op)),
-            coordinator::Event::Expelled { reason } => self.restart(reason),
+            coordinator::Event::Expelled { reason } => self.restart(now, reason),
             coordinator::Event::ViewChanged => {
                 let Some(view) = self.coordinator.view().cloned() else { return false };
                 let before = self.view.replace(view.clone());
@@ -247,7 +264,7 @@ impl Node {
                 self.shards.insert(id, Shard::recover(cx, first, snapshot, batches, end));
             }
             copies::Event::Demoted { shard } if shard.home() == self.outbox.me.node => {
-                self.restart("its shard has been given to another node".into())
+                self.restart(now, "its shard has been given to another node".into())
             }
             copies::Event::Demoted { shard } => {
                 for session in self.shards.remove(&shard).iter().flat_map(Shard::sessions) {
@@ -295,10 +312,31 @@ impl Node {
         }
     }
 
-    fn restart(&mut self, reason: String) {
-        if !std::mem::replace(&mut self.over, true) {
-            self.outbox.push(Output::Restart { reason });
+    fn restart(&mut self, now: Time, reason: String) {
+        if self.stage == Stage::Living {
+            self.stage = Stage::Retiring(reason);
+            self.copies.retire(now);
         }
         self.shards.clear();
+    }
+
+    /// Where saved means only in memory, a life writes that down before it ends. Otherwise a partition that fenced
+    /// every copy of a shard would leave its tail as much in doubt as a power loss does.
+    fn poll_retirement(&mut self, now: Time) {
+        let Stage::Retiring(reason) = &mut self.stage else { return };
+        if self.view.as_ref().is_some_and(|view| view.charter.durability == Durability::Memory) {
+            let mut events = Vec::new();
+            self.copies.poll(now, &mut events);
+            for event in events {
+                if let copies::Event::Disk(op) = event {
+                    self.outbox.push(Output::Disk(Volume::Log, op));
+                }
+            }
+            if !self.copies.are_on_disk() || !self.blobs.are_persisted() {
+                return;
+            }
+        }
+        self.outbox.push(Output::Restart { reason: std::mem::take(reason), legacy: Legacy(self.copies.legacy()) });
+        self.stage = Stage::Over;
     }
 }

@@ -79,8 +79,9 @@ pub enum ShardChange {
     Prove { shard: ShardId, version: u64, learner: Peer },
     /// From the primary: `copy` is too slow or out of reach. Ignored unless `version` is current.
     Evict { shard: ShardId, version: u64, copy: Peer },
-    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable.
-    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)> },
+    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. It is `intact` if
+    /// the life that was proven ended in good order, and left on disk all that it had in memory.
+    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, intact: bool },
     /// From an operator: go on from the furthest offer so far, although saved records may be missing from it.
     Salvage { shard: ShardId, version: u64 },
 }

@@ -6,6 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::net::UnixListener;
 
 use upwell_link::{tls::Tls, unix};
+use upwell_node::Legacy;
 use upwell_protocol::NodeId;
 
 use crate::disk::Folder;
@@ -24,6 +25,7 @@ pub struct Host {
     pub folder: Option<Folder>,
     pub stop_requests: BorrowedFd<'static>,
     pub owner: Option<Process>,
+    pub legacy: Legacy,
 }
 
 impl Host {
@@ -50,7 +52,7 @@ impl Host {
         unix.set_nonblocking(true)?;
 
         let (tls, listening) = (Tls::new(&options.key), Listening { node, address, socket });
-        Ok(Host { options, listening, tls, tcp, unix, folder, stop_requests, owner })
+        Ok(Host { options, listening, tls, tcp, unix, folder, stop_requests, owner, legacy: Legacy::default() })
     }
 }
 

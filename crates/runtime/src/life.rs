@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::{io, mem};
 
 use mio::{Events, Poll};
-use upwell_node::{Config, Input, Node, Output};
+use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Volume, earliest};
 
@@ -49,7 +49,7 @@ impl Core for Node {
 
 pub enum Ending {
     Stop,
-    Restart { reason: String },
+    Restart { reason: String, legacy: Legacy },
 }
 
 /// Dropping it kills the workers, closes every connection and waits for the disk, in the order of its fields.
@@ -72,7 +72,7 @@ pub struct Life<C> {
 
 impl<C: Core> Life<C> {
     pub fn begin(host: &mut Host, new_core: impl FnOnce(Config, DiskImage, Time) -> C) -> Result<Self, Error> {
-        let Host { options, listening, folder, .. } = host;
+        let Host { options, listening, folder, legacy, .. } = host;
         let poll = Poll::new()?;
         let registry = poll.registry();
         let (mailbox, mail) = Mailbox::new(registry, tokens::MAILBOX)?;
@@ -102,6 +102,7 @@ impl<C: Core> Life<C> {
             contacts: options.contacts.clone(),
             seed: os::random()?,
             limits: Default::default(),
+            legacy: mem::take(legacy),
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
         let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
@@ -271,7 +272,7 @@ impl<C: Core> Life<C> {
                 self.sessions.close(session);
                 inbox.forget(session);
             }
-            Output::Restart { reason } => self.ending = Some(Ending::Restart { reason }),
+            Output::Restart { reason, legacy } => self.ending = Some(Ending::Restart { reason, legacy }),
         }
     }
 

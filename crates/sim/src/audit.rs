@@ -1,11 +1,13 @@
 //! What must come true once the faults have stopped.
 
-use upwell_protocol::{Counts, Duration, Failure, ObjectId, Time};
+use std::collections::BTreeSet;
+
+use upwell_protocol::{ActorId, Counts, Duration, Failure, ObjectId, Time};
 
 use crate::nemesis::RECOVERY_LIMIT;
 use crate::oracle::{Promise, Violation};
 use crate::simulation::Simulation;
-use crate::workload::{Function, Instruction};
+use crate::workload::{Function, Instruction::*};
 
 /// Far more than any workload needs.
 const WORK_LIMIT: Duration = Duration::from_secs(300);
@@ -30,8 +32,9 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     let retention = Duration::from_secs(sim.setup.charter.retention_s.into());
     let fresh_for = retention.saturating_sub(RETENTION_MARGIN + sim.clock_jumps());
     let objects = sim.oracle().written_down_since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)));
-    sim.note("a new driver reads what was written down, and kills the named actors");
-    run_script(sim, read_and_clear_up(&objects, sim.oracle().names()))?;
+    sim.note("a new driver reads what was written down, and another kills the actors that would live for ever");
+    run_script(sim, read(&objects))?;
+    run_script(sim, kill(sim.oracle().actors_that_may_hold_themselves(), sim.oracle().names()))?;
 
     sim.note("retention passes");
     sim.oracle_mut().retention_passed();
@@ -43,7 +46,7 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     sim.require(Promise::Collection, COLLECTION_LIMIT, is_collected)?;
 
     let failures = sim.oracle().failures_shown().len();
-    run_script(sim, read_and_clear_up(&objects, Vec::new()))?;
+    run_script(sim, read(&objects))?;
     match &sim.oracle().failures_shown()[failures..] {
         failures if failures == vec![Failure::Expired; objects.len()] => Ok(()),
         failures => Promise::Collection.broken(format!("{objects:?} were collected, but read as {failures:?}")),
@@ -62,12 +65,19 @@ fn run_script(sim: &mut Simulation, script: Function) -> Result<(), Violation> {
     finish_work(sim)
 }
 
-fn read_and_clear_up(objects: &[ObjectId], names: Vec<String>) -> Function {
-    use Instruction::*;
-    let mut body: Vec<_> = objects.iter().copied().map(Recall).collect();
-    body.push(Get((0..objects.len()).collect()));
-    for (name, slot) in names.into_iter().zip((objects.len()..).step_by(3)) {
-        body.extend([Lookup(name), Open(slot), Kill { actor: slot + 1, restart: false }, Get(vec![slot + 2])]);
+fn read(objects: &[ObjectId]) -> Function {
+    Function::of(objects.iter().copied().map(Recall).chain([Get((0..objects.len()).collect())]))
+}
+
+fn kill(actors: BTreeSet<ActorId>, names: Vec<String>) -> Function {
+    let mut body = Vec::new();
+    let mut slots = 0;
+    let by_id = actors.into_iter().map(|actor| (Recall(actor), false));
+    for (find, is_wrapped) in by_id.chain(names.into_iter().map(|name| (Lookup(name), true))) {
+        body.extend([find].into_iter().chain(is_wrapped.then_some(Open(slots))));
+        let actor = slots + usize::from(is_wrapped);
+        body.extend([Kill { actor, restart: false }, Get(vec![actor + 1])]);
+        slots = actor + 2;
     }
     Function::of(body)
 }

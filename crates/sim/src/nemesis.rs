@@ -4,7 +4,7 @@
 
 use upwell_protocol::{Durability, Duration, NodeId, View};
 
-use crate::cluster::{Cut, Damage, Noise};
+use crate::cluster::{Cut, Damage, Host, Noise};
 use crate::context::HostId;
 use crate::fault::{Death, Fault};
 use crate::oracle::{Promise, Violation};
@@ -122,6 +122,10 @@ impl Nemesis {
             let kind = self.rng.pick(&self.kinds);
             if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
                 self.let_heal(sim)?;
+                // A blob is checked only when it is read, so a copy with flipped bits can pass for a good one.
+                if sim.members().any(Host::has_unnoticed_rot) {
+                    continue;
+                }
             }
             if self.kinds.contains(&Kind::DamageDisk) && self.rng.percent(50) {
                 sim.strike(Fault::BackUpDisks);

@@ -1,8 +1,8 @@
 //! A whole cluster with its clients, which can be run forward and struck with faults.
 
-use std::{collections::BTreeSet, fmt::Write, rc::Rc};
+use std::{collections::BTreeSet, fmt::Write, rc::Rc, sync::Arc};
 
-use upwell_protocol::{Duration, Peer, Status, Time, View};
+use upwell_protocol::{Duration, Peer, ShardConfig, Status, Time, View};
 
 use crate::client::Driver;
 use crate::cluster::Host;
@@ -218,16 +218,15 @@ impl Simulation {
             .for_each(|process| process.jump_clock(by, &mut self.cx));
     }
 
-    /// Every node is up and ready, and agrees that each shard has all the copies that there are machines for.
+    /// Every node is up and ready, and agrees on who is alive and that each shard has all the copies that there are machines for.
     pub fn is_whole(&self) -> bool {
         let peers: BTreeSet<Peer> = self.members().flat_map(|host| &host.process).map(|process| process.peer).collect();
         let machines: BTreeSet<usize> = self.members().map(|host| host.machine).collect();
         let copies = machines.len().min(self.setup.charter.copies.into());
         let is_full = |view: &View| {
-            view.shards.values().all(|shard| {
-                let proven = shard.primary.iter().chain(&shard.backups);
-                shard.primary.is_some() && proven.filter(|peer| peers.contains(peer)).count() >= copies
-            })
+            let living = view.members.values().filter(|member| member.alive).map(|member| &member.info.peer);
+            let has_copies = |shard: &Arc<ShardConfig>| shard.primary.is_some() && 1 + shard.backups.len() >= copies;
+            living.eq(&peers) && view.shards.values().all(has_copies)
         };
         self.members().all(|host| {
             host.status().is_some_and(|status| {

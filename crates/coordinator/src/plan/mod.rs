@@ -12,7 +12,7 @@ use upwell_protocol::coordination::{Council, CouncilId, Delta, State};
 use upwell_protocol::{Member, NodeInfo, Peer, ShardChange, Time, View};
 
 pub(crate) use evictions::Evictions;
-pub(crate) use offers::Offers;
+pub(crate) use offers::{Offer, Offers};
 pub(crate) use roles::choose_voters;
 pub(crate) use shards::is_current;
 

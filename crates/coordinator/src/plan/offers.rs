@@ -7,10 +7,11 @@ use upwell_protocol::{Epoch, Lsn, NodeId, Peer, ShardId, View};
 use crate::topology;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Offer {
+pub(crate) struct Offer {
     pub from: Peer,
     pub reach: Option<(Epoch, Lsn)>,
-    version: u64,
+    pub intact: bool,
+    pub version: u64,
 }
 
 #[derive(Default)]
@@ -18,16 +19,8 @@ pub(crate) struct Offers(BTreeMap<(ShardId, NodeId), Offer>);
 
 impl Offers {
     /// Returns whether the offer is both wanted and new.
-    pub fn record(
-        &mut self,
-        view: &View,
-        shard: ShardId,
-        version: u64,
-        from: Peer,
-        reach: Option<(Epoch, Lsn)>,
-    ) -> bool {
-        let offer = Offer { from, reach, version };
-        is_wanted(view, shard, &offer) && self.0.insert((shard, from.node), offer) != Some(offer)
+    pub fn record(&mut self, view: &View, shard: ShardId, offer: Offer) -> bool {
+        is_wanted(view, shard, &offer) && self.0.insert((shard, offer.from.node), offer) != Some(offer)
     }
 
     pub(super) fn forget_the_stale(&mut self, view: &View) {

@@ -148,8 +148,10 @@ impl Reviser<'_> {
         if all_offered {
             config.lost = furthest.is_none();
         }
-        // Where saved means only in memory, even the furthest disk may lack the tail.
-        let is_complete = all_offered && self.view.charter.durability != Durability::Memory;
+        // Where saved means only in memory, even the furthest disk may lack the tail, unless its node had time to
+        // write that down.
+        let has_tail = self.view.charter.durability != Durability::Memory || self.offers.of(shard).any(|o| o.intact);
+        let is_complete = all_offered && has_tail;
         furthest.filter(|_| is_complete || salvage).map(|offer| offer.from)
     }
 

@@ -1,6 +1,6 @@
 //! A disk that keeps exactly the promises of [`DiskOp`], and no more.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use upwell_protocol::{BlobId, DiskImage, DiskOp, Files, Volume};
@@ -31,7 +31,7 @@ pub struct Disk {
     drives: [Drive; 2],
     pub blobs: BTreeMap<BlobId, Bytes>,
     /// Blobs whose bytes no longer match their checksums, which nobody has noticed yet.
-    pub rotten: Vec<BlobId>,
+    pub rotten: BTreeSet<BlobId>,
 }
 
 fn apply(folder: &mut Folder, op: DiskOp) {

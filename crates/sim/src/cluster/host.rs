@@ -1,6 +1,6 @@
 //! A node across all of its lives: what is still there when the process is not.
 
-use upwell_node::{Config, Limits};
+use upwell_node::{Config, Legacy, Limits};
 use upwell_protocol::{
     CallerId, Charter, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time,
 };
@@ -28,6 +28,8 @@ pub struct Host {
     pub absent: bool,
     powered: bool,
     lives: u32,
+    /// What a process that is restarting by itself has in its memory.
+    legacy: Legacy,
     /// While the process is frozen: until when, and what is waiting for it.
     frozen: Option<(Time, Vec<HostEvent>)>,
     disk: Disk,
@@ -47,6 +49,7 @@ impl Host {
             absent: id >= setup.machines.len() - setup.latecomers,
             powered: true,
             lives: 0,
+            legacy: Legacy::default(),
             frozen: None,
             disk: Disk::default(),
             old_disk: Disk::default(),
@@ -64,6 +67,10 @@ impl Host {
 
     pub fn disk_bytes(&self) -> usize {
         self.disk.used_bytes()
+    }
+
+    pub fn has_unnoticed_rot(&self) -> bool {
+        !self.disk.rotten.is_empty()
     }
 
     pub fn blob_count(&self) -> usize {
@@ -98,6 +105,7 @@ impl Host {
             contacts: self.others().take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),
             limits: self.limits,
+            legacy: std::mem::take(&mut self.legacy),
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
         self.process = Some(Process::start(Life { host: self.id, number: self.lives }, config, &mut self.disk, cx));
@@ -139,9 +147,10 @@ impl Host {
         }
         match process.handle(event, &mut self.disk, cx) {
             Ok(()) => {}
-            Err(Exit::Restart) => {
+            Err(Exit::Restart(legacy)) => {
                 self.disk.settle();
                 self.kill(cx);
+                self.legacy = legacy;
                 cx.after_about(RESTART_TIME, Event::Boot(self.id));
             }
             Err(Exit::DiskFailed) => {
@@ -169,8 +178,8 @@ impl Host {
         if self.process.is_some() {
             self.disk.lose_queues(&mut cx.rng);
             self.reset_connections(cx);
-            self.end_process(Duration::ZERO, cx);
         }
+        self.end_process(Duration::ZERO, cx);
     }
 
     /// The machine falls silent.
@@ -182,7 +191,7 @@ impl Host {
     }
 
     fn end_process(&mut self, silence: Duration, cx: &mut Context) {
-        self.frozen = None;
+        (self.frozen, self.legacy) = Default::default();
         if let Some(process) = self.process.take() {
             process.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
             process.end(silence, cx);

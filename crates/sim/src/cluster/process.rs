@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use upwell_node::{Config, Input, Node, Output};
+use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, CallerId, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
 
@@ -25,6 +25,7 @@ pub enum HostEvent {
     Synced(Volume, u64),
     BlobWritten(BlobId, u64),
     BlobCopied(BlobId, Bytes),
+    RotFound(BlobId),
     Dialled(DriverId, Option<CallerId>),
     WorkerUp,
     FromClient(SessionId, Upload),
@@ -44,7 +45,7 @@ struct Session {
 
 /// Why a process ends by itself.
 pub enum Exit {
-    Restart,
+    Restart(Legacy),
     DiskFailed,
 }
 
@@ -86,12 +87,12 @@ impl Process {
             appended: BTreeSet::new(),
             disk_is_failing: false,
         };
-        for blob in std::mem::take(&mut disk.rotten) {
-            if disk.blobs.remove(&blob).is_some() {
-                process.input(Input::BlobDamaged(blob), cx);
+        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone()));
+        for blob in disk.rotten.clone() {
+            if cx.rng.percent(30) {
+                process.handle_rot(blob, disk, cx);
             }
         }
-        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone()));
         process.poll_by(cx.now(), cx);
         process
     }
@@ -159,6 +160,7 @@ impl Process {
                 }
             }
             HostEvent::BlobCopied(blob, bytes) => self.store(blob, bytes, cx),
+            HostEvent::RotFound(blob) => self.handle_rot(blob, disk, cx),
             HostEvent::Dialled(driver, resume) => {
                 let session = cx.new_session();
                 let mut last_reply = cx.now();
@@ -188,6 +190,14 @@ impl Process {
             }
         }
         Ok(())
+    }
+
+    fn handle_rot(&mut self, blob: BlobId, disk: &mut Disk, cx: &mut Context) {
+        if disk.rotten.remove(&blob) {
+            self.blobs.remove(blob);
+            disk.blobs.remove(&blob);
+            self.input(Input::BlobDamaged(blob), cx);
+        }
     }
 
     fn worker(&mut self, session: SessionId) -> Option<&mut Worker> {
@@ -281,12 +291,17 @@ impl Process {
                 cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
             }
             Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
-            Output::Restart { reason } => cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}")),
+            Output::Restart { reason, .. } => {
+                cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}"))
+            }
             _ => cx.tell(Detail::Sessions, format_args!("n{host} -> {output:?}")),
         }
         match output {
             Output::Send { to, message } => self.send(host_at(to), Cargo::Message(self.peer, message), cx),
             Output::Disk(volume, op) => self.write(volume, op, disk, cx),
+            Output::SendBlob { blob, .. } if disk.rotten.contains(&blob) => {
+                cx.after_about(cx.costs.sync, Event::Host(self.life, HostEvent::RotFound(blob)));
+            }
             Output::SendBlob { to, blob } => {
                 if let Some(bytes) = self.blobs.read(blob, "send", &mut cx.oracle) {
                     self.send(host_at(to), Cargo::Blob(blob, bytes), cx);
@@ -306,6 +321,7 @@ impl Process {
             Output::RemoveBlob(blob) => {
                 self.blobs.remove(blob);
                 disk.blobs.remove(&blob);
+                disk.rotten.remove(&blob);
             }
             Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
             Output::Reply { session, reply } => self.reply(session, reply, cx),
@@ -314,7 +330,7 @@ impl Process {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
             }
-            Output::Restart { .. } => return Err(Exit::Restart),
+            Output::Restart { legacy, .. } => return Err(Exit::Restart(legacy)),
         }
         Ok(())
     }

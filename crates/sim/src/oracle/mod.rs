@@ -8,7 +8,8 @@ mod actors;
 mod ledger;
 mod violation;
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use upwell_protocol::session::Run;
 use upwell_protocol::{ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, Spec, TaskId, Time};
@@ -18,7 +19,7 @@ pub use ledger::{Origin, Product, Reading};
 pub use violation::{Promise, Violation};
 
 use crate::context::HostId;
-use crate::workload::{Datum, FunctionId, Library, Outcome};
+use crate::workload::{Checkpoints, Datum, FunctionId, Library, Outcome};
 use actors::Actors;
 use ledger::{Entry, Ledger};
 
@@ -244,6 +245,17 @@ impl Oracle {
 
     pub(crate) fn names(&self) -> Vec<String> {
         self.actors.names()
+    }
+
+    /// An actor that cannot be saved keeps its whole log, and so every argument that it was ever given. If one of
+    /// those leads back to its own handle, it keeps itself alive: the engine counts holds, and collects no cycles.
+    pub(crate) fn actors_that_may_hold_themselves(&self) -> BTreeSet<ActorId> {
+        let keeps_log = |entry: &&Entry| {
+            entry.origin.function.is_some_and(|method| self.library[method].checkpoints == Checkpoints::Never)
+        };
+        let calls = self.ledger.finished_entries().filter(keeps_log).flat_map(|entry| &entry.spec);
+        let given_refs = calls.filter(|spec| !spec.needs.is_empty());
+        given_refs.filter_map(|spec| if let Kind::Call(actor) = spec.kind { Some(actor) } else { None }).collect()
     }
 
     /// Saved tasks and calls that have not run to their end, and have no excuse.

@@ -85,6 +85,14 @@ impl ShardCopy {
         };
     }
 
+    pub fn retire(&mut self) {
+        self.role = Role::Idle;
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        [Position::ORIGIN, self.scribe.durable()].contains(&self.log.tip())
+    }
+
     pub fn handle_message(&mut self, from: Peer, message: Message, events: &mut Vec<Event>) {
         let Message { epoch, enrolment, body, .. } = message;
         match (&mut self.role, body) {

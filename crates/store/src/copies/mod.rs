@@ -21,7 +21,8 @@ mod primary;
 mod tests;
 mod timer;
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -42,6 +43,8 @@ pub struct Copies {
     /// Unknown until the first view.
     durability: Option<Durability>,
     copies: BTreeMap<ShardId, ShardCopy>,
+    /// Copies that were proven in this life, or in an earlier one from which nothing has been lost.
+    proven: BTreeSet<ShardId>,
     wal: Wal,
     /// One for each shard that has no primary and is waiting to hear what this node has.
     offers: Vec<ShardChange>,
@@ -67,12 +70,34 @@ impl Copies {
             limits,
             durability: None,
             copies,
+            proven: BTreeSet::new(),
             wal,
             offers: Vec::new(),
             offer_timer: Timer::default(),
             outbox: Vec::new(),
             due: Some(now),
         }
+    }
+
+    /// Takes what the last life's [`Self::legacy`] gave.
+    pub fn inherit(&mut self, shards: Vec<ShardId>) {
+        self.proven.extend(shards);
+    }
+
+    /// Gives up every role, and from now on only writes down what is in memory.
+    pub fn retire(&mut self, now: Time) {
+        self.copies.values_mut().for_each(ShardCopy::retire);
+        self.offers.clear();
+        self.due = Some(now);
+    }
+
+    pub fn are_on_disk(&self) -> bool {
+        self.copies.values().all(ShardCopy::is_on_disk)
+    }
+
+    /// The copies that the next life may offer as intact, provided that all that is saved is on disk by now.
+    pub fn legacy(&self) -> Vec<ShardId> {
+        self.proven.iter().copied().collect()
     }
 
     /// First called once this incarnation has joined. Views may skip versions.
@@ -82,6 +107,7 @@ impl Copies {
         let full_strength = full_strength(view);
         let mut offers = Vec::new();
         for (&shard, config) in &view.shards {
+            self.proven.extend((config.primary == Some(me) || config.backups.contains(&me)).then_some(shard));
             // A view that lists an earlier life of this node has yet to learn that it needs this disk.
             let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
             let listed = holders.map(|peer| peer.node).any(|node| node == me.node);
@@ -90,7 +116,8 @@ impl Copies {
             }
             if config.primary.is_none() && config.last_proven.contains(&me.node) {
                 let reach = self.copies.get(&shard).and_then(ShardCopy::reach);
-                offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach });
+                let intact = reach.is_some() && self.proven.contains(&shard);
+                offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach, intact });
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
@@ -98,6 +125,7 @@ impl Copies {
             if !listed && at_full_strength {
                 copy.release_blobs(&mut self.outbox);
                 self.copies.remove(&shard);
+                self.proven.remove(&shard);
             }
         }
         // A damaged log that a shard is waiting for may be all that is left of it.
