@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Charter, Epoch, Lsn, NodeId, Peer, ShardChange, ShardConfig, ShardId, View};
+use upwell_protocol::{Charter, Epoch, Lsn, Member, NodeId, NodeInfo, Peer, ShardChange, ShardConfig, ShardId, View};
 
 struct Shard {
     config: ShardConfig,
@@ -32,11 +32,15 @@ impl Coordinator {
     }
 
     pub fn view(&self) -> Arc<View> {
+        let member = |&peer: &Peer| {
+            let info = NodeInfo { peer, machine: peer.node.to_string(), rack: None, resources: Default::default() };
+            (peer.node, Arc::new(Member { info, alive: true }))
+        };
         Arc::new(View {
             version: self.version,
             charter: self.charter,
             registry: ShardId(0),
-            members: BTreeMap::new(),
+            members: self.living.iter().map(member).collect(),
             shards: self.shards.iter().map(|(&id, shard)| (id, Arc::new(shard.config.clone()))).collect(),
             voters: Vec::new(),
             schedulers: Vec::new(),
