@@ -12,13 +12,13 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates -path crates/sim -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build test lint test-rust test-python demo rust-tools
+.PHONY: build test lint test-rust test-python chaos demo rust-tools
 .NOTPARALLEL:
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
 
-test: lint test-rust test-python
+test: lint test-rust test-python chaos
 
 lint: .venv/dev-tools rust-tools
 	cargo fmt --all --check
@@ -32,6 +32,12 @@ test-rust: .venv/build-tools
 
 test-python: build .venv/dev-tools
 	$(BIN)/python -m pytest -ra
+
+# Real faults under load: see docs/audit.md. It needs root, and installs nftables and iproute2 if they are missing.
+CHAOS_SECONDS ?= 180
+CHAOS_SEED ?= 1
+chaos: build
+	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
 
 demo: build
 	$(BIN)/python -m benchmarks.training --nodes 4 --seconds 45 --kill any

@@ -1,0 +1,125 @@
+"""P3: an actor's state is exactly the acknowledged calls, in each caller's order, none twice.
+
+A ledger's entry is "caller step action draw", and a reply is [position, hash of all entries so far, entry].
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from chaos.checker.history import History, Op, Violation, digest
+
+# What one caller got applied, in order: (step, action).
+Applied = list[tuple[int, str]]
+
+REFUSALS = {"claim-taken-name": "ActorAlreadyExistsError", "call-killed-actor": "ActorDiedError"}
+
+
+def check(history: History) -> Iterator[Violation]:
+    by_ledger = defaultdict(lambda: defaultdict(list))
+    for op in history.submissions.values():
+        if "ledger" in op.asked:
+            by_ledger[op.asked["ledger"]][op.asked["kind"]].append(op)
+    for ledger, ops in by_ledger.items():
+        replies = []
+        for op in ops["call"] + ops["rollout"]:
+            for value in history.values(op.asked["name"])[:1]:
+                yield from _replies_answer_the_questions(op, value)
+                replies += [value] if op.asked["kind"] == "call" else value["replies"]
+        yield from _replies_agree(ledger, replies)
+        finals = [entries for op in ops["history"] for entries in history.values(op.asked["name"])]
+        # A private ledger's driver may have been killed before it asked.
+        if not finals and ledger.startswith("shared"):
+            yield Violation("P3", "a history was never read", ledger)
+        for entries in finals[:1]:
+            yield from _replies_are_in(ledger, entries, replies)
+            yield from _entries_are_the_calls(ledger, entries, ops, history)
+    yield from _names_hold(history)
+
+
+def _replies_answer_the_questions(op: Op, value) -> Iterator[Violation]:
+    spec = op.asked
+    if spec["kind"] == "call":
+        questions, replies = [f"{spec['caller']} {spec['step']} {spec['action']}"], [value]
+    else:
+        actions, replies = list(value["actions"]), value["replies"]
+        if not spec["races"]:
+            chains = ["", *(chain for _, chain, _ in replies)][: spec["seeded_steps"]]
+            actions[: spec["seeded_steps"]] = [digest(spec["name"], chain) for chain in chains]
+        questions = [f"{spec['name']} {step} {action}" for step, action in enumerate(actions)]
+    if [entry.rsplit(" ", 1)[0] for _, _, entry in replies] != questions or len(replies) != spec.get("steps", 1):
+        yield Violation("P3", "another call's reply", f"{spec} got {value}")
+
+
+def _replies_agree(ledger: str, replies: list) -> Iterator[Violation]:
+    by_position = {}
+    for reply in replies:
+        if by_position.setdefault(reply[0], reply) != reply:
+            yield Violation("P3", "two calls in one place", f"{ledger} replied {by_position[reply[0]]} and {reply}")
+
+
+def _replies_are_in(ledger: str, entries: list[str], replies: list) -> Iterator[Violation]:
+    due, chain = {}, ""
+    for position, entry in enumerate(entries):
+        chain = digest(chain, entry)
+        due[position] = [position, chain, entry]
+    for reply in sorted(replies):
+        if due.get(reply[0]) != reply:
+            evidence = f"{ledger} replied {reply}, but its history has {due.get(reply[0])}"
+            yield Violation("P3", "the state forgot what a reply showed", evidence)
+            return
+
+
+def _entries_are_the_calls(ledger: str, entries: list[str], ops: dict, history: History) -> Iterator[Violation]:
+    applied: dict[str, Applied] = defaultdict(list)
+    for entry in entries:
+        caller, step, action, _ = entry.split()
+        applied[caller].append((int(step), action))
+    calls = defaultdict(list)
+    for op in ops["call"]:
+        calls[op.asked["caller"]].append(op)
+    for caller, sent in calls.items():
+        yield from _calls_applied_once_in_order(ledger, sent, applied.pop(caller, []))
+    for op in ops["rollout"]:
+        yield from _rollout_stepped_once(op, applied.pop(op.asked["name"], []), history)
+    for caller, stray in applied.items():
+        yield Violation("P3", "calls that nobody made", f"{ledger} applied {stray} for {caller}")
+
+
+def _calls_applied_once_in_order(ledger: str, sent: list[Op], applied: Applied) -> Iterator[Violation]:
+    """Calls whose outcome is unknown may be missing, but only from the end."""
+    due = [(op.asked["step"], op.asked["action"]) for op in sent]
+    acknowledged = max((index + 1 for index, op in enumerate(sent) if op.outcome == "ok"), default=0)
+    evidence = f"{sent[0].asked['caller']} sent {due}, of which {acknowledged} acknowledged; {ledger} applied {applied}"
+    if len(set(applied)) < len(applied):
+        yield Violation("P3", "a call applied twice", evidence)
+    elif not set(due[:acknowledged]) <= set(applied):
+        yield Violation("P3", "an acknowledged call was lost", evidence)
+    elif applied != due[: len(applied)]:
+        yield Violation("P3", "calls out of order", evidence)
+
+
+def _rollout_stepped_once(op: Op, applied: Applied, history: History) -> Iterator[Violation]:
+    """Seeded steps happen once. Each new attempt may fork at the first unseeded step, behind the old branch's calls."""
+    fork, branch, due = op.asked["seeded_steps"], [], 0
+    for step, action in applied:
+        if step not in (due, fork) or step > due:
+            yield Violation("P3", "a rollout stepped twice or out of order", f"{op.asked} led to {applied}")
+            return
+        branch[step:], due = [action], step + 1
+    if len(set(applied)) < len(applied):
+        yield Violation("P3", "a call applied twice", f"{op.asked} led to {applied}")
+    for value in history.values(op.asked["name"])[:1]:
+        if value["actions"] != branch:
+            yield Violation("P3", "a rollout's result is not its last branch", f"{op.asked}: {value}, and {applied}")
+
+
+def _names_hold(history: History) -> Iterator[Violation]:
+    owners = {}
+    for op in history.ops:
+        function = op.asked["f"]
+        if function in ("submit", "read") or op.outcome not in ("ok", "fail"):
+            continue
+        if op.answer.get("error") != REFUSALS.get(function):
+            yield Violation("P3", "the wrong answer about an actor or a name", str(op))
+        elif function == "open" and owners.setdefault(op.asked["actor"], op.answer["id"]) != op.answer["id"]:
+            yield Violation("P3", "one name for two actors", f"{owners[op.asked['actor']]}, and {op}")

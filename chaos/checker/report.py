@@ -1,0 +1,48 @@
+"""The verdict, with enough figures to tell how hard the run was."""
+
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from chaos.checker import check
+from chaos.checker.history import History
+
+SHOWN_PER_RULE = 3
+
+
+def judge(folder: Path) -> bool:
+    history = History.load(folder)
+    violations = check(history, folder)
+    for title, counts in _figures(history).items():
+        print(f"{title} ({counts.total()}):", ", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
+    waits = [op.answer["t"] - op.asked["t"] for op in history.ops if op.answer]
+    print(f"Longest wait for an answer: {max(waits, default=0):.1f} s")
+    by_rule = defaultdict(list)
+    for violation in violations:
+        by_rule[violation.promise, violation.rule].append(violation)
+    for alike in by_rule.values():
+        for violation in alike[:SHOWN_PER_RULE]:
+            print(f"VIOLATION {violation}")
+        if len(alike) > SHOWN_PER_RULE:
+            print(f"... and {len(alike) - SHOWN_PER_RULE} more like that")
+    print(f"FAILED with {len(violations)} violations" if violations else "PASSED with no violation")
+    return not violations
+
+
+def _figures(history: History) -> dict[str, Counter]:
+    reads = [read for reads in history.reads.values() for read in reads]
+    return {
+        "Faults": Counter(note["fault"] for note in history.faults if note["is"] == "strike"),
+        "Operations": Counter(op.outcome for op in history.ops),
+        "Submissions": Counter(op.asked["kind"] for op in history.submissions.values()),
+        "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
+        "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
+        "Rollouts that forked": Counter(unseeded=len(set(_forked_rollouts(history)))),
+    }
+
+
+def _forked_rollouts(history: History):
+    for name, op in history.submissions.items():
+        if op.asked["kind"] == "history":
+            for entries in history.values(name)[:1]:
+                steps = Counter(tuple(entry.split()[:2]) for entry in entries)
+                yield from (caller for (caller, _), count in steps.items() if count > 1)

@@ -1,0 +1,145 @@
+"""The tasks and actors. Every value says what it was made from, so that a wrong one shows wherever it ends up."""
+
+import hashlib
+import os
+import random
+import time
+
+import numpy as np
+
+import upwell
+
+# The faults kill workers as often as they like, which must not be taken for a bug in the code that they ran.
+task = upwell.remote(max_retries=-1)
+actor = upwell.remote(max_restarts=-1)
+
+TREE_WIDTH = 3
+
+
+def digest(*parts) -> str:
+    return hashlib.sha256(" ".join(map(str, parts)).encode()).hexdigest()[:16]
+
+
+def noise() -> str:
+    return os.urandom(8).hex()
+
+
+def _body(head: str, size: int) -> np.ndarray:
+    return np.frombuffer(random.Random(head).randbytes(size), np.uint8)
+
+
+def make(name: str, head: str, size: int, **more) -> dict:
+    """The body follows from the head, so a record needs only the head and whether the body matched it."""
+    return {"name": name, "head": head, "body": _body(head, size), **more}
+
+
+def summary(value: dict) -> dict:
+    body = value["body"]
+    rest = {key: item for key, item in value.items() if key not in ("body", "children")}
+    return rest | {"size": len(body), "intact": np.array_equal(body, _body(value["head"], len(body)))}
+
+
+def _combine(name: str, size: int, inputs, **more) -> dict:
+    seen = [[one["name"], one["head"], summary(one)["intact"]] for one in inputs]
+    return make(name, digest(name, *(head for _, head, _ in seen)), size, inputs=seen, **more)
+
+
+@task
+def seeded(name, size, pause_s, *inputs):
+    time.sleep(pause_s)
+    return _combine(name, size, inputs)
+
+
+@task
+def unseeded(name, size, pause_s):
+    time.sleep(pause_s)
+    return make(name, noise(), size)
+
+
+@task
+def raises(name):
+    raise KeyError(name)
+
+
+@upwell.remote(max_retries=1)
+def crashes(name):
+    os._exit(1)
+
+
+@task
+def tree(name, size, depth):
+    """The first leaf of each family is unseeded. The children's refs are returned, so they outlive their parent."""
+    names = [f"{name}/{index}" for index in range(TREE_WIDTH)]
+    if depth > 1:
+        children = [tree.remote(child, size, depth - 1) for child in names]
+    else:
+        children = [unseeded.remote(names[0], size, 0.005), *(seeded.remote(child, size, 0) for child in names[1:])]
+    return _combine(name, size, upwell.get(children), children=dict(zip(names, children, strict=True)))
+
+
+@task
+def rollout(name, size, ledger, steps, seeded_steps, races):
+    """Steps a ledger as if it were a simulator. With `races`, an action depends on which child finishes first."""
+    actions, replies, chain = [], [], ""
+    for step in range(steps):
+        if step >= seeded_steps:
+            action = noise()
+        elif races:
+            runners = [unseeded.remote(name, 0, 0.002) for _ in range(2)]
+            (winner,), _ = upwell.wait(runners)
+            action = upwell.get(winner)["head"]
+        else:
+            action = digest(name, chain)
+        reply = upwell.get(ledger.apply.remote(name, step, action))
+        actions.append(action)
+        replies.append(reply)
+        chain = reply[1]
+    return make(name, digest(name, chain), size, actions=actions, replies=replies)
+
+
+@actor
+class Ledger:
+    """Its state is the list of calls that it has applied, and each reply vouches for that list so far."""
+
+    # Makes replay costly enough for checkpoints to be taken.
+    CALL_S = 0.004
+
+    def __init__(self):
+        self.entries, self.chain = [], ""
+
+    def apply(self, caller, step, action):
+        time.sleep(self.CALL_S)
+        # The global generator is part of an actor's state, so a restored one must draw the same again.
+        entry = f"{caller} {step} {action} {random.getrandbits(16)}"
+        self.entries.append(entry)
+        self.chain = digest(self.chain, entry)
+        return [len(self.entries) - 1, self.chain, entry]
+
+    def history(self):
+        return self.entries
+
+
+@actor
+class Relay:
+    """An actor that calls an actor, and numbers the calls by its own state."""
+
+    def __init__(self, ledger):
+        self.ledger, self.forwarded = ledger, 0
+
+    def apply(self, caller, _step, action):
+        self.forwarded += 1
+        return upwell.get(self.ledger.apply.remote(caller, self.forwarded - 1, action))
+
+
+@actor
+class Board:
+    """Where drivers tell each other IDs."""
+
+    KEPT = 64
+
+    def __init__(self):
+        self.posts = []
+
+    def swap(self, post, pick):
+        self.posts = [*self.posts[-self.KEPT :], post]
+        return self.posts[pick % len(self.posts)]

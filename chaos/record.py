@@ -1,0 +1,49 @@
+"""The record: one append-only file of JSON lines for each client, and one for the faults.
+
+An operation is two lines with the same `op`. The first `is` "invoke", and is written before anything is sent. The
+second `is` "ok", "fail" (a definite answer that is an error) or "unknown". Other lines are notes, with no `op`.
+"""
+
+import itertools
+import json
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+FAULTS = "faults"
+SUFFIX = ".jsonl"
+
+
+class Writer:
+    """Safe to share between threads. Each line is one unbuffered write, so it survives the death of the process."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = os.open(folder / f"{name}{SUFFIX}", os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o644)
+        self._numbers = itertools.count()
+        self._open_since: dict[int, float] = {}
+
+    def note(self, what: str, **fields) -> None:
+        line = json.dumps({"t": round(time.time(), 4), "is": what, **fields}, separators=(",", ":"))
+        os.write(self._file, f"{line}\n".encode())
+
+    def invoke(self, function: str, **fields) -> int:
+        op = next(self._numbers)
+        self._open_since[op] = time.time()
+        self.note("invoke", op=op, f=function, **fields)
+        return op
+
+    def complete(self, op: int, outcome: str, **fields) -> None:
+        self.note(outcome, op=op, **fields)
+        del self._open_since[op]
+
+    def complete_until(self) -> float:
+        """A time such that every operation invoked before it is complete."""
+        return min([time.time(), *self._open_since.copy().values()])
+
+
+def read(path: Path) -> Iterator[dict]:
+    with path.open() as lines:
+        # A writer that was killed may have left half a line.
+        yield from (json.loads(line) for line in lines if line.endswith("\n"))

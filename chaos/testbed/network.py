@@ -1,0 +1,71 @@
+"""Hosts on one bridge, and what can go wrong between them."""
+
+import contextlib
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from chaos.testbed.sandbox import sh
+
+SUBNET = "10.77.0"
+
+
+class Host(NamedTuple):
+    name: str
+    ip: str
+
+    def __repr__(self) -> str:
+        return self.name
+
+    def command(self, *command) -> list[str]:
+        # `ip netns exec` would copy the mounts too, and so keep a disk from being unmounted.
+        return ["nsenter", f"--net=/run/netns/{self.name}", *map(str, command)]
+
+
+class Network:
+    """The test bed itself is on the bridge, and no fault cuts it off."""
+
+    def __init__(self) -> None:
+        self.hosts: list[Host] = []
+        self._tables = itertools.count()
+        sh("ip", "link", "set", "lo", "up")
+        sh("ip", "link", "add", "name", "switch", "up", "type", "bridge")
+        sh("ip", "address", "add", f"{SUBNET}.254/24", "dev", "switch")
+
+    def add_host(self, name: str) -> Host:
+        host = Host(name, f"{SUBNET}.{len(self.hosts) + 1}")
+        sh("ip", "netns", "add", name)
+        sh("ip", "link", "add", "name", name, "type", "veth", "peer", "name", "eth0", "netns", name)
+        sh("ip", "link", "set", "dev", name, "master", "switch", "up")
+        sh("ip", "-n", name, "address", "add", f"{host.ip}/24", "dev", "eth0")
+        for device in ("lo", "eth0"):
+            sh("ip", "-n", name, "link", "set", device, "up")
+        self.hosts.append(host)
+        return host
+
+    def others(self, hosts: list[Host]) -> list[Host]:
+        return [host for host in self.hosts if host not in hosts]
+
+    @contextlib.contextmanager
+    def one_way(self, senders: list[Host], receivers: Iterable[Host], verdict: str = "drop") -> Iterator[None]:
+        """Applies an nftables statement to packets as they arrive, so that senders learn nothing from their kernel."""
+        table, sources = f"fault{next(self._tables)}", ", ".join(host.ip for host in senders)
+        rules = f"chain arriving {{ type filter hook input priority 0; ip saddr {{ {sources} }} {verdict}; }}"
+        with contextlib.ExitStack() as healing:
+            for host in receivers:
+                sh(*host.command("nft", "-f", "-"), stdin=f"table inet {table} {{\n{rules}\n}}\n")
+                healing.callback(sh, *host.command("nft", "delete", "table", "inet", table))
+            yield
+
+    @contextlib.contextmanager
+    def between(self, side: list[Host], other_side: list[Host], verdict: str = "drop") -> Iterator[None]:
+        with self.one_way(side, other_side, verdict), self.one_way(other_side, side, verdict):
+            yield
+
+    @contextlib.contextmanager
+    def throttled(self, host: Host, mbit_s: int) -> Iterator[None]:
+        """Packets queue for up to half a second."""
+        bucket = ["tbf", "rate", f"{mbit_s}mbit", "burst", "128kb", "latency", "500ms"]
+        sh(*host.command("tc", "qdisc", "add", "dev", "eth0", "root", *bucket))
+        yield
+        sh(*host.command("tc", "qdisc", "delete", "dev", "eth0", "root"))

@@ -1,0 +1,146 @@
+"""The checker passes an honest record, and catches each way of doctoring it."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from chaos.checker import check
+from chaos.checker.history import History, digest
+
+
+class Run:
+    """The record of a small run in which all went well. Tests change it before it is written."""
+
+    def __init__(self):
+        self.ops, self.faults, self.log = [], [], ""
+        self.entries, self.chain = [], ""
+        self.task("put", "put", digest("put"))
+        self.task("draw", "unseeded", "1234")
+        self.submit("link", "seeded", size=0, inputs=["put"], dropped=True)
+        link = digest("link", digest("put"))
+        self.task("sum", "seeded", digest("sum", link, "1234"), seen={"link": link, "draw": "1234"})
+        leaves = {"tree/0": "5678", "tree/1": digest("tree/1"), "tree/2": digest("tree/2")}
+        self.task("tree", "tree", digest("tree", *leaves.values()), seen=leaves, depth=1)
+        self.read("tree/0", value_of("tree/0", "5678"))
+        self.task("liar", "liar", "9999")
+        self.fail("liar", "NondeterminismError", "unseeded did something else")
+        self.task("fragile", "fragile", digest("fragile"))
+        for step in range(3):
+            self.submit(f"call{step}", "call", ledger="shared", caller="driver", step=step, action="a")
+            self.read(f"call{step}", self.apply("driver", step, "a"))
+        seeded = digest("walk", "")
+        first = self.apply("walk", 0, seeded)
+        self.apply("walk", 1, "abandoned")
+        replies = [first, self.apply("walk", 1, "kept")]
+        self.submit("walk", "rollout", ledger="shared", size=0, steps=2, seeded_steps=1, races=False)
+        self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "kept"], "replies": replies})
+        self.submit("history", "history", ledger="shared")
+        self.read("history", self.entries)
+        self.op({"f": "open", "actor": "shared"}, id="1")
+
+    def op(self, asked, outcome="ok", **answer):
+        self.ops.append([asked, outcome and {"is": outcome, **answer}])
+
+    def submit(self, name, kind, outcome="ok", **spec):
+        self.op({"f": "submit", "name": name, "kind": kind, **spec}, outcome, id=name)
+
+    def read(self, name, value):
+        self.op({"f": "read", "name": name}, value=value)
+
+    def fail(self, name, error, message=""):
+        self.op({"f": "read", "name": name}, "fail", error=error, message=message)
+
+    def task(self, name, kind, head, seen=None, **spec):
+        self.submit(name, kind, size=0, inputs=list(seen or []), **spec)
+        self.read(name, value_of(name, head) | {"inputs": [[*one, True] for one in (seen or {}).items()]})
+
+    def apply(self, caller, step, action):
+        self.entries.append(f"{caller} {step} {action} 7")
+        self.chain = digest(self.chain, self.entries[-1])
+        return [len(self.entries) - 1, self.chain, self.entries[-1]]
+
+    def answer(self, name):
+        return next(answer for asked, answer in self.ops if asked == {"f": "read", "name": name})
+
+    def crash_fragile_task(self):
+        self.answer("fragile").update({"is": "fail", "error": "WorkerCrashedError", "message": ""})
+
+    def broken_rules(self, folder, killed=False):
+        lines = []
+        for op, (asked, answer) in enumerate(self.ops):
+            lines += [{"op": op, "is": "invoke", **asked}, *([{"op": op, **answer}] if answer else [])]
+        for name, notes in {"client": lines if killed else [*lines, {"is": "end"}], "faults": self.faults}.items():
+            (folder / f"{name}.jsonl").write_text("".join(json.dumps({"t": 5, **note}) + "\n" for note in notes))
+        (folder / "node.log").write_text(self.log)
+        return {violation.rule for violation in check(History.load(folder), folder)}
+
+
+def value_of(name, head):
+    return {"name": name, "head": head, "size": 0, "intact": True}
+
+
+DOCTORED = {
+    "acknowledged, but never produced": lambda run: run.submit("lost", "unseeded", size=0),
+    "a result that nobody submitted": lambda run: run.read("ghost", value_of("ghost", "0")),
+    "one ID for two submissions": lambda run: run.op({"f": "submit", "name": "x", "kind": "put"}, id="draw"),
+    "two reads differ": lambda run: run.read("liar", value_of("liar", "8888")),
+    "tasks and drivers saw different values": lambda run: run.answer("tree/0")["value"].update(head="4321"),
+    "a wrong value": lambda run: run.answer("sum")["value"].update(head="0000"),
+    "damaged bytes": lambda run: run.answer("put")["value"].update(intact=False),
+    "the answer to another question": lambda run: run.answer("draw")["value"].update(name="put"),
+    "a task was given the wrong arguments": lambda run: run.answer("sum")["value"]["inputs"].reverse(),
+    "an error that the code did not cause": lambda run: run.fail("put", "ObjectLostError"),
+    "another call's reply": lambda run: run.answer("call0").update(run.answer("call1")),
+    "two calls in one place": lambda run: run.answer("call1")["value"].__setitem__(0, 0),
+    "the state forgot what a reply showed": lambda run: run.entries.__setitem__(0, "driver 0 a 8"),
+    "a call applied twice": lambda run: run.apply("driver", 2, "a"),
+    "an acknowledged call was lost": lambda run: run.entries.pop(2),
+    "calls out of order": lambda run: run.entries.insert(0, run.entries.pop(1)),
+    "calls that nobody made": lambda run: run.apply("stranger", 0, "a"),
+    "a rollout stepped twice or out of order": lambda run: run.apply("walk", 0, "again"),
+    "a rollout's result is not its last branch": lambda run: run.apply("walk", 1, "zombie"),
+    "a history was never read": lambda run: run.answer("history").update({"is": "unknown"}),
+    "one name for two actors": lambda run: run.op({"f": "open", "actor": "shared"}, id="2"),
+    "the wrong answer about an actor or a name": lambda run: run.op({"f": "claim-taken-name", "actor": "shared"}),
+    "never answered": lambda run: run.submit("hangs", "put", outcome=None),
+    "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
+    "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),
+    "a node ended by itself": lambda run: run.faults.append({"is": "node-died"}),
+    "a panic": lambda run: setattr(run, "log", "thread 'main' panicked at src/lib.rs:1:1"),
+    "too little was done to judge": lambda run: run.ops.clear(),
+}
+
+
+def test_an_honest_record_passes(tmp_path):
+    assert Run().broken_rules(tmp_path) == set()
+
+
+@pytest.mark.parametrize("rule", DOCTORED)
+def test_a_doctored_record_is_caught(rule, tmp_path):
+    run = Run()
+    DOCTORED[rule](run)
+    assert rule in run.broken_rules(tmp_path)
+
+
+@pytest.mark.parametrize("applied", [True, False])
+def test_the_last_call_of_a_killed_driver_may_or_may_not_be_applied(applied, tmp_path):
+    run = Run()
+    run.submit("call3", "call", outcome=None, ledger="shared", caller="driver", step=3, action="a")
+    if applied:
+        run.apply("driver", 3, "a")
+    assert run.broken_rules(tmp_path, killed=True) == set()
+
+
+def test_only_a_killed_worker_excuses_a_used_retry(tmp_path):
+    run = Run()
+    run.crash_fragile_task()
+    assert run.broken_rules(tmp_path) == {"an error that the code did not cause"}
+    run.faults.append({"is": "killed-workers", "since": 4})
+    assert run.broken_rules(tmp_path) == set()
+
+
+def test_the_checker_imports_neither_the_engine_nor_the_clients(pytestconfig):
+    program = "import sys, chaos.checker.report; assert not {'upwell', 'chaos.clients'} & set(sys.modules)"
+    subprocess.run([sys.executable, "-c", program], cwd=pytestconfig.rootpath, check=True)
