@@ -239,7 +239,10 @@ impl Copies {
         }
         let Some(durability) = self.durability else { return };
         events.append(&mut self.outbox);
+        let horizon = self.wal.horizon(self.copies.values().map(ShardCopy::bytes).sum());
         for copy in self.copies.values_mut() {
+            // Before the copy writes, since an idle node may not be polled again.
+            copy.scribe.move_past(horizon);
             copy.poll(now, durability, &mut self.wal, events);
         }
         if self.offer_timer.fires(now, !self.offers.is_empty()) {
@@ -258,9 +261,6 @@ impl Copies {
 
     fn poll_disk(&mut self, now: Time, durability: Durability, events: &mut Vec<Event>) {
         self.wal.write(now, durability, events);
-        let live_bytes = self.copies.values().map(ShardCopy::bytes).sum();
-        let horizon = self.wal.horizon(live_bytes);
-        self.copies.values_mut().for_each(|copy| copy.scribe.move_past(horizon));
         self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
     }
 }
