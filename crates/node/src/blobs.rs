@@ -30,6 +30,8 @@ struct Entry {
     persisted: bool,
     /// A copy of the blob's shard needs it, so it must be persisted and must stay.
     kept: bool,
+    /// A shard has let go of it since it was last stored, so its writer is not about to name it.
+    freed: bool,
     pull: Option<Pull>,
     failure: Option<Failure>,
     /// Nodes to send the bytes to once they are here.
@@ -143,6 +145,7 @@ impl Blobs {
     pub fn handle_stored(&mut self, now: Time, blob: BlobId, durability: Durability, out: &mut Outbox) {
         self.stop_pulling(blob);
         let entry = self.entries.entry(blob).or_default();
+        entry.freed = false;
         if std::mem::replace(&mut entry.present, true) {
             return;
         }
@@ -239,7 +242,13 @@ impl Blobs {
         self.events.pop_front()
     }
 
+    /// Whether the bytes may have just come from their writer.
+    pub fn is_fresh(&self, blob: BlobId) -> bool {
+        self.entries.get(&blob).is_some_and(|entry| entry.present && !entry.freed)
+    }
+
     pub fn free(&mut self, blob: BlobId) {
+        self.entries.entry(blob).and_modify(|entry| entry.freed = true);
         self.events.push_back(BlobEvent::Freed(blob));
     }
 

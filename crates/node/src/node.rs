@@ -305,7 +305,9 @@ impl Node {
     fn discard_if_unused(&mut self, now: Time, blob: BlobId) {
         if self.shards.values().any(|shard| shard.holds(blob)) {
             // The shard will say when it lets go.
-        } else if self.shards.get(&blob.owner()).is_some_and(|shard| shard.may_yet_name(blob)) {
+        } else if self.blobs.is_fresh(blob)
+            && self.shards.get(&blob.owner()).is_some_and(|shard| shard.may_yet_name(blob))
+        {
             self.blobs.suspect(now, blob);
         } else {
             self.blobs.discard(blob, &mut self.outbox);
