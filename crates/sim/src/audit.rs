@@ -18,6 +18,9 @@ const RETENTION_PERIODS: u32 = 3;
 /// Idle time is skipped by jumping every clock, in steps short enough for timers that count their own firings.
 const JUMPS_PER_PERIOD: u32 = 4;
 const TIME_BETWEEN_JUMPS: Duration = Duration::from_millis(200);
+/// A driver is given this long to take its holds, and keeps them over this many jumps.
+const HOLDING_TIME: Duration = Duration::from_millis(500);
+const HOLDING_JUMPS: u32 = JUMPS_PER_PERIOD + 2;
 const COLLECTION_LIMIT: Duration = Duration::from_secs(20);
 /// What a disk may hold once its logs have nothing to say. A log is cut only when it is worth it, so this is not zero.
 const MAX_IDLE_SEGMENTS: usize = 16;
@@ -29,24 +32,29 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
     finish_work(sim)?;
 
-    let retention = Duration::from_secs(sim.setup.charter.retention_s.into());
-    let fresh_for = retention.saturating_sub(RETENTION_MARGIN + sim.clock_jumps());
-    let objects = sim.oracle().written_down_since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)));
-    sim.note("a new driver reads what was written down, and another kills the actors that would live for ever");
-    run_script(sim, read(&objects))?;
-    run_script(sim, kill(sim.oracle().actors_that_may_hold_themselves(), sim.oracle().names()))?;
+    sim.note("half of the retention passes, and a new driver reads what was written down");
+    skip_time(sim, JUMPS_PER_PERIOD / 2)?;
+    let objects = readable(sim);
+    let mut holder = read(&objects);
+    holder
+        .body
+        .extend([Compute(HOLDING_TIME + TIME_BETWEEN_JUMPS * (HOLDING_JUMPS + 1)), Get((0..objects.len()).collect())]);
+    start_script(sim, holder);
+    start_script(sim, kill(sim.oracle().actors_that_may_hold_themselves(), sim.oracle().names()));
+    sim.run_for(HOLDING_TIME)?;
 
-    sim.note("retention passes");
+    sim.note("the rest passes, while that driver still holds what it read");
+    skip_time(sim, HOLDING_JUMPS)?;
+    finish_work(sim)?;
+
+    sim.note("every driver is gone, and retention passes again");
     sim.oracle_mut().retention_passed();
-    for _ in 0..RETENTION_PERIODS * JUMPS_PER_PERIOD {
-        sim.end_idle_workers();
-        sim.run_for(TIME_BETWEEN_JUMPS)?;
-        sim.jump_all_clocks(retention / JUMPS_PER_PERIOD);
-    }
+    skip_time(sim, RETENTION_PERIODS * JUMPS_PER_PERIOD)?;
     sim.require(Promise::Collection, COLLECTION_LIMIT, is_collected)?;
 
     let failures = sim.oracle().failures_shown().len();
-    run_script(sim, read(&objects))?;
+    start_script(sim, read(&objects));
+    finish_work(sim)?;
     match &sim.oracle().failures_shown()[failures..] {
         failures if failures == vec![Failure::Expired; objects.len()] => Ok(()),
         failures => Promise::Collection.broken(format!("{objects:?} were collected, but read as {failures:?}")),
@@ -58,14 +66,31 @@ pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
     sim.require(Promise::Completion, WORK_LIMIT, is_done)
 }
 
-fn run_script(sim: &mut Simulation, script: Function) -> Result<(), Violation> {
-    let script = sim.add_script(script);
-    let host = sim.members().last().map_or(0, |host| host.id);
-    sim.start_driver(script, host);
-    finish_work(sim)
+fn retention(sim: &Simulation) -> Duration {
+    Duration::from_secs(sim.setup.charter.retention_s.into())
 }
 
-fn read(objects: &[ObjectId]) -> Function {
+fn skip_time(sim: &mut Simulation, jumps: u32) -> Result<(), Violation> {
+    for _ in 0..jumps {
+        sim.release_code();
+        sim.run_for(TIME_BETWEEN_JUMPS)?;
+        sim.jump_all_clocks(retention(sim) / JUMPS_PER_PERIOD);
+    }
+    Ok(())
+}
+
+/// The IDs that were written down, and whose retention cannot have run out.
+pub fn readable(sim: &Simulation) -> Vec<ObjectId> {
+    let fresh_for = retention(sim).saturating_sub(RETENTION_MARGIN + sim.clock_jumps());
+    sim.oracle().written_down_since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)))
+}
+
+fn start_script(sim: &mut Simulation, script: Function) {
+    let script = sim.add_script(script);
+    sim.start_driver(script, sim.members().last().map_or(0, |host| host.id));
+}
+
+pub fn read(objects: &[ObjectId]) -> Function {
     Function::of(objects.iter().copied().map(Recall).chain([Get((0..objects.len()).collect())]))
 }
 

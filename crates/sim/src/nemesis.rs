@@ -4,6 +4,7 @@
 
 use upwell_protocol::{Durability, Duration, NodeId, View};
 
+use crate::audit;
 use crate::cluster::{Cut, Damage, Host, Noise};
 use crate::context::HostId;
 use crate::fault::{Death, Fault};
@@ -122,16 +123,20 @@ impl Nemesis {
             let kind = self.rng.pick(&self.kinds);
             if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
                 self.let_heal(sim)?;
-                // A blob is checked only when it is read, so a copy with flipped bits can pass for a good one.
-                if sim.members().any(Host::has_unnoticed_rot) {
-                    continue;
-                }
+            }
+            // A blob is checked only when it is read, so a copy with flipped bits can pass for a good one.
+            if kind.destroys_data(&sim.setup) && sim.members().any(Host::has_unnoticed_rot) {
+                continue;
             }
             if self.kinds.contains(&Kind::DamageDisk) && self.rng.percent(50) {
                 sim.strike(Fault::BackUpDisks);
             }
             if sim.living_drivers().len() < 2 {
                 sim.start_driver(self.rng.pick(scripts), self.rng.below(nodes));
+            }
+            if self.rng.percent(10) {
+                let reader = sim.add_script(audit::read(&audit::readable(sim)));
+                sim.start_driver(reader, self.rng.below(nodes));
             }
             self.bide(sim)?;
             if sim.now() > end {

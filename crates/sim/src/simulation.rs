@@ -204,10 +204,10 @@ impl Simulation {
         }
     }
 
-    /// A worker holds its code for as long as it lives, so nothing is fully collected until the idle ones are gone.
-    pub fn end_idle_workers(&mut self) {
+    /// A worker holds the code that it has put for as long as it likes, which would otherwise look like a leak.
+    pub fn release_code(&mut self) {
         let workers = self.hosts.iter_mut().flat_map(|host| &mut host.process).flat_map(|process| process.workers());
-        workers.filter(|worker| worker.is_idle()).for_each(|worker| worker.crash(&mut self.cx));
+        workers.for_each(|worker| worker.release_code(&mut self.cx));
     }
 
     pub fn jump_all_clocks(&mut self, by: Duration) {

@@ -68,6 +68,13 @@ impl Caller {
         id.result(0)
     }
 
+    pub fn release_code(&mut self, cx: &mut Context) {
+        let objects: Vec<_> = self.code.drain().map(|(_, object)| object).collect();
+        if !objects.is_empty() {
+            self.send(None, false, Op::Release(objects), cx);
+        }
+    }
+
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         self.number += 1;
         let request = Request { number: self.number, within, confirm, op };

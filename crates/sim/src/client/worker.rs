@@ -46,8 +46,8 @@ impl Worker {
         Worker { life: pipe.life, session: pipe.session, pipe: Some(pipe), work: None }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.work.as_ref().is_some_and(|work| work.steps.is_empty() && work.actor.is_none())
+    pub fn release_code(&mut self, cx: &mut Context) {
+        self.work.iter_mut().for_each(|work| work.caller.release_code(cx));
     }
 
     pub fn describe(&self) -> impl Iterator<Item = String> {

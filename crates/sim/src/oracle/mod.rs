@@ -227,9 +227,7 @@ impl Oracle {
 
     /// Unless it is `held`, the ID comes from a submission whose outcome its caller never learnt.
     pub(crate) fn write_down(&mut self, object: ObjectId, held: bool, now: Time) {
-        if held {
-            self.may_expire.remove(&object);
-        } else if !self.written_down.contains_key(&object) {
+        if !held && !self.written_down.contains_key(&object) {
             self.may_expire.insert(object);
         }
         self.written_down.entry(object).or_insert(now);

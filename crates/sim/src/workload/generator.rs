@@ -154,7 +154,7 @@ impl Generator {
         let (placement, pause) = (self.soft_placement(), self.rng.span_ms(500..=6_000));
         let (declared, large) = (self.rng.percent(60), self.rng.percent(80));
         let compute = Instruction::Compute(self.compute_time());
-        let scene = match self.rng.below(8) {
+        let scene = match self.rng.below(9) {
             0 | 1 => {
                 let link = Function { declared, large, ..Function::of([compute]) };
                 scenes::chain(&mut self.library, self.rng.within(2..=10), link, placement, pause)
@@ -165,6 +165,10 @@ impl Generator {
             }
             3 | 4 => {
                 scenes::named_actor(&mut self.library, self.rng.pick(&["a", "b"]), pause / 4, self.rng.percent(50))
+            }
+            6 => {
+                let (size, placement) = (self.rng.within(15..=25), self.affinity(true));
+                scenes::crowd(&mut self.library, size, declared, placement, pause / 2)
             }
             5 if workers_crash => scenes::crasher(&mut self.library),
             _ => {

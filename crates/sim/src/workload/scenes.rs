@@ -83,6 +83,17 @@ pub fn named_actor(library: &mut Library, name: &str, pause: Duration, kill: boo
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// More tasks wait for one result than a node will start processes for, so they share workers. The star is the waiter.
+pub fn crowd(library: &mut Library, size: usize, declared: bool, placement: Placement, pause: Duration) -> Scene {
+    let slow = library.add(Function::of([Compute(pause), Unseeded]));
+    let body = [Put { large: false, export: None }, Get(vec![0]), Put { large: false, export: Some(1) }];
+    let star = library.add(Function { declared, export: Some(2), ..Function::of(body) });
+    let mut body = vec![Task(slow.with(&[], &[]), Placement::Anywhere), BeginBatch];
+    body.extend((0..size).map(|_| Task(star.with(&[], &[0]), placement)));
+    body.extend([EndBatch, Get((0..=size).collect())]);
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// A task that takes its worker down every time, and another that needs its result.
 pub fn crasher(library: &mut Library) -> Scene {
     let star = library.add(Function::of([Compute(Duration::from_millis(5)), Crash]));

@@ -1,0 +1,127 @@
+"""Shows that the simulator can fail: plants one bug at a time in a copy of the engine, and expects a seed to catch it.
+
+    python3 crates/sim/plant_bugs.py [--seeds 0..3000] [--threads N] [NAME ...]
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+CRATES = ["protocol", "store", "coordinator", "scheduler", "node", "sim"]
+SEEDS_PER_ROUND = 500
+
+# Each bug is a file, a piece of it, and what takes that piece's place.
+BUGS = {
+    "confirm-before-saving": (
+        "node/src/shard/ledger.rs",
+        "self.saved >= Some(lsn.max(self.inherited))",
+        "self.saved.is_some() && lsn <= self.appended",
+    ),
+    "show-an-unsaved-result": (
+        "node/src/shard/ledger.rs",
+        "if declared { marks.reproducible } else { marks.copied }",
+        "if declared { marks.reproducible } else { Lsn(0) }",
+    ),
+    "post-an-unsaved-letter": (
+        "node/src/shard/mod.rs",
+        "ledger.after(ledger.appended(), Deferred::Post(to, count))",
+        "ledger.after(Lsn(0), Deferred::Post(to, count))",
+    ),
+    "acknowledge-an-unsaved-letter": (
+        "node/src/shard/mailer.rs",
+        "ledger.eventually_after(ledger.appended(), Deferred::Acknowledge",
+        "ledger.eventually_after(Default::default(), Deferred::Acknowledge",
+    ),
+    "take-a-letter-twice": ("node/src/shard/mailer.rs", ".skip((received - first) as usize)", ""),
+    "count-unsynced-writes-as-durable": (
+        "store/src/copies/copy.rs",
+        "{ self.scribe.durable() } else { self.log.tip() }",
+        "{ self.log.tip() } else { self.log.tip() }",
+    ),
+    "save-on-one-copy": ("store/src/copies/primary/mod.rs", "!self.config.backups.is_empty()", "true"),
+    "skip-the-fence": (
+        "store/src/copies/copy.rs",
+        "Role::Follower(follower) if follows.is_some() && follower.epoch() == config.epoch => {",
+        "Role::Follower(follower) if !leads && follower.epoch() <= config.epoch && config.primary.is_some() => {",
+    ),
+    "promote-an-unproven-copy": (
+        "coordinator/src/plan/shards.rs",
+        "if config.primary.is_none() {",
+        "if config.primary.is_none() { config.backups.splice(..0, config.learners.drain(..));",
+    ),
+    "take-the-first-disk-to-return": (
+        "coordinator/src/plan/shards.rs",
+        "let is_complete = all_offered && has_tail;",
+        "let is_complete = has_tail;",
+    ),
+    "name-a-blob-before-copying-it": (
+        "node/src/shard/keeper.rs",
+        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id))",
+        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id) | true)",
+    ),
+    "trust-a-rebuilt-blob": ("node/src/shard/keeper.rs", " if digest == blob.digest =>", " =>"),
+    "forget-the-history": ("node/src/shard/attempt.rs", "event.question == question", "false"),
+    "answer-another-question": ("node/src/shard/attempt.rs", "event.question == question", "true"),
+    "let-calls-overtake": ("store/src/tables/job.rs", "if turn > *due {", "if false {"),
+    "drop-the-barrier": ("store/src/tables/transitions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
+    "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
+    "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
+}
+
+
+def copy_workspace(to: Path) -> None:
+    for name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy(ROOT / name, to)
+    for crate in CRATES:
+        shutil.copytree(ROOT / "crates" / crate, to / "crates" / crate)
+
+
+def first_failure(workspace: Path, seeds: range, threads: int) -> str | None:
+    quick = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_INCREMENTAL": "true"}
+    env = os.environ | quick | {"CARGO_TARGET_DIR": str(workspace / "target"), "RUSTFLAGS": "--cap-lints allow"}
+    build = ["cargo", "build", "--quiet", "--release", "--jobs", str(threads), "--package", "upwell-sim"]
+    subprocess.run(build, cwd=workspace, env=env, check=True)
+    for start in seeds[::SEEDS_PER_ROUND]:
+        some = f"{start}..{min(start + SEEDS_PER_ROUND, seeds.stop)}"
+        command = [workspace / "target/release/upwell-sim", "--seeds", some, "--threads", str(threads)]
+        run = subprocess.run(command, capture_output=True, text=True, check=False)
+        if failures := re.findall(r"^seed \d+: broken: .*", run.stdout, re.MULTILINE):
+            return f"{len(failures)} of seeds {some}, first {failures[0]:.100}"
+    return None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(BUGS))
+    parser.add_argument("--seeds", default="0..3000")
+    parser.add_argument("--threads", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    seeds = range(*map(int, options.seeds.split("..")))
+    missed = 0
+    with tempfile.TemporaryDirectory() as folder:
+        workspace = Path(folder)
+        copy_workspace(workspace)
+        if failure := first_failure(workspace, seeds, options.threads):
+            sys.exit(f"the engine fails with no bug planted: {failure}")
+        for name in options.names:
+            file, good, bad = BUGS[name]
+            path = workspace / "crates" / file
+            text = path.read_text()
+            if text.count(good) != 1:
+                sys.exit(f"{name}: {file} has changed, and no longer says {good!r} exactly once")
+            path.write_text(text.replace(good, bad))
+            failure = first_failure(workspace, seeds, options.threads)
+            path.write_text(text)
+            missed += failure is None
+            print(f"{name}: {failure or 'MISSED'}", flush=True)
+    return int(missed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
