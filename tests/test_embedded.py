@@ -46,11 +46,11 @@ def test_after_a_shutdown_arrays_stay_readable_and_refs_are_refused():
 
 def test_resources_are_reported_held_and_given_back():
     upwell.init(num_cpus=2, num_gpus=1, resources={"licence": 1})
-    total = {"CPU": 2, "GPU": 1, "licence": 1}
-    assert upwell.cluster_resources() == total
+    total = upwell.cluster_resources()
+    assert total == {"CPU": 2, "GPU": 1, "licence": 1, "memory": total["memory"]}
     holder = Counter.options(num_gpus=0.5, resources={"licence": 1}).remote()
     get(holder.add.remote())
-    until(lambda: upwell.available_resources() == {"CPU": 1, "GPU": 0.5})
+    until(lambda: upwell.available_resources() == {"CPU": 1, "GPU": 0.5, "memory": total["memory"]})
     waiting = echo.options(resources={"licence": 1}).remote("my turn")
     assert upwell.wait([waiting], timeout=0.05) == ([], [waiting])
     upwell.kill(holder)
@@ -124,6 +124,30 @@ def test_prints_reach_the_driver_in_whole_lines(shown):
     """)
     assert (done.stdout.startswith("(chatty pid=") and done.stdout.endswith(") one line\n")) == shown
     assert (") unfinished\n" in done.stderr) == shown
+
+
+def test_what_c_code_and_subprocesses_write_reaches_the_script():
+    done = run_script("""
+        import ctypes, subprocess, upwell
+
+        @upwell.remote
+        def noisy():
+            ctypes.CDLL(None).puts(b"from C")
+            subprocess.run("echo out; echo err >&2", shell=True, check=True)
+
+        upwell.get(noisy.remote())
+    """)
+    assert done.stdout == "from C\nout\n"
+    assert "err" in done.stderr.splitlines()
+
+
+def test_values_beyond_the_stores_size_spill_and_come_back():
+    upwell.init(num_cpus=1, object_store_memory=32 << 20)
+    refs = [put(numpy.full(1 << 19, n)) for n in range(40)]
+    total = remote(lambda array: int(array.sum()))
+    assert get(total.remote_many(refs)) == [n << 19 for n in range(40)]
+    assert [array[-1] for array in get(refs)] == list(range(40))
+    assert get(total.remote(numpy.ones(8 << 20))) == 8 << 20
 
 
 def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():

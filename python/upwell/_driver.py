@@ -129,7 +129,7 @@ def init(
         else:
             node = EmbeddedNode(num_cpus, num_gpus, resources, object_store_memory)
             try:
-                _driver = Driver(node.await_address(), program, node, log_to_driver)
+                _driver = Driver(node.await_address(log_to_driver), program, node, log_to_driver)
             except BaseException:
                 node.stop()
                 raise

@@ -74,7 +74,8 @@ fn common_options(args: &Node, key: Key, python: &Path) -> Options {
         contacts: Vec::new(),
         key,
         store_bytes: share.store_bytes,
-        worker_command: vec![python.into(), "-m".into(), "upwell._worker".into()],
+        // `-u` also stops C's stdio from holding back output, which would be lost with a worker that is killed.
+        worker_command: vec![python.into(), "-u".into(), "-m".into(), "upwell._worker".into()],
         socket: args.socket.clone(),
         die_with: args.die_with,
     }

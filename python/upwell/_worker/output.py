@@ -19,7 +19,11 @@ _LINE_LIMIT_BYTES = 64 << 10
 
 
 class Output:
-    """Takes over `sys.stdout` and `sys.stderr`. What is written to their descriptors goes to the node's log."""
+    """Takes over `sys.stdout` and `sys.stderr`.
+
+    What is written to their descriptors goes where the node's own output does: to its log, or if it is embedded, to
+    the script's output.
+    """
 
     def __init__(self, session: Session) -> None:
         self._session = session
