@@ -15,4 +15,5 @@
   ID with a random token of the driver's, because an embedded cluster may give the same IDs on every run.
 
 **Not held.** Module globals, class attributes, other libraries' generators, and the sharing of memory between NumPy
-views. An actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.
+views. Nothing detects this: after a recovery, changes to them made before the last checkpoint are silently gone. An
+actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.

@@ -3,6 +3,10 @@
 An actor's state is checkpointed by pickling it. A class whose state does not pickle, or not faithfully, can define
 `__upwell_save__(self)`, which returns something that does, and `__upwell_restore__(self, saved)`, which is called on a
 blank instance in place of `__init__`.
+
+A checkpoint holds the instance, and the global generators of `random` and NumPy. It does NOT hold module globals or
+class attributes: a recovered actor finds those as they were when its class was loaded, and nothing warns of it. Keep
+state on `self`, or have those two methods save and restore the rest.
 """
 
 from __future__ import annotations
