@@ -8,7 +8,7 @@ from upwell._native import ObjectRef
 from upwell._objects import get, put, wait
 from upwell._submission import batch
 from upwell.actor import get_actor, kill, method
-from upwell.runtime_context import get_runtime_context
+from upwell.runtime_context import get_gpu_ids, get_runtime_context
 
 __version__ = "0.1.0"
 
@@ -21,6 +21,7 @@ __all__ = [
     "exceptions",
     "get",
     "get_actor",
+    "get_gpu_ids",
     "get_runtime_context",
     "init",
     "is_initialized",

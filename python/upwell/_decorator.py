@@ -30,7 +30,7 @@ def remote(*targets: Any, **options: Any) -> Any:
 
     Options for both, which `.options()` can override for one use:
         num_cpus, num_gpus, resources: what it holds while it runs. Fractions are fine. By default a task holds one
-            CPU and an actor none.
+            CPU and an actor none. With GPUs, it gets a process of its own, and CUDA_VISIBLE_DEVICES names them.
         scheduling_strategy: "DEFAULT", "SPREAD" or a `NodeAffinitySchedulingStrategy`.
         deterministic: promises that running it again does the same, which saves waits and copies. It is checked.
 
@@ -44,6 +44,9 @@ def remote(*targets: Any, **options: Any) -> Any:
         name, namespace, get_if_exists: see `get_actor`.
         lifetime: "detached" to live without handles, until it is killed.
         checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.
+
+    An actor's state is what its instance refers to. Changes to module globals and class attributes are not
+    checkpointed, and are lost without warning when it is recovered. See `upwell.actor` for how to keep them.
     """
     if not targets:
         return functools.partial(_make_remote, options=options)

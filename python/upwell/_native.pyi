@@ -156,6 +156,10 @@ class Run:
         """Empty for a call."""
 
     @property
+    def gpus(self) -> list[int]:
+        """Indices among the node's GPUs. A process that is given any has run nothing before."""
+
+    @property
     def finished(self) -> bool: ...
     @property
     def replaying(self) -> bool:
@@ -184,6 +188,8 @@ class Restore:
     def driver(self) -> str: ...
     @property
     def resources(self) -> dict[str, float]: ...
+    @property
+    def gpus(self) -> list[int]: ...
     def open(self) -> Incoming:
         """The checkpoint, once. Its refs are held on the lease."""
 

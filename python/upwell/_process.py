@@ -7,6 +7,8 @@ import threading
 from typing import TYPE_CHECKING, NamedTuple
 
 if TYPE_CHECKING:
+    from collections import Counter
+
     from upwell._native import Run, Session
     from upwell._worker.actors import HostedActor
 
@@ -34,6 +36,7 @@ class Process:
         self.attachment: Attachment | None = None
         self.is_worker = False
         self.actor: HostedActor | None = None
+        self.gpu_ids: list[int | str] = []
 
 
 class Thread(threading.local):
@@ -42,6 +45,7 @@ class Thread(threading.local):
     attachment: Attachment | None = None
     run: Run | None = None
     label = ""
+    classes_named: Counter[str] | None = None
 
 
 process = Process()

@@ -44,6 +44,9 @@ class RuntimeContext:
             raise RuntimeError("Only tasks and actors are assigned resources.")
         return {name: amount for name, amount in holder.resources.items() if amount}
 
+    def get_accelerator_ids(self) -> dict[str, list[str]]:
+        return {"GPU": list(map(str, process.gpu_ids))}
+
     @property
     def namespace(self) -> str:
         return attached().program.namespace
@@ -71,3 +74,8 @@ def _this_actor() -> HostedActor:
 
 def get_runtime_context() -> RuntimeContext:
     return RuntimeContext()
+
+
+def get_gpu_ids() -> list[int | str]:
+    """The GPUs of the calling task or actor, as in its CUDA_VISIBLE_DEVICES. Strings, if the node had that set."""
+    return list(process.gpu_ids)

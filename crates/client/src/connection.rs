@@ -42,6 +42,7 @@ pub struct Welcome {
     pub caller: CallerId,
     pub node: NodeId,
     pub applied: u64,
+    pub saves: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are replies, and none is stored")]
@@ -183,7 +184,9 @@ fn greet(stream: &mut (impl Read + Write), hello: &Hello) -> Result<(Welcome, Fr
     stream.flush()?;
     let mut reader = FrameReader::default();
     match reader.read_frame(stream)? {
-        NodeFrame::Reply(Reply::Welcome { caller, node, applied }) => Ok((Welcome { caller, node, applied }, reader)),
+        NodeFrame::Reply(Reply::Welcome { caller, node, applied, saves }) => {
+            Ok((Welcome { caller, node, applied, saves }, reader))
+        }
         _ => Err(breach("turned the session away")),
     }
 }

@@ -5,7 +5,6 @@ use std::{sync::Arc, thread};
 
 use upwell_link::Address;
 use upwell_protocol::wire::Hello;
-use upwell_protocol::{Durability, View};
 
 use crate::connection::Connection;
 use crate::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
@@ -20,8 +19,6 @@ pub struct Dialled {
     pub role: Role,
     pub connection: Connection,
     pub roaming: Option<Roaming>,
-    /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
-    pub saves: bool,
     pub alarm: Arc<Alarm>,
 }
 
@@ -29,43 +26,40 @@ pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) 
     let alarm = Arc::new(Alarm::new()?);
     if let Address::Local(socket) = address {
         let unreachable = |cause| Error::Unreachable { address: address.to_string(), cause };
-        let view = await_ready(host, socket, unreachable)?.ok_or(Error::NotReady { address: address.to_string() })?;
+        if !await_ready(host, socket, unreachable)? {
+            return Err(Error::NotReady { address: address.to_string() });
+        }
         let hello = Hello::Driver { resume: None };
         let connection = host.block(|| Connection::local(socket, &hello, None, &alarm)).map_err(unreachable)?;
-        return Ok(Dialled { role: Role::BoundDriver, connection, roaming: None, saves: saves(&view), alarm });
+        return Ok(Dialled { role: Role::BoundDriver, connection, roaming: None, alarm });
     }
     let (scout, connection) = Scout::join(host, address, &alarm)?;
-    let saves = saves(scout.view());
+    let saves = connection.welcome.saves;
     let roaming = saves.then_some(Roaming { scout, caller: connection.welcome.caller, timeout: reconnect_timeout });
     let role = if saves { Role::RoamingDriver } else { Role::BoundDriver };
-    Ok(Dialled { role, connection, roaming, saves, alarm })
+    Ok(Dialled { role, connection, roaming, alarm })
 }
 
 pub fn worker(socket: &str) -> Result<Dialled, Error> {
     let alarm = Arc::new(Alarm::new()?);
-    let saves = local_status(socket, WORKER_TIMEOUT)?.status.view.as_ref().is_none_or(saves);
     let connection = Connection::local(socket, &Hello::Worker, Some(WORKER_TIMEOUT), &alarm)?;
-    Ok(Dialled { role: Role::Worker, connection, roaming: None, saves, alarm })
+    Ok(Dialled { role: Role::Worker, connection, roaming: None, alarm })
 }
 
 fn await_ready(
     host: &impl Host,
     socket: &str,
     unreachable: impl Fn(upwell_link::Error) -> Error,
-) -> Result<Option<View>, Error> {
+) -> Result<bool, Error> {
     let start = Instant::now();
     while start.elapsed() < READY_TIMEOUT {
         match host.block(|| local_status(socket, STATUS_TIMEOUT)) {
-            Ok(report) if report.status.ready => return Ok(report.status.view),
+            Ok(report) if report.status.ready => return Ok(true),
             Err(error) if error.is_mismatch() => return Err(error.into()),
             Err(error) if start.elapsed() >= STATUS_TIMEOUT => return Err(unreachable(error)),
             _ => host.block(|| thread::sleep(STARTUP_TICK)),
         }
         host.check_interrupt()?;
     }
-    Ok(None)
-}
-
-fn saves(view: &View) -> bool {
-    view.charter.durability != Durability::None
+    Ok(false)
 }

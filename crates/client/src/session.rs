@@ -11,7 +11,7 @@ use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, Spec};
 
 use crate::author::{Author, Made, Purpose};
-use crate::connection::breach;
+use crate::connection::{Welcome, breach};
 use crate::context::{Context, Contexts};
 use crate::dial::{self, Dialled};
 use crate::exchange::Exchange;
@@ -41,8 +41,8 @@ impl Session {
         Self::new(dial::driver(host, address, reconnect_timeout)?)
     }
 
-    pub(crate) fn new(Dialled { role, connection, roaming, saves, alarm }: Dialled) -> Result<Self, Error> {
-        let (birthplace, caller) = (Birthplace::here(), connection.welcome.caller);
+    pub(crate) fn new(Dialled { role, connection, roaming, alarm }: Dialled) -> Result<Self, Error> {
+        let (birthplace, Welcome { caller, saves, .. }) = (Birthplace::here(), connection.welcome);
         let lease = Lease::new(alarm.clone(), birthplace);
         let state = Mutex::new(State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?));
         let exchange = Arc::new(Exchange { state, alarm, birthplace });

@@ -227,7 +227,9 @@ impl State {
                 self.notices.push_back(notice);
             }
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
-            Reply::Restore { spec, .. } => self.work.push(Order::Restore(spec, deliveries.remove(0))),
+            Reply::Restore { spec, gpus, .. } => {
+                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
+            }
             Reply::Checkpoint => self.work.push(Order::Checkpoint),
         }
         Ok(())

@@ -12,7 +12,11 @@ use crate::Delivery;
 pub enum Order {
     /// With one delivery for each of the spec's needs.
     Run(Run, Vec<Delivery>),
-    Restore(Spec, Delivery),
+    Restore {
+        spec: Spec,
+        checkpoint: Delivery,
+        gpus: Vec<u32>,
+    },
     Checkpoint,
 }
 

@@ -20,6 +20,10 @@ impl Resources {
         Resources { cpu: i64::from(count) * UNIT, other: BTreeMap::new() }
     }
 
+    pub fn gpus(&self) -> i64 {
+        self.other.get("GPU").copied().unwrap_or(0)
+    }
+
     pub fn covers(&self, needs: &Resources) -> bool {
         (needs.cpu == 0 || needs.cpu <= self.cpu) && self.covers_other(needs)
     }

@@ -94,6 +94,8 @@ pub enum Reply {
         caller: CallerId,
         node: NodeId,
         applied: u64,
+        /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
+        saves: bool,
     },
     /// Instead of a welcome: the driver's shard is at this node or, with `None`, nowhere just now. The session ends.
     Redirect(Option<Peer>),
@@ -130,6 +132,7 @@ pub enum Reply {
     Restore {
         spec: Spec,
         checkpoint: Value,
+        gpus: Vec<u32>,
     },
     Checkpoint,
 }
@@ -147,6 +150,9 @@ pub struct Run {
     /// The step is declared deterministic and all that it rests on is saved, so its submissions need no confirming.
     /// For any other declared step this becomes true with its first confirmed request.
     pub implied: bool,
+    /// Which of the node's GPUs a task or a constructor has. A process that is given any has run nothing before, and
+    /// will run no other job.
+    pub gpus: Vec<u32>,
 }
 
 /// Text for the person running a driver. It is not saved.

@@ -18,8 +18,8 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             let Inputs { code, args, values } = Inputs::sort(&mut run.spec, values).or_raise()?;
             Run { client: client.clone(), run, code, unopened: Mutex::new(Some((args, values))) }.into_bound_py_any(py)
         }
-        Order::Restore(spec, checkpoint) => {
-            Restore { client: client.clone(), spec, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
+        Order::Restore { spec, checkpoint, gpus } => {
+            Restore { client: client.clone(), spec, gpus, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
         }
         Order::Checkpoint => Checkpoint.into_bound_py_any(py),
     }
@@ -71,6 +71,11 @@ impl Run {
     }
 
     #[getter]
+    fn gpus(&self) -> Vec<u32> {
+        self.run.gpus.clone()
+    }
+
+    #[getter]
     fn finished(&self) -> bool {
         self.run.finished
     }
@@ -100,6 +105,8 @@ impl Run {
 pub struct Restore {
     client: Arc<Session>,
     spec: Spec,
+    #[pyo3(get)]
+    gpus: Vec<u32>,
     unopened: Mutex<Option<Delivery>>,
 }
 

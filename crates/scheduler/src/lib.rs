@@ -4,6 +4,7 @@
 //! load reports.
 
 mod global;
+mod gpus;
 mod local;
 mod pool;
 mod uplink;

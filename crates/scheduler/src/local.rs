@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::{Class, Duration, Load, Resources, Shape, TaskId, Time, UNIT, Want};
 
+use crate::gpus::Gpus;
+
 /// How long a job waits here before another node is worth the two saves that moving it costs.
 const PATIENCE: Duration = Duration::from_micros(1000);
 /// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
@@ -22,6 +24,7 @@ pub enum Mobility {
 
 pub struct Local {
     load: Load,
+    gpus: Gpus,
     queues: BTreeMap<(Shape, Mobility), Queue>,
     next_starved_turn: Time,
 }
@@ -53,12 +56,18 @@ impl Queue {
 
 impl Local {
     pub fn new(total: Resources) -> Self {
+        let gpus = Gpus::new(total.gpus());
         let load = Load { free: total.clone(), capacity: total, queued: 0, actors: 0 };
-        Local { load, queues: BTreeMap::new(), next_starved_turn: Time(0) }
+        Local { load, gpus, queues: BTreeMap::new(), next_starved_turn: Time(0) }
     }
 
     pub fn load(&self) -> &Load {
         &self.load
+    }
+
+    /// The devices of a job that has started.
+    pub fn gpus_of(&self, job: TaskId) -> Vec<u32> {
+        self.gpus.of(job)
     }
 
     pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility) {
@@ -74,7 +83,8 @@ impl Local {
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
         };
-        let mut startable = self.queues.iter().filter(|((shape, _), _)| fits(shape));
+        let mut startable =
+            self.queues.iter().filter(|((shape, _), _)| fits(shape) && self.gpus.has_room_for(shape.resources.gpus()));
         let is_starved = |queue: &Queue| now - queue.shallowest_since() >= STARVATION;
         let starved = (now >= self.next_starved_turn).then(|| startable.clone().find(|(_, queue)| is_starved(queue)));
         let starved = starved.flatten();
@@ -89,6 +99,7 @@ impl Local {
             taken.resources.cpu = taken.resources.cpu.min(self.load.capacity.cpu - UNIT).max(0);
         }
         self.load.free.subtract(&taken.resources);
+        self.gpus.take(job, taken.resources.gpus());
         if taken.class != Class::Task {
             self.load.capacity.subtract(&taken.resources);
             self.load.actors += 1;
@@ -96,7 +107,8 @@ impl Local {
         Some((job, taken))
     }
 
-    pub fn stop(&mut self, taken: &Shape) {
+    pub fn stop(&mut self, job: TaskId, taken: &Shape) {
+        self.gpus.give_back(job);
         self.load.free.add(&taken.resources);
         if taken.class != Class::Task {
             self.load.capacity.add(&taken.resources);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use upwell_protocol::{Duration, SessionId, Time};
+use upwell_protocol::{CallerId, Duration, SessionId, Time};
 
 /// Blocked tasks get processes of their own until there are this many more processes than cores. A task that shares
 /// one may have to wait for the interpreter's lock when it wakes.
@@ -16,12 +16,14 @@ pub struct Pool {
     /// How many workers are kept even when there is nothing to do.
     warm: usize,
     workers: BTreeMap<SessionId, Worker>,
-    /// The most recently used is last.
+    /// Those that have run nothing are first, and the most recently used is last.
     idle: VecDeque<SessionId>,
     starting: usize,
 }
 
 struct Worker {
+    /// Whose task it last took. A process has one program's modules, directory and variables at a time.
+    driver: Option<CallerId>,
     tasks: u32,
     blocked: u32,
     active_at: Time,
@@ -34,7 +36,7 @@ impl Pool {
 
     pub fn add(&mut self, now: Time, session: SessionId) {
         self.starting = self.starting.saturating_sub(1);
-        self.workers.insert(session, Worker { tasks: 0, blocked: 0, active_at: now });
+        self.workers.insert(session, Worker { driver: None, tasks: 0, blocked: 0, active_at: now });
         self.idle.push_front(session);
     }
 
@@ -47,19 +49,25 @@ impl Pool {
         self.workers.len() + self.starting >= self.warm + MAX_EXTRA_PROCESSES
     }
 
-    /// The warmest idle worker or, in a full pool, the one whose tasks have all been blocked for longest.
-    pub fn claim_for_task(&mut self, now: Time) -> Option<SessionId> {
+    /// The warmest idle worker or, in a full pool, the one of this driver's whose tasks have been blocked for longest.
+    pub fn claim_for_task(&mut self, now: Time, driver: CallerId) -> Option<SessionId> {
         let session = self.idle.pop_back().or_else(|| {
-            let stalled = self.workers.iter().filter(|(_, worker)| worker.blocked == worker.tasks);
+            let stalled = self.workers.iter().filter(|(_, it)| it.blocked == it.tasks && it.driver == Some(driver));
             self.is_full().then(|| stalled.min_by_key(|(_, worker)| worker.active_at))?.map(|(session, _)| *session)
         })?;
-        self.update(now, session, |worker| worker.tasks += 1);
+        self.update(now, session, |worker| (worker.tasks, worker.driver) = (worker.tasks + 1, Some(driver)));
         Some(session)
     }
 
     /// The coldest idle worker, which leaves the pool.
     pub fn claim_for_actor(&mut self) -> Option<SessionId> {
         self.idle.pop_front().inspect(|session| _ = self.workers.remove(session))
+    }
+
+    /// A worker that has run nothing, which leaves the pool. A process chooses its GPUs once, when it first uses any.
+    pub fn claim_unused(&mut self) -> Option<SessionId> {
+        self.idle.front().filter(|session| self.workers[session].driver.is_none())?;
+        self.claim_for_actor()
     }
 
     pub fn block(&mut self, now: Time, session: SessionId) {
@@ -82,11 +90,11 @@ impl Pool {
         }
     }
 
-    /// How many workers to start now, given how many jobs lack only a worker.
+    /// How many workers to start now, given how many jobs could claim none.
     pub fn poll_starts(&mut self, waiting: usize) -> usize {
         let spare = if self.warm == 0 || self.is_full() { 0 } else { SPARE_PROCESSES };
         let lacking =
-            (waiting + spare).saturating_sub(self.idle.len()).max(self.warm.saturating_sub(self.workers.len()));
+            (waiting + spare.saturating_sub(self.idle.len())).max(self.warm.saturating_sub(self.workers.len()));
         let starts = lacking.saturating_sub(self.starting);
         self.starting += starts;
         starts
@@ -105,14 +113,18 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
+    use upwell_protocol::{Epoch, ShardId};
+
     use super::*;
+
+    const DRIVER: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
     #[test]
     fn blocked_tasks_stop_costing_processes_once_the_pool_is_full() {
         let (mut pool, mut forked) = (Pool::new(2), 0);
         for task in 0..1000 {
             let session = loop {
-                if let Some(session) = pool.claim_for_task(Time(task)) {
+                if let Some(session) = pool.claim_for_task(Time(task), DRIVER) {
                     break session;
                 }
                 for _ in 0..pool.poll_starts(1) {
@@ -130,8 +142,33 @@ mod tests {
         let mut pool = Pool::new(1);
         for session in 0..2 * MAX_EXTRA_PROCESSES as u64 {
             pool.add(Time(0), SessionId(session));
-            assert_eq!(pool.claim_for_task(Time(0)), Some(SessionId(session)));
+            assert_eq!(pool.claim_for_task(Time(0), DRIVER), Some(SessionId(session)));
         }
-        assert_eq!(pool.claim_for_task(Time(0)), None);
+        assert_eq!(pool.claim_for_task(Time(0), DRIVER), None);
+    }
+
+    #[test]
+    fn a_task_never_joins_those_of_another_driver() {
+        let mut pool = Pool::new(1);
+        for session in (0..2 * MAX_EXTRA_PROCESSES as u64).map(SessionId) {
+            pool.add(Time(0), session);
+            pool.claim_for_task(Time(0), DRIVER);
+            pool.block(Time(0), session);
+        }
+        assert_eq!(pool.claim_for_task(Time(0), CallerId { serial: 2, ..DRIVER }), None);
+        assert_eq!(pool.poll_starts(1), 1);
+        assert!(pool.claim_for_task(Time(0), DRIVER).is_some());
+    }
+
+    #[test]
+    fn a_job_that_needs_an_unused_worker_gets_one_started_although_others_are_idle() {
+        let mut pool = Pool::new(4);
+        let sessions = || (0..4).map(SessionId);
+        sessions().for_each(|session| pool.add(Time(0), session));
+        sessions().for_each(|_| _ = pool.claim_for_task(Time(0), DRIVER));
+        sessions().for_each(|session| pool.finish(Time(0), session));
+        assert_eq!((pool.claim_unused(), pool.poll_starts(1)), (None, 1));
+        pool.add(Time(0), SessionId(4));
+        assert_eq!(pool.claim_unused(), Some(SessionId(4)));
     }
 }

@@ -14,7 +14,7 @@ from upwell._native import ObjectRef, Restore, Run, Session, SessionLost, adopt
 from upwell._process import process, thread
 from upwell._serialization import dumps, forwarded, unpicklable
 from upwell._submission import unpack
-from upwell._worker import checkpoints
+from upwell._worker import checkpoints, gpus
 from upwell._worker.actors import HostedActor
 from upwell._worker.library import Library, Loaded
 from upwell._worker.output import Output
@@ -59,6 +59,8 @@ class Worker:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
         kind, digest_of, checkpoint = run.kind, None, None
+        if run.gpus:
+            gpus.use(run.gpus)
         results: list[Outgoing | Failure]
         try:
             failed = None
@@ -96,7 +98,7 @@ class Worker:
             checkpoint = actor.save()
         if self._output.unfinished:
             self._output.finish_lines()
-        thread.run = thread.attachment = None
+        thread.run = thread.attachment = thread.classes_named = None
         self._session.finish(results, checkpoint, digest_of)
 
     def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
@@ -108,6 +110,7 @@ class Worker:
         actor.construct(*positional, **keywords)
 
     def _restore(self, order: Restore) -> None:
+        gpus.use(order.gpus)
         try:
             checkpoint = order.open()
             if _errors.is_error(checkpoint):

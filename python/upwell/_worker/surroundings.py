@@ -10,6 +10,7 @@ import sys
 from types import ModuleType
 
 from upwell._process import Program
+from upwell._worker import gpus
 
 _REMEMBERED_PROGRAMS = 8
 
@@ -42,6 +43,7 @@ class Surroundings:
                 os.environ[name] = value
         self._displaced_variables = {name: os.environ.get(name) for name in variables}
         os.environ.update(variables)
+        gpus.show()
 
     def _swap_modules(self, token: str) -> None:
         """Another program may have other files under the same names, or the same files after an edit."""

@@ -108,7 +108,8 @@ impl Node {
 
     pub fn welcome(&self, applied: u64) -> Wire {
         let (_, mut wire) = self.accept();
-        wire.reply(Reply::Welcome { caller: CALLER, node: self.peer.node, applied });
+        let saves = self.view.lock().unwrap().as_ref().is_none_or(|view| view.charter.durability != Durability::None);
+        wire.reply(Reply::Welcome { caller: CALLER, node: self.peer.node, applied, saves });
         wire
     }
 

@@ -27,7 +27,7 @@ fn task(position: u64) -> Run {
         returns: 1,
         deterministic: true,
     };
-    Run { spec, values: Vec::new(), replaying: false, finished: false, implied: false }
+    Run { spec, values: Vec::new(), replaying: false, finished: false, implied: false, gpus: Vec::new() }
 }
 
 /// Carries out one order.

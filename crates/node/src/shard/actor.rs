@@ -23,6 +23,7 @@ const MAX_STEPS_IN_FLIGHT: usize = 256;
 pub(super) struct Host {
     job: TaskId,
     pub session: SessionId,
+    gpus: Vec<u32>,
     /// The index of the next step to send, or `None` until the worker has the state to start from.
     next: Option<u64>,
     /// Sent and not finished, so the first is running.
@@ -51,11 +52,12 @@ enum Checkpoint {
 }
 
 impl Host {
-    pub fn new(now: Time, job: TaskId, session: SessionId) -> Self {
+    pub fn new(now: Time, job: TaskId, session: SessionId, gpus: Vec<u32>) -> Self {
         let (in_flight, checkpoint) = (VecDeque::new(), Checkpoint::None);
         let mut host = Host {
             job,
             session,
+            gpus,
             next: None,
             in_flight,
             stalled: false,
@@ -114,7 +116,7 @@ impl Host {
             ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
             return None;
         }
-        cx.reply(self.session, Reply::Restore { spec: actor.spec, checkpoint });
+        cx.reply(self.session, Reply::Restore { spec: actor.spec, checkpoint, gpus: self.gpus.clone() });
         self.covered = first;
         Some(first)
     }

@@ -32,6 +32,8 @@ pub(super) struct Executor {
     attempts: Map<TaskId, Attempt>,
     hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
+    /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
+    spent: Vec<SessionId>,
     /// When to look at each actor again, for its checkpoint's sake.
     alarms: BTreeSet<(Time, TaskId)>,
     pub started_where_made: u64,
@@ -57,6 +59,7 @@ impl Executor {
             attempts: Map::default(),
             hosts: Map::default(),
             hosted_by: Map::default(),
+            spent: Vec::new(),
             alarms: BTreeSet::new(),
             started_where_made: 0,
             started_for_others: 0,
@@ -80,8 +83,8 @@ impl Executor {
         self.hosted_by.get(&session).copied()
     }
 
-    /// Starts all that can start. Returns a worker that is no longer needed, if there is one.
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) -> Option<SessionId> {
+    /// Starts all that can start.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
         while let Some(&(_, actor)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
             self.alarms.pop_first();
             self.pump(cx, ledger, keeper, actor);
@@ -93,7 +96,11 @@ impl Executor {
             }
         }
         (0..self.pool.poll_starts(self.unstaffed.len())).for_each(|_| cx.outbox.push(Output::StartWorker));
-        self.pool.poll_retirement(cx.now)
+    }
+
+    /// A worker that is no longer needed.
+    pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
+        self.spent.pop().or_else(|| self.pool.poll_retirement(now))
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -112,9 +119,11 @@ impl Executor {
             self.release(id);
             return true;
         };
+        let (driver, gpus) = (job.spec().driver, self.local.gpus_of(id));
         if job.actor.is_some() {
-            let Some(session) = self.pool.claim_for_actor() else { return false };
-            self.hosts.insert(id, Host::new(cx.now, id, session));
+            let session = if gpus.is_empty() { self.pool.claim_for_actor() } else { self.pool.claim_unused() };
+            let Some(session) = session else { return false };
+            self.hosts.insert(id, Host::new(cx.now, id, session, gpus));
             self.hosted_by.insert(session, id);
             self.pump(cx, ledger, keeper, id);
             return true;
@@ -124,7 +133,8 @@ impl Executor {
             self.release(id);
             return true;
         };
-        let Some(session) = self.pool.claim_for_task(cx.now) else { return false };
+        let session = if gpus.is_empty() { self.pool.claim_for_task(cx.now, driver) } else { self.pool.claim_unused() };
+        let Some(session) = session else { return false };
         *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         self.run(cx, ledger, StepId { job: id, index: 0 }, session, values);
         true
@@ -132,7 +142,7 @@ impl Executor {
 
     fn release(&mut self, job: TaskId) {
         if let Some(taken) = self.taken.remove(&job) {
-            self.local.stop(&taken);
+            self.local.stop(job, &taken);
         }
     }
 
@@ -141,10 +151,9 @@ impl Executor {
         let attempt = Attempt::new(id, step, session, cx.now, ledger.appended());
         let (finished, implied) =
             (step.progress != Progress::Open, step.spec.deterministic && ledger.is_saved(step.rests_on));
-        cx.reply(
-            session,
-            Reply::Run(Run { spec: step.spec.clone(), values, replaying: attempt.replaying, finished, implied }),
-        );
+        let (spec, replaying) = (step.spec.clone(), attempt.replaying);
+        let gpus = if id.index == 0 { self.local.gpus_of(id.job) } else { Vec::new() };
+        cx.reply(session, Reply::Run(Run { spec, values, replaying, finished, implied, gpus }));
         self.attempts.insert(step.spec.id, attempt);
     }
 
@@ -264,6 +273,7 @@ impl Executor {
                 self.lend(now, attempt.session, task, false);
             }
             self.pool.finish(now, attempt.session);
+            self.spent.extend(self.local.gpus_of(task).first().map(|_| attempt.session));
             self.release(task);
         }
         attempt
@@ -287,6 +297,7 @@ impl Executor {
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let tasks: BTreeMap<_, _> = on_worker.map(|(task, attempt)| (*task, attempt.blocked > 0)).collect();
         tasks.keys().for_each(|task| _ = self.end_attempt(cx.now, *task));
+        self.spent.retain(|spent| *spent != session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
             let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");

@@ -17,7 +17,8 @@ mod surveys;
 use bytes::Bytes;
 use upwell_protocol::session::{Notice, Op, Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Duration, Lsn, Mail, NodeId, Resources, SessionId, ShardId, Time, Value, codec, earliest,
+    BlobId, CallerId, Counts, Durability, Duration, Lsn, Mail, NodeId, Resources, SessionId, ShardId, Time, Value,
+    codec, earliest,
 };
 use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 
@@ -69,6 +70,10 @@ impl From<u64> for Ticket {
 
 fn retention(cx: &Context) -> Duration {
     Duration::from_secs(cx.view.charter.retention_s.into())
+}
+
+fn welcome(cx: &Context, caller: CallerId, applied: u64) -> Reply {
+    Reply::Welcome { caller, node: cx.me(), applied, saves: cx.view.charter.durability != Durability::None }
 }
 
 /// The values that a request wants recorded before anything after it is served.
@@ -168,8 +173,9 @@ impl Shard {
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
         self.follow_up(cx);
         loop {
-            if let Some(idle) = self.executor.poll(cx, &mut self.ledger, &mut self.keeper) {
-                self.close(cx, idle);
+            self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
+            while let Some(worker) = self.executor.poll_retirement(cx.now) {
+                self.close(cx, worker);
             }
             self.placer.poll(cx, &mut self.ledger, &mut self.executor);
             if !self.follow_up(cx) {
@@ -219,7 +225,7 @@ impl Shard {
 
     pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
         let caller = self.callers.add(session, None, false);
-        cx.reply(session, Reply::Welcome { caller, node: cx.me(), applied: 0 });
+        cx.reply(session, welcome(cx, caller, 0));
         self.executor.add_worker(cx.now, session);
     }
 
@@ -229,7 +235,7 @@ impl Shard {
         }
         let caller = self.callers.add(session, resume, true);
         let applied = self.ledger.tables().leases().get(caller).map_or(0, |lease| lease.applied);
-        let welcome = Reply::Welcome { caller, node: cx.me(), applied };
+        let welcome = welcome(cx, caller, applied);
         if resume.is_none() {
             return cx.reply(session, welcome);
         }

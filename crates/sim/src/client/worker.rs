@@ -128,7 +128,7 @@ impl Work {
     fn obey(&mut self, order: &Delivery, life: Life, cx: &mut Context) {
         match &order.reply {
             Reply::Run(run) => self.begin(run, order, life, cx),
-            Reply::Restore { spec, checkpoint } => {
+            Reply::Restore { spec, checkpoint, .. } => {
                 let bytes = order.payload(checkpoint, &mut cx.oracle);
                 self.actor = bytes.ok().and_then(|bytes| Some(codec::decode_first(&bytes).ok()?.0));
                 if self.actor.is_none() {
