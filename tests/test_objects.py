@@ -127,3 +127,8 @@ def test_an_id_that_was_never_issued_reads_as_expired():
     written = put(1).hex()
     with pytest.raises(ObjectExpiredError):
         get(ObjectRef.from_hex(written[:-4] + "7777"))
+
+
+def test_an_id_of_a_node_that_never_existed_is_refused():
+    with pytest.raises(ValueError, match="not an ID of this cluster"):
+        ObjectRef.from_hex("7fffffff" + put(1).hex()[8:])

@@ -18,6 +18,8 @@ pub enum Error {
         "{0} belongs to an earlier session; to carry a ref over, write it down with hex() while its session is open"
     )]
     ForeignRef(ObjectId),
+    #[error("{0} is not an ID of this cluster, which has never had the node that it names")]
+    OtherCluster(ObjectId),
     #[error("this thread is not running a step")]
     NoStep,
     #[error("a value is not laid out as this version of Upwell lays them out")]

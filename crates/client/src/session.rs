@@ -1,6 +1,8 @@
 //! What drivers and workers can both ask for.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, atomic::AtomicU64};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,7 +10,7 @@ use parking_lot::Mutex;
 use upwell_link::Address;
 use upwell_protocol::session::{NodeReport, Notice, Op};
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, Spec};
+use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, ShardId, Spec};
 
 use crate::author::{Author, Made, Purpose};
 use crate::connection::{Welcome, breach};
@@ -26,6 +28,9 @@ pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
 const OBJECTS_PER_GET: usize = 8192;
 /// How long after its timeout a wait is given up without the node's answer.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
+/// How long the news that a node has joined may take to reach this one, and how often to ask for it.
+const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
+const NEWS_TICK: Duration = Duration::from_millis(50);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Each request is made for the calling thread's step, or else for the actor's running step, or else on the lease.
@@ -33,6 +38,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Session {
     pub(crate) author: Author,
     lease: Arc<Lease>,
+    /// Shards that are known to be this cluster's.
+    shards: Mutex<BTreeSet<ShardId>>,
 }
 
 impl Session {
@@ -48,7 +55,7 @@ impl Session {
         let exchange = Arc::new(Exchange { state, alarm, birthplace });
         keeper::spawn(exchange.clone(), roaming)?;
         let author = Author { exchange, contexts: Contexts::new(), caller, role, saves, positions: AtomicU64::new(1) };
-        Ok(Session { author, lease })
+        Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()) })
     }
 
     pub fn caller(&self) -> CallerId {
@@ -177,6 +184,24 @@ impl Session {
             Some(Answer::Cluster(nodes)) => Ok(nodes),
             _ => Err(breach("did not describe the cluster").into()),
         }
+    }
+
+    /// Checks an ID that came from outside the engine. Only its owner could say that it has expired, so a reader
+    /// would wait for ever for one whose owner does not exist.
+    pub fn check_origin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {
+        let is_known = || self.shards.lock().contains(&object.owner());
+        let start = Instant::now();
+        while !is_known() {
+            let is_last_try = start.elapsed() >= NEWS_TIMEOUT;
+            let nodes = self.describe(host)?;
+            self.shards.lock().extend(nodes.iter().map(|node| node.info.peer.node.shard()));
+            match is_known() {
+                true => {}
+                false if is_last_try => return Err(Error::OtherCluster(object)),
+                false => host.block(|| thread::sleep(NEWS_TICK)),
+            }
+        }
+        Ok(())
     }
 
     fn ask(&self, host: &impl Host, op: Op, timeout: Option<Duration>) -> Result<Option<Answer>, Error> {

@@ -44,7 +44,10 @@ impl ObjectRef {
     #[staticmethod]
     fn from_hex(py: Python, text: &str) -> PyResult<Self> {
         let id = parse_id(text)?;
-        session::current(py)?.get().client.hold(id).map(ObjectRef).or_raise()
+        let session = session::current(py)?;
+        let session = session.get();
+        session.client.check_origin(&session.host(py), id).or_raise()?;
+        session.client.hold(id).map(ObjectRef).or_raise()
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (String,))> {
