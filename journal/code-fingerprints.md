@@ -15,5 +15,11 @@ that it pickles by value a random ID.
 draws one at random. A worker uses the module and name of code that it imported, and hashes the pickle, less the
 classes' random IDs, only for code that is defined inside a task.
 
-**What is left.** An argument that is an instance of a class defined *inside* the task still carries that random ID, so
-it makes a replay fork.
+**Classes in arguments.** An instance of a class defined *inside* a task carries the class's ID, so a replay forked.
+Leaving the ID out of the digest would not do: the replay would then read old results whose class is not its own, and
+`isinstance` and dataclass equality would fail. So a worker derives the ID from the step, the class's name, how many of
+that name the step has pickled, and the class's contents. That means replacing one private function of cloudpickle's,
+whose major version is therefore pinned.
+
+**What is left.** A class that cannot be imported by its name, and that outlives the step which first pickled it (say in
+a module's cache), keeps that step's ID in that worker, and can still make another step's replay fork.

@@ -1,5 +1,7 @@
 """What comes back when a worker process dies."""
 
+import dataclasses
+import enum
 import os
 import random
 import signal
@@ -150,6 +152,21 @@ def test_a_rerun_task_does_not_repeat_its_calls(tmp_path, deterministic):
         return [*steps, get(counter.add.remote())]
 
     assert get(rollout.remote(Counter.remote(), tmp_path / "attempts")) == [10, True, 1, 2, 3]
+
+
+def test_a_rerun_task_knows_the_classes_that_it_defined_before(tmp_path):
+    @remote(deterministic=True)
+    def author(path):
+        colour = enum.Enum("Colour", ["RED"])
+
+        @dataclasses.dataclass
+        class Point:
+            shade: colour
+
+        answer = get(echo.remote(Point(colour.RED)))
+        return answer == Point(colour.RED) if attempt(path) > 1 else crash()
+
+    assert get(author.remote(tmp_path / "attempts"))
 
 
 def test_a_rerun_task_that_asks_something_else_gets_a_new_answer(tmp_path):

@@ -13,7 +13,7 @@ import time
 from typing import NoReturn
 
 from upwell import _native
-from upwell._worker import randomness
+from upwell._worker import classes, randomness
 from upwell._worker.serving import Worker
 
 _FORK = ord("F")
@@ -27,6 +27,7 @@ def main() -> None:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps them.
+    classes.make_ids_repeatable()
     _preload()
     template = os.getpid()
     with contextlib.suppress(ConnectionResetError):
