@@ -53,6 +53,7 @@ pub enum ClientFrame {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are replies, which a box would cost an allocation each")]
 pub enum NodeFrame {
     /// Each blob in the reply comes just before it, once for each time that it appears, as a loan or as chunks.
     Reply(Reply),
