@@ -8,6 +8,8 @@ use crate::gpus::Gpus;
 
 /// How long a job waits here before another node is worth the two saves that moving it costs.
 const PATIENCE: Duration = Duration::from_micros(1000);
+/// The same, for a job that should not be moved lightly. It must not wait for ever beside an idle node.
+const LONG_PATIENCE: Duration = Duration::from_millis(200);
 /// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
@@ -18,6 +20,8 @@ pub enum Mobility {
     Pinned,
     /// Leaves only if actors hold what it needs.
     Settled,
+    /// Leaves if it has to wait long.
+    Reluctant,
     /// Leaves if it has to wait.
     Free,
 }
@@ -133,6 +137,7 @@ impl Local {
                 Mobility::Pinned => None,
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
+                Mobility::Reluctant => Some((key, queue, since + LONG_PATIENCE)),
                 Mobility::Free => Some((key, queue, since + PATIENCE)),
             }
         })
@@ -149,8 +154,10 @@ impl Local {
     }
 
     /// Gives up a job of this shape, if one is still waiting.
-    pub fn surrender(&mut self, shape: &Shape) -> Option<TaskId> {
-        let key = self.movable().map(|(key, _, _)| key).find(|(queued, _)| queued == shape)?.clone();
+    pub fn surrender(&mut self, now: Time, shape: &Shape) -> Option<TaskId> {
+        let is_willing = |mobility, at| mobility == Mobility::Free || at <= now;
+        let found = self.movable().find(|((queued, mobility), _, at)| queued == shape && is_willing(*mobility, *at));
+        let key = found?.0.clone();
         self.pop(&key, true)
     }
 
@@ -189,7 +196,7 @@ mod tests {
         assert_eq!(local.start(Time(0)), None);
         assert_eq!(local.surplus(Time(0)).count(), 0);
         assert_eq!(local.surplus(Time(0) + PATIENCE).next().unwrap().count, 2);
-        assert_eq!(local.surrender(&shape), Some(job(0)));
+        assert_eq!(local.surrender(Time(0), &shape), Some(job(0)));
     }
 
     #[test]
@@ -208,6 +215,14 @@ mod tests {
         }
         local.push(Time(0), job(3), one_cpu(Class::Task), 0, Mobility::Free);
         assert_eq!(std::iter::from_fn(|| local.start(Time(0))).count(), 4);
+    }
+
+    #[test]
+    fn a_reluctant_job_leaves_only_after_a_long_wait() {
+        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Reluctant);
+        assert_eq!(local.surrender(Time(0) + PATIENCE, &shape), None);
+        assert_eq!(local.surrender(local.surplus_at().unwrap(), &shape), Some(job(0)));
     }
 
     #[test]

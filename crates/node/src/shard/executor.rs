@@ -163,8 +163,8 @@ impl Executor {
             host.stalled = false;
             self.pump(cx, ledger, keeper, id);
         } else if let Some(task) = ledger.tables().job(id).filter(|job| job.actor.is_none()) {
-            // Its arguments are here now, so here it stays.
-            self.enqueue(cx.now, task, super::placer::mobility_of(task).min(Mobility::Settled));
+            // Its arguments are here now, so here is best.
+            self.enqueue(cx.now, task, super::placer::mobility_of(task).min(Mobility::Reluctant));
         }
     }
 

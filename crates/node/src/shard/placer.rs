@@ -15,7 +15,7 @@ use super::executor::{Executor, shape_of};
 use super::ledger::Ledger;
 use crate::context::Context;
 
-/// Stale load reports cannot start a storm, because a job that has moved this often stays where it is.
+/// Stale load reports cannot start a storm, because a job that has moved this often is slow to move again.
 const MAX_MOVES: u8 = 2;
 /// A job that may run only on a dead node waits this long for it to return, since it may be restarting.
 const AFFINITY_GRACE: Duration = Duration::from_secs(10);
@@ -50,7 +50,7 @@ pub(super) fn mobility_of(job: &Job) -> Mobility {
     match job.demand().placement {
         Placement::Node { soft: false, .. } => Mobility::Pinned,
         Placement::Node { soft: true, .. } => Mobility::Settled,
-        _ if job.moves >= MAX_MOVES => Mobility::Settled,
+        _ if job.moves >= MAX_MOVES => Mobility::Reluctant,
         _ => Mobility::Free,
     }
 }
@@ -186,7 +186,9 @@ impl Placer {
             return false;
         }
         let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
-        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.local.surrender(shape))?) else { return false };
+        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.local.surrender(cx.now, shape))?) else {
+            return false;
+        };
         match ledger.tables().job(id) {
             Some(job) if stays => executor.enqueue(cx.now, job, mobility_of(job)),
             Some(_) => ledger.commit(cx, Record::Move { job: id, to: to.shard(), reason: MoveReason::Overflow }),
