@@ -57,5 +57,6 @@ rust-tools:
 	mv $@.began $@
 
 .venv/dev-tools: .venv/build-tools pyproject.toml
-	$(BIN)/maturin develop --release --extras dev
+	$(BIN)/pip install --quiet "pip>=25.1"
+	$(BIN)/pip install --quiet --group dev
 	touch $@
