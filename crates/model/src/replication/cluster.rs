@@ -1,0 +1,255 @@
+//! The state of the whole model, and what each step does to it.
+
+use super::coordinator::{Coordinator, Request};
+use super::copy::{Role, ShardCopy};
+use super::log::{Entry, Log};
+use super::{Budget, Defect, NODES, Node, Replication};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Write(Node),
+    Sync(Node),
+    /// A follower takes one entry.
+    Feed {
+        from: Node,
+        to: Node,
+    },
+    /// A follower syncs, and its primary hears of it.
+    Receipt {
+        from: Node,
+        to: Node,
+    },
+    /// The node sees the present view. If that says it is dead, it starts again.
+    Learn(Node),
+    Join(Node),
+    /// The primary loses patience with a follower.
+    GiveUp {
+        primary: Node,
+        on: Node,
+    },
+    Decide(Request),
+    Pardon(Node),
+    Offer(Node),
+
+    /// The coordinator declares the node dead. It may be running all the same.
+    Bury(Node),
+    Restart(Node),
+    PowerCut,
+    /// A node that is starting finds only this many entries: its disk is an old copy, or empty.
+    Shorten(Node, u8),
+    /// A node that is starting finds a disk from before a later epoch rewrote it.
+    Revert(Node),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Cluster {
+    pub coordinator: Coordinator,
+    pub copies: [ShardCopy; NODES],
+    /// Requests on their way that name the present version. The coordinator ignores all others.
+    proving: [bool; NODES],
+    evicting: [bool; NODES],
+    pub left: Budget,
+    /// The longest log that any primary has called saved.
+    pub saved: Log,
+    /// Some primary called a log saved that neither extends that one nor is part of it.
+    pub forked: bool,
+}
+
+impl Cluster {
+    pub fn founded(model: &Replication) -> Self {
+        let copies = [ShardCopy { life: 1, joined: true, ..ShardCopy::default() }; NODES];
+        let mut cluster = Cluster { copies, left: model.budget, ..Cluster::default() };
+        cluster.coordinator.living = [Some(1); NODES];
+        cluster.revise(model, None);
+        cluster
+    }
+
+    /// Where routine steps lead, once none of them changes anything.
+    pub fn settled(mut self, model: &Replication) -> Self {
+        loop {
+            let mut steps = Vec::new();
+            self.routine_steps(model, &mut steps);
+            match steps.into_iter().map(|step| self.after(model, step)).find(|next| *next != self) {
+                Some(next) => self = next,
+                None => return self,
+            }
+        }
+    }
+
+    /// Every step but writes and faults. Many change nothing.
+    pub fn routine_steps(&self, model: &Replication, steps: &mut Vec<Step>) {
+        for (node, copy) in self.copies.iter().enumerate() {
+            steps.push(if self.is_starting(node) { Step::Join(node) } else { Step::Learn(node) });
+            steps.extend(self.proving[node].then_some(Step::Decide(Request::Prove(node))));
+            steps.extend(self.evicting[node].then_some(Step::Decide(Request::Evict(node))));
+            steps.extend(self.coordinator.barred[node].then_some(Step::Pardon(node)));
+            steps.extend(self.may_offer(node).then_some(Step::Offer(node)));
+            if let Role::Primary(_) = copy.role {
+                steps.push(Step::Sync(node));
+                for other in (0..NODES).filter(|other| self.is_heard(model, node, *other)) {
+                    steps.extend([Step::Feed { from: node, to: other }, Step::Receipt { from: other, to: node }]);
+                }
+            }
+        }
+    }
+
+    pub fn budgeted_steps(&self, steps: &mut Vec<Step>) {
+        let Budget { writes, deaths, power_cuts, evictions, bad_disks } = self.left;
+        steps.extend((power_cuts > 0).then_some(Step::PowerCut));
+        for (node, copy) in self.copies.iter().enumerate() {
+            if let Role::Primary(primary) = copy.role {
+                steps.extend((writes > 0).then_some(Step::Write(node)));
+                let followers = (0..NODES).filter(|other| evictions > 0 && primary.links[*other].is_some());
+                steps.extend(followers.map(|on| Step::GiveUp { primary: node, on }));
+            }
+            if deaths > 0 && self.is_member(node) {
+                steps.extend([Step::Bury(node), Step::Restart(node)]);
+            }
+            if bad_disks > 0 && self.is_starting(node) {
+                steps.extend((0..copy.disk.tip().index).map(|length| Step::Shorten(node, length)));
+                steps.extend((copy.replaced != Log::default()).then_some(Step::Revert(node)));
+            }
+        }
+    }
+
+    pub fn after(mut self, model: &Replication, step: Step) -> Self {
+        self.take(model, step);
+        for node in 0..NODES {
+            self.poll(model, node);
+        }
+        self
+    }
+
+    fn take(&mut self, model: &Replication, step: Step) {
+        match step {
+            Step::Write(node) => {
+                let copy = &mut self.copies[node];
+                copy.log.push(Entry { epoch: copy.view.epoch, record: self.left.writes });
+                self.left.writes -= 1;
+            }
+            Step::Sync(node) => self.copies[node].sync(),
+            Step::Feed { from, to } => {
+                let log = self.copies[from].log;
+                self.copies[to].take_entry(log);
+            }
+            Step::Receipt { from, to } => self.send_receipt(model, from, to),
+            Step::Learn(node) if !self.is_member(node) => self.copies[node].restart(),
+            Step::Learn(node) if self.copies[node].view == self.coordinator.config => {}
+            Step::Learn(node) => {
+                let full_strength = model.copies.min(self.coordinator.living.iter().flatten().count().max(2));
+                self.copies[node].configure(node, self.coordinator.config, full_strength);
+            }
+            Step::Join(node) => {
+                self.coordinator.set_living(node, Some(self.copies[node].life));
+                self.copies[node].joined = true;
+                self.revise(model, None);
+            }
+            Step::GiveUp { primary, on } => {
+                self.left.evictions -= 1;
+                self.evicting[on] |= self.copies[primary].view == self.coordinator.config;
+                if let Role::Primary(primary) = &mut self.copies[primary].role {
+                    primary.links[on].iter_mut().for_each(|link| link.evicting = true);
+                }
+            }
+            Step::Decide(request) => {
+                match request {
+                    Request::Prove(node) => self.proving[node] = false,
+                    Request::Evict(node) => self.evicting[node] = false,
+                }
+                self.revise(model, Some(request));
+            }
+            Step::Pardon(node) => {
+                self.coordinator.barred[node] = false;
+                self.revise(model, None);
+            }
+            Step::Offer(node) => {
+                self.coordinator.offers[node] = Some(self.copies[node].log.tip());
+                self.revise(model, None);
+            }
+            Step::Bury(node) => {
+                self.left.deaths -= 1;
+                self.coordinator.set_living(node, None);
+                self.revise(model, None);
+            }
+            Step::Restart(node) => {
+                self.left.deaths -= 1;
+                self.copies[node].restart();
+            }
+            Step::PowerCut => {
+                self.left.power_cuts -= 1;
+                self.copies.iter_mut().for_each(ShardCopy::restart);
+                (0..NODES).for_each(|node| self.coordinator.set_living(node, None));
+                self.revise(model, None);
+            }
+            Step::Shorten(node, length) => self.swap_disk(node, self.copies[node].disk.through(length)),
+            Step::Revert(node) => self.swap_disk(node, self.copies[node].replaced),
+        }
+    }
+
+    fn swap_disk(&mut self, node: Node, disk: Log) {
+        self.left.bad_disks -= 1;
+        (self.copies[node].disk, self.copies[node].log) = (disk, disk);
+    }
+
+    fn send_receipt(&mut self, model: &Replication, from: Node, to: Node) {
+        if !model.has(Defect::AcknowledgesBeforeSyncing) {
+            self.copies[from].sync();
+        }
+        let follower = self.copies[from];
+        if let Role::Primary(primary) = &mut self.copies[to].role {
+            primary.handle_receipt(from, follower.enrolment(), follower.log.tip(), follower.view.version);
+        }
+    }
+
+    /// A primary saves, and asks for proofs, as soon as it may.
+    fn poll(&mut self, model: &Replication, node: Node) {
+        let copy = &mut self.copies[node];
+        match copy.save(model) {
+            Some(saved) if saved.extends(self.saved) => self.saved = saved,
+            Some(saved) => self.forked |= !self.saved.extends(saved),
+            None => {}
+        }
+        if let (Role::Primary(primary), true) = (&copy.role, copy.view == self.coordinator.config) {
+            for (learner, proving) in self.proving.iter_mut().enumerate() {
+                *proving |= primary.would_prove(model, learner, copy.view.version);
+            }
+        }
+        if self.left.bad_disks == 0 {
+            copy.replaced = Log::default();
+        }
+    }
+
+    fn revise(&mut self, model: &Replication, request: Option<Request>) {
+        let version = self.coordinator.config.version;
+        self.coordinator.revise(model, request);
+        if self.coordinator.config.version != version {
+            (self.proving, self.evicting) = Default::default();
+        }
+    }
+
+    /// Whether the two take each other's messages.
+    fn is_heard(&self, model: &Replication, primary: Node, follower: Node) -> bool {
+        let (leader, copy) = (&self.copies[primary], &self.copies[follower]);
+        let Role::Primary(primary) = &leader.role else { return false };
+        let follows = matches!(copy.role, Role::Follower { enrolment } if enrolment <= leader.view.version);
+        primary.links[follower].is_some_and(|link| link.life == copy.life)
+            && ((follows && copy.view.epoch == leader.view.epoch)
+                || (model.has(Defect::NoFence) && copy.view.epoch > leader.view.epoch))
+    }
+
+    pub fn is_member(&self, node: Node) -> bool {
+        self.coordinator.living[node] == Some(self.copies[node].life)
+    }
+
+    fn is_starting(&self, node: Node) -> bool {
+        !self.copies[node].joined
+    }
+
+    fn may_offer(&self, node: Node) -> bool {
+        let config = &self.coordinator.config;
+        config.primary().is_none()
+            && config.last_proven[node]
+            && self.is_member(node)
+            && self.copies[node].view == *config
+    }
+}

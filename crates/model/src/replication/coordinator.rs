@@ -1,0 +1,155 @@
+//! One shard's configuration, revised in the same order as in the coordinator's `plan::shards`.
+
+use super::{Defect, NODES, Node, Replication, log::Position};
+
+const HOME: Node = 0;
+
+/// Counts a node's starts, from 1.
+pub type Life = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Part {
+    Primary,
+    Backup,
+    Learner,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Config {
+    pub epoch: u8,
+    pub version: u8,
+    pub parts: [Option<(Part, Life)>; NODES],
+    pub last_proven: [bool; NODES],
+    pub lost: bool,
+}
+
+impl Config {
+    pub fn part(&self, node: Node) -> Option<Part> {
+        self.parts[node].map(|(part, _)| part)
+    }
+
+    pub fn all(&self, part: Part) -> impl Iterator<Item = Node> + use<> {
+        let config = *self;
+        (0..NODES).filter(move |node| config.part(*node) == Some(part))
+    }
+
+    pub fn primary(&self) -> Option<Node> {
+        self.all(Part::Primary).next()
+    }
+
+    pub fn backups(&self) -> usize {
+        self.all(Part::Backup).count()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Request {
+    Prove(Node),
+    Evict(Node),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Coordinator {
+    pub config: Config,
+    /// The life of each node that is not known to be dead.
+    pub living: [Option<Life>; NODES],
+    pub barred: [bool; NODES],
+    /// How far each node says that its disk goes.
+    pub offers: [Option<Position>; NODES],
+}
+
+impl Coordinator {
+    pub fn set_living(&mut self, node: Node, life: Option<Life>) {
+        (self.living[node], self.barred[node], self.offers[node]) = (life, false, None);
+    }
+
+    pub fn revise(&mut self, model: &Replication, request: Option<Request>) {
+        let old = self.config;
+        if let Some(Request::Prove(node)) = request
+            && let Some((part @ Part::Learner, _)) = &mut self.config.parts[node]
+        {
+            *part = Part::Backup;
+        }
+        if self.config.backups() > 0 {
+            self.config.last_proven = self.config.parts.map(|part| part.is_some_and(|(part, _)| part != Part::Learner));
+        }
+        for (part, living) in self.config.parts.iter_mut().zip(self.living) {
+            part.take_if(|(_, life)| Some(*life) != living);
+        }
+        if let Some(Request::Evict(node)) = request {
+            self.evict(node);
+        }
+        match self.config.primary().or_else(|| self.find_primary(model)) {
+            Some(primary) => self.arrange_copies(model, primary),
+            None => self.config.parts = [None; NODES],
+        }
+        if self.config.backups() > 0 {
+            self.config.last_proven = [false; NODES];
+        }
+        if self.config != old {
+            let is_new = self.config.primary().is_some_and(|node| self.config.parts[node] != old.parts[node]);
+            self.config.epoch += u8::from(is_new);
+            self.config.version += 1;
+            self.offers = [None; NODES];
+        }
+    }
+
+    fn give(&mut self, node: Node, part: Part) {
+        self.config.parts[node] = self.living[node].map(|life| (part, life));
+    }
+
+    fn evict(&mut self, node: Node) {
+        let Some(part) = self.config.part(node) else { return };
+        self.barred[node] = true;
+        if part == Part::Learner || self.config.backups() > 1 {
+            self.config.parts[node] = None;
+        }
+    }
+
+    fn find_primary(&mut self, model: &Replication) -> Option<Node> {
+        let learner = self.config.all(Part::Learner).next().filter(|_| model.has(Defect::PromotesLearners));
+        let primary = match self.config.all(Part::Backup).next().or(learner) {
+            Some(backup) => backup,
+            None if !self.config.last_proven.contains(&true) => self.living.iter().position(Option::is_some)?,
+            None => self.furthest_offer(model)?,
+        };
+        self.config.lost = false;
+        self.give(primary, Part::Primary);
+        Some(primary)
+    }
+
+    fn furthest_offer(&mut self, model: &Replication) -> Option<Node> {
+        let all_offered = self.offers.map(|offer| offer.is_some()) == self.config.last_proven;
+        let usable = (0..NODES).filter(|node| self.offers[*node] > Some(Position::default()));
+        let furthest = usable.max_by_key(|node| (self.offers[*node], *node == HOME));
+        if all_offered {
+            self.config.lost = furthest.is_none();
+        }
+        furthest.filter(|_| all_offered || model.has(Defect::TakesTheFirstOffer))
+    }
+
+    fn arrange_copies(&mut self, model: &Replication, mut primary: Node) {
+        if self.config.part(HOME) == Some(Part::Backup) {
+            self.give(primary, Part::Backup);
+            self.give(HOME, Part::Primary);
+            primary = HOME;
+        }
+        let is_fit = |node: &Node| self.living[*node].is_some() && !self.barred[*node];
+        let first = Some(HOME).filter(is_fit).unwrap_or(primary);
+        let others = (0..NODES).filter(|node| *node != first).filter(is_fit);
+        let wanted: Vec<Node> = [first].into_iter().chain(others).take(model.copies).collect();
+
+        self.config.all(Part::Learner).for_each(|node| self.config.parts[node] = None);
+        for &node in &wanted {
+            if self.config.part(node).is_none() {
+                self.give(node, Part::Learner);
+            }
+        }
+        if self.config.all(Part::Learner).next().is_none() {
+            let keep = model.copies.min(self.living.iter().flatten().count()) - 1;
+            let surplus = self.config.backups().saturating_sub(keep);
+            let unwanted = self.config.all(Part::Backup).filter(|node| !wanted.contains(node));
+            unwanted.take(surplus).for_each(|node| self.config.parts[node] = None);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! One node's copy of the shard, after `copies::copy`, `copies::follower` and `copies::primary`.
+
+use super::coordinator::{Config, Life, Part};
+use super::log::{Entry, Log, Position};
+use super::{Defect, NODES, Node, Replication};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ShardCopy {
+    pub life: Life,
+    pub joined: bool,
+    /// The last configuration that this life has seen.
+    pub view: Config,
+    pub role: Role,
+    pub log: Log,
+    pub disk: Log,
+    /// What the disk last held that a later epoch replaced. An old copy of the disk would bring it back.
+    pub replaced: Log,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Role {
+    #[default]
+    Idle,
+    Follower {
+        enrolment: u8,
+    },
+    Primary(Primary),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Primary {
+    opening: Position,
+    pub saved: Position,
+    pub links: [Option<Link>; NODES],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Link {
+    pub life: Life,
+    standing: Standing,
+    /// These three are as the follower last reported them.
+    enrolment: u8,
+    durable: Position,
+    version: u8,
+    pub evicting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Standing {
+    Learning,
+    Closing,
+    Proven,
+}
+
+impl ShardCopy {
+    pub fn restart(&mut self) {
+        let ShardCopy { life, disk, replaced, .. } = *self;
+        *self = ShardCopy { life: life + 1, log: disk, disk, replaced, ..ShardCopy::default() };
+    }
+
+    pub fn enrolment(&self) -> u8 {
+        if let Role::Follower { enrolment } = self.role { enrolment } else { 0 }
+    }
+
+    pub fn sync(&mut self) {
+        if !self.log.extends(self.disk) {
+            self.replaced = self.disk;
+        }
+        self.disk = self.log;
+    }
+
+    /// Takes the role that `config` gives, which is the fence.
+    pub fn configure(&mut self, me: Node, config: Config, full_strength: usize) {
+        let same_epoch = std::mem::replace(&mut self.view, config).epoch == config.epoch;
+        match (config.part(me), self.role) {
+            (Some(Part::Primary), Role::Primary(_)) if same_epoch => {}
+            (Some(Part::Primary), _) => {
+                self.log.push(Entry { epoch: config.epoch, record: 0 });
+                let (opening, saved) = (self.log.tip(), Position::default());
+                self.role = Role::Primary(Primary { opening, saved, links: [None; NODES] });
+            }
+            (Some(_), Role::Follower { .. }) if same_epoch => {}
+            (Some(_), _) => self.role = Role::Follower { enrolment: config.version },
+            (None, _) => {
+                self.role = Role::Idle;
+                if config.backups() + 1 >= full_strength {
+                    self.log = Log::default();
+                    self.sync();
+                }
+            }
+        }
+        if let Role::Primary(primary) = &mut self.role {
+            primary.link_followers(&config);
+        }
+    }
+
+    /// Gives up an entry only for the one that the primary has in its place.
+    pub fn take_entry(&mut self, primary: Log) {
+        let agreed = self.log.agreement(primary);
+        if let Some(entry) = primary.after(agreed) {
+            self.log = self.log.through(agreed);
+            self.log.push(entry);
+        }
+    }
+
+    /// Returns the log as far as it is saved, if that is further than before.
+    pub fn save(&mut self, model: &Replication) -> Option<Log> {
+        let Role::Primary(primary) = &mut self.role else { return None };
+        let holds_up_saves = |link: &&Link| match link.standing {
+            Standing::Learning => false,
+            Standing::Closing => !model.has(Defect::SavesWithoutClosingLearners),
+            Standing::Proven => !model.has(Defect::SavesWithoutBackups),
+        };
+        let copies = primary.links.iter().flatten().filter(holds_up_saves).map(|link| link.durable);
+        let everywhere = copies.fold(self.disk.tip(), Position::min);
+        let has_company = self.view.backups() > 0 || model.has(Defect::SavesAlone);
+        (has_company && everywhere >= primary.opening && everywhere > primary.saved).then(|| {
+            primary.saved = everywhere;
+            self.log.through(everywhere.index)
+        })
+    }
+}
+
+impl Primary {
+    fn link_followers(&mut self, config: &Config) {
+        for (link, part) in self.links.iter_mut().zip(config.parts) {
+            *link = part.filter(|(part, _)| *part != Part::Primary).map(|(part, life)| {
+                let (standing, durable) = (Standing::Learning, Position::default());
+                let fresh = Link { life, standing, enrolment: 0, durable, version: 0, evicting: false };
+                let old = link.filter(|link| link.life == life);
+                match part {
+                    Part::Backup => {
+                        Link { standing: Standing::Proven, version: 0, evicting: false, ..old.unwrap_or(fresh) }
+                    }
+                    _ => old.filter(|link| link.standing != Standing::Proven && !link.evicting).unwrap_or(fresh),
+                }
+            });
+        }
+    }
+
+    /// Takes the follower's hello, if it has enrolled anew, and its receipt.
+    pub fn handle_receipt(&mut self, from: Node, enrolment: u8, durable: Position, version: u8) {
+        let Some(link) = &mut self.links[from] else { return };
+        if link.enrolment < enrolment {
+            (link.enrolment, link.durable) = (enrolment, Position::default());
+            if link.standing == Standing::Closing {
+                link.standing = Standing::Learning;
+            }
+        }
+        link.durable = link.durable.max(durable);
+        if link.standing == Standing::Learning && link.durable >= self.opening {
+            link.standing = Standing::Closing;
+        }
+        // A backup's version is never read, and keeping it would only tell apart states that behave alike.
+        link.version = if link.standing == Standing::Closing { version } else { 0 };
+    }
+
+    pub fn would_prove(&self, model: &Replication, learner: Node, version: u8) -> bool {
+        self.links[learner].is_some_and(|link| {
+            let kept_its_copy = link.version == version || model.has(Defect::ProvesOnOldReceipts);
+            link.standing == Standing::Closing && kept_its_copy && link.durable >= self.saved
+        })
+    }
+}

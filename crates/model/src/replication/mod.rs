@@ -1,0 +1,151 @@
+//! One shard on three machines, with `disk` durability: saving, promotion, repair, the way home, and total loss.
+//!
+//! This is a model of the design, kept in step with the code by hand. It leaves out:
+//!
+//! - Raft. The coordinator is one state machine that never forgets, though it may be slow, and wrong about deaths.
+//! - Snapshots, blobs, batching, timers, the layout of the disk, `memory` durability and salvage.
+//! - Messages between copies. An entry or a receipt passes in one step, if both ends would take it then. A lost or late
+//!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
+//! - A follower's sync as a step of its own. It syncs when it sends a receipt.
+//! - Views that are stale on arrival. A node may keep a view for any time, but the next that it sees is the latest.
+//! - Choice. Of two backups the lower is promoted, and the coordinator takes one request at a time.
+
+mod cluster;
+mod coordinator;
+mod copy;
+mod log;
+
+use stateright::{Model, Property};
+
+use self::cluster::{Cluster, Step};
+use self::coordinator::Part;
+use self::copy::Role;
+
+const NODES: usize = 3;
+
+/// The shard's home is node 0.
+type Node = usize;
+
+pub const NEVER_LOST: &str = "every new primary has all that was saved";
+pub const NEVER_FORKED: &str = "no two primaries save different entries at one position";
+pub const BACKUPS_ARE_COMPLETE: &str = "every backup has all that was saved";
+pub const HEALS: &str = "once nothing more can happen, the shard is at home, at full strength and all saved";
+
+pub const TWO_PRIMARIES: &str = "two nodes both act as primary";
+pub const DIVERGED: &str = "a follower has an entry where its primary has another";
+pub const SAVED_AWAY: &str = "a stand-in has saved a record";
+pub const HANDED_BACK: &str = "the home node saves again after a stand-in";
+pub const AWAITS_OFFERS: &str = "a shard with no primary has been offered an incomplete log";
+pub const EVICTED: &str = "a copy has been evicted";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Replication {
+    /// 2 or 3. With 2, there is a spare node, and copies are deleted.
+    pub copies: usize,
+    /// Whether to start before the first backup is proven, rather than at full strength.
+    pub from_founding: bool,
+    pub budget: Budget,
+    pub defect: Option<Defect>,
+}
+
+/// How often each may happen in one run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub writes: u8,
+    /// Real or supposed.
+    pub deaths: u8,
+    pub power_cuts: u8,
+    pub evictions: u8,
+    /// A shard saves with as few as two copies, so it is sure to survive only one.
+    pub bad_disks: u8,
+}
+
+/// A defence to take away, to show that the checker would notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    SavesWithoutBackups,
+    SavesWithoutClosingLearners,
+    SavesAlone,
+    AcknowledgesBeforeSyncing,
+    NoFence,
+    PromotesLearners,
+    ProvesOnOldReceipts,
+    TakesTheFirstOffer,
+}
+
+impl Replication {
+    fn has(&self, defect: Defect) -> bool {
+        self.defect == Some(defect)
+    }
+}
+
+impl Model for Replication {
+    type State = Cluster;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<Cluster> {
+        let founded = Cluster::founded(self);
+        vec![if self.from_founding { founded } else { founded.settled(self) }]
+    }
+
+    fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
+        cluster.routine_steps(self, steps);
+        cluster.budgeted_steps(steps);
+    }
+
+    fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {
+        Some(cluster.after(self, step)).filter(|next| next != cluster)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NEVER_LOST, |_, cluster: &Cluster| {
+                let config = cluster.coordinator.config;
+                !config.lost && holders(cluster, Part::Primary).all(|copy| copy.log.extends(cluster.saved))
+            }),
+            Property::always(NEVER_FORKED, |_, cluster: &Cluster| !cluster.forked),
+            Property::always(BACKUPS_ARE_COMPLETE, |_, cluster: &Cluster| {
+                holders(cluster, Part::Backup).all(|copy| copy.log.extends(cluster.saved))
+            }),
+            Property::always(HEALS, |model, cluster| is_whole(model, cluster) || can_go_on(model, cluster)),
+            Property::sometimes(TWO_PRIMARIES, |_, cluster: &Cluster| {
+                cluster.copies.iter().filter(|copy| matches!(copy.role, Role::Primary(_))).count() > 1
+            }),
+            Property::sometimes(DIVERGED, |_, cluster: &Cluster| {
+                holders(cluster, Part::Primary).any(|primary| {
+                    let mut followers = holders(cluster, Part::Backup).chain(holders(cluster, Part::Learner));
+                    followers.any(|copy| !primary.log.extends(copy.log) && !copy.log.extends(primary.log))
+                })
+            }),
+            Property::sometimes(SAVED_AWAY, |_, cluster: &Cluster| {
+                let config = cluster.coordinator.config;
+                let is_new = |entry: log::Entry| entry.epoch == config.epoch && entry.record > 0;
+                config.primary() > Some(0) && cluster.saved.entries().any(is_new)
+            }),
+            Property::sometimes(HANDED_BACK, |model, cluster: &Cluster| {
+                cluster.coordinator.config.epoch > 2 && is_whole(model, cluster)
+            }),
+            Property::sometimes(AWAITS_OFFERS, |_, cluster: &Cluster| {
+                cluster.coordinator.offers.iter().flatten().any(|reach| *reach < cluster.saved.tip())
+            }),
+            Property::sometimes(EVICTED, |_, cluster: &Cluster| cluster.coordinator.barred.contains(&true)),
+        ]
+    }
+}
+
+/// The copies that have this part now, and have not restarted since they were given it.
+fn holders(cluster: &Cluster, part: Part) -> impl Iterator<Item = &copy::ShardCopy> {
+    cluster.coordinator.config.all(part).filter(|node| cluster.is_member(*node)).map(|node| &cluster.copies[node])
+}
+
+fn is_whole(model: &Replication, cluster: &Cluster) -> bool {
+    let config = cluster.coordinator.config;
+    let all_saved = cluster.copies[0].log == cluster.saved && cluster.saved.tip().epoch == config.epoch;
+    config.primary() == Some(0) && config.backups() + 1 == model.copies && all_saved
+}
+
+fn can_go_on(model: &Replication, cluster: &Cluster) -> bool {
+    let mut steps = Vec::new();
+    cluster.routine_steps(model, &mut steps);
+    steps.into_iter().any(|step| cluster.after(model, step) != *cluster)
+}

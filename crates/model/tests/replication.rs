@@ -1,0 +1,101 @@
+//! A saved record is never lost or changed, and each defence is needed for that.
+
+use upwell_model::replication::*;
+use upwell_model::{assert_broken, assert_sound};
+
+const ONE_WRITE: Budget = Budget { writes: 1, deaths: 0, power_cuts: 0, evictions: 0, bad_disks: 0 };
+
+fn shard(copies: usize, budget: Budget) -> Replication {
+    Replication { copies, from_founding: false, budget, defect: None }
+}
+
+fn with(defect: Defect, copies: usize, budget: Budget) -> Replication {
+    Replication { defect: Some(defect), ..shard(copies, budget) }
+}
+
+#[test]
+fn saved_records_survive_a_death_and_the_way_home() {
+    let budget = Budget { writes: 2, deaths: 1, bad_disks: 1, ..ONE_WRITE };
+    assert_sound(shard(3, budget), &[TWO_PRIMARIES, DIVERGED, SAVED_AWAY, HANDED_BACK]);
+}
+
+#[test]
+fn saved_records_survive_a_second_death_during_recovery() {
+    assert_sound(shard(3, Budget { deaths: 2, ..ONE_WRITE }), &[TWO_PRIMARIES, DIVERGED, HANDED_BACK]);
+}
+
+#[test]
+fn saved_records_survive_the_death_of_both_of_two_copies() {
+    assert_sound(shard(2, Budget { deaths: 2, bad_disks: 1, ..ONE_WRITE }), &[AWAITS_OFFERS, HANDED_BACK]);
+}
+
+#[test]
+fn saved_records_survive_a_power_cut_and_a_bad_disk() {
+    assert_sound(shard(3, Budget { writes: 2, power_cuts: 1, bad_disks: 1, ..ONE_WRITE }), &[AWAITS_OFFERS, DIVERGED]);
+}
+
+#[test]
+fn saved_records_survive_an_eviction_and_a_death() {
+    for copies in [2, 3] {
+        assert_sound(shard(copies, Budget { deaths: 1, evictions: 1, ..ONE_WRITE }), &[EVICTED, HANDED_BACK]);
+    }
+}
+
+#[test]
+fn saved_records_survive_copies_being_dropped_and_taken_on_again() {
+    assert_sound(shard(2, Budget { evictions: 2, ..ONE_WRITE }), &[EVICTED]);
+}
+
+#[test]
+fn saved_records_survive_a_death_while_the_shard_is_founded() {
+    let model = Replication { from_founding: true, ..shard(3, Budget { deaths: 1, ..ONE_WRITE }) };
+    assert_sound(model, &[TWO_PRIMARIES, HANDED_BACK]);
+}
+
+#[test]
+fn saving_before_the_backups_have_a_record_loses_it() {
+    assert_broken(with(Defect::SavesWithoutBackups, 3, Budget { deaths: 1, ..ONE_WRITE }), NEVER_LOST);
+}
+
+#[test]
+fn saving_without_a_learner_that_may_have_been_proven_loses_a_record() {
+    assert_broken(with(Defect::SavesWithoutClosingLearners, 3, Budget { deaths: 1, ..ONE_WRITE }), NEVER_LOST);
+}
+
+#[test]
+fn saving_on_one_machine_loses_a_record_with_its_disk() {
+    assert_broken(with(Defect::SavesAlone, 2, Budget { deaths: 2, bad_disks: 1, ..ONE_WRITE }), NEVER_LOST);
+}
+
+#[test]
+fn acknowledging_before_the_sync_loses_a_record() {
+    let budget = Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
+    assert_broken(with(Defect::AcknowledgesBeforeSyncing, 3, budget), NEVER_LOST);
+}
+
+#[test]
+fn without_the_fence_two_primaries_save_at_one_position() {
+    assert_broken(with(Defect::NoFence, 3, Budget { deaths: 1, ..ONE_WRITE }), NEVER_FORKED);
+}
+
+#[test]
+fn promoting_an_unproven_copy_loses_a_record() {
+    assert_broken(with(Defect::PromotesLearners, 2, Budget { deaths: 2, ..ONE_WRITE }), NEVER_LOST);
+}
+
+#[test]
+fn proving_a_learner_on_an_old_receipt_makes_a_backup_of_a_deleted_copy() {
+    let budget = Budget { evictions: 1, deaths: 1, ..ONE_WRITE };
+    assert_broken(with(Defect::ProvesOnOldReceipts, 2, budget), BACKUPS_ARE_COMPLETE);
+}
+
+#[test]
+fn going_on_from_the_first_offer_loses_a_record() {
+    let budget = Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
+    assert_broken(with(Defect::TakesTheFirstOffer, 3, budget), NEVER_LOST);
+}
+
+#[test]
+fn two_bad_disks_of_two_can_lose_a_record() {
+    assert_broken(shard(2, Budget { power_cuts: 1, bad_disks: 2, ..ONE_WRITE }), NEVER_LOST);
+}
