@@ -100,7 +100,10 @@ class Workload:
     def read_again(self) -> None:
         for named, may_be_input in self.random.sample(self._kept, min(3, len(self._kept))):
             if may_be_input:
-                self.recorder.read(self._seeded(named, scheduling_strategy="SPREAD"))
+                fragile = self.random.random() < 0.3
+                self.recorder.read(
+                    self._fragile(named) if fragile else self._seeded(named, scheduling_strategy="SPREAD")
+                )
             self.recorder.read(named)
 
     def false_declaration(self) -> None:
@@ -174,10 +177,11 @@ class Workload:
         spec = {"size": size, "inputs": [one.name for one in inputs], "dropped": dropped, **options}
         return self.recorder.submit(name, "seeded", lambda: send(name, size, pause_s, *refs), **spec)
 
-    def _fragile(self) -> Named:
-        """It has no retries, and losing a machine must not use one."""
+    def _fragile(self, *inputs: Named) -> Named:
+        """It has no retries, and losing a machine or a disk must not use one."""
         name, send = next(self._names), programs.seeded.options(max_retries=0, scheduling_strategy="SPREAD").remote
-        return self.recorder.submit(name, "fragile", lambda: send(name, 0, 0.02), size=0, inputs=[])
+        refs, sources = [one.ref for one in inputs], [one.name for one in inputs]
+        return self.recorder.submit(name, "fragile", lambda: send(name, 0, 0.02, *refs), size=0, inputs=sources)
 
     def _unseeded(self, dropped: bool = False) -> Named:
         name, size, pause_s = next(self._names), self._size(), self._pause_s()

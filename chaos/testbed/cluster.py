@@ -45,7 +45,7 @@ class Node:
         self.machine = f"machine{number % MACHINES + 1}"
         self.host = network.add_host(self.name)
         self.disk = Disk(SCRATCH / self.name)
-        # A node may stop when its disk fails, but for no other reason.
+        # A node may stop when its disk fails or it is asked to, but for no other reason.
         self.may_stop = False
         self._log, self._notes = folder / f"{self.name}.log", notes
         self._process: subprocess.Popen | None = None
@@ -64,7 +64,8 @@ class Node:
 
     def running(self) -> bool:
         if self._process and self._process.poll() is not None:
-            what = "node-stopped" if self.may_stop and self._process.returncode >= 0 else "node-died"
+            crashed = self._process.returncode < 0 and self._process.returncode != -signal.SIGTERM
+            what = "node-stopped" if self.may_stop and not crashed else "node-died"
             last_words = self._log.read_text(errors="replace").splitlines()[-3:]
             self._notes.note(what, node=self.name, status=self._process.returncode, log=last_words)
             self._process = None

@@ -12,6 +12,8 @@ from chaos.testbed.faults import Faults, struck
 
 # From the end of a storm until the cluster is whole, and all that clients had asked by then is answered.
 RECOVERY_LIMIT_S = 60
+# A client gives up on an answer by itself. This is for one that hangs in connecting or in leaving.
+END_LIMIT_S = 300
 POLL_S = 0.25
 
 
@@ -73,9 +75,16 @@ def _end(cluster: Cluster) -> None:
     for client in cluster.clients:
         client.process.terminate()
     for client in cluster.clients:
-        if status := client.process.wait():
-            cluster.notes.note("client-died", client=client.name, status=status)
-    if status := subprocess.run(cluster.driver("read")).returncode:
-        cluster.notes.note("client-died", client="reader", status=status)
+        _await_end(cluster, client.name, client.process)
+    _await_end(cluster, "reader", subprocess.Popen(cluster.driver("read")))
     cluster.notes.note("ended", status=cluster.status())
     cluster.kill(cluster.nodes)
+
+
+def _await_end(cluster: Cluster, name: str, process: subprocess.Popen) -> None:
+    try:
+        if status := process.wait(END_LIMIT_S):
+            cluster.notes.note("client-died", client=name, status=status)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        cluster.notes.note("stuck", why=f"{name} did not end")
