@@ -26,6 +26,15 @@ def shared_cluster():
             cluster.down()
 
 
+@pytest.fixture
+def own_cluster(tmp_path):
+    """For tests that take nodes away. They start it themselves."""
+    cluster = LocalCluster(str(tmp_path / "cluster"))
+    yield cluster
+    upwell.shutdown()
+    cluster.down()
+
+
 @pytest.fixture(scope="module", params=["embedded", "cluster"])
 def engine(request):
     """Runs a whole module twice, connected to each kind of cluster."""

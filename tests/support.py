@@ -22,12 +22,24 @@ class LocalCluster:
         self.directory = directory
         self.address = None
 
+    def command_line(self, verb, *flags):
+        return [sys.executable, "-m", "upwell", verb, "--dir", self.directory, *map(str, flags)]
+
     def command(self, verb, *flags):
-        command = [sys.executable, "-m", "upwell", verb, "--dir", self.directory, *map(str, flags)]
+        command = self.command_line(verb, *flags)
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S).stdout
 
-    def up(self, nodes, cpus):
-        self.address = json.loads(self.command("up", "--nodes", nodes, "--cpus", cpus, "--json"))["address"]
+    def up(self, nodes, cpus, *flags):
+        self.address = json.loads(self.command("up", "--nodes", nodes, "--cpus", cpus, "--json", *flags))["address"]
+
+    def status(self):
+        return json.loads(self.command("status", "--json"))
+
+    def nodes(self):
+        return self.status()["nodes"]
+
+    def node(self, node_id):
+        return next(node for node in self.nodes() if node["id"] == node_id)
 
     def down(self):
         self.command("down")

@@ -26,6 +26,8 @@ pub enum Verb {
     Status(Status),
     /// End a cluster that `up` started. Its folder stays, and `up` brings it back
     Down(Folder),
+    /// Have a node hand its work, its data and its roles to the others, and exit. SIGTERM does the same
+    Drain(Subject),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
 }
@@ -60,13 +62,28 @@ pub struct Up {
     pub json: bool,
 }
 
+/// The cluster that a command is for.
+#[derive(Args)]
+pub struct Target {
+    #[command(flatten)]
+    pub folder: Folder,
+    /// The cluster at this address, in place of the one in a folder
+    #[arg(long, conflicts_with = "dir")]
+    pub address: Option<Address>,
+}
+
+#[derive(Args)]
+pub struct Subject {
+    /// The node's ID, as `status` shows it
+    pub node: NodeId,
+    #[command(flatten)]
+    pub target: Target,
+}
+
 #[derive(Args)]
 pub struct Status {
     #[command(flatten)]
-    pub folder: Folder,
-    /// Ask the cluster at this address, in place of the one in a folder
-    #[arg(long, conflicts_with = "dir")]
-    pub address: Option<Address>,
+    pub target: Target,
     /// Print JSON
     #[arg(long)]
     pub json: bool,

@@ -1,6 +1,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use upwell_protocol::NodeId;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("there is no cluster in {0}; `upwell up` starts one, and --dir names another folder")]
@@ -21,6 +23,16 @@ pub enum Error {
     NotReady { waited_s: u64, reason: crate::readiness::Unready },
     #[error("process {0} is still there after being killed; it may be stuck on a failing disk")]
     Unkillable(u32),
+    #[error("no node of the cluster answers with a view of it; `upwell status` shows what is down")]
+    NoView,
+    #[error("the cluster has no living node {0}; `upwell status` lists its nodes")]
+    NoSuchNode(NodeId),
+    #[error("too few other machines are left to take over from node {0}; add one first, or end it with SIGTERM")]
+    NoHeir(NodeId),
+    #[error(
+        "node {0} ended before it had handed everything over; its log says why. The cluster treats that as a crash"
+    )]
+    DrainCutShort(NodeId),
     #[error("cannot use {path}: {source}")]
     File { path: PathBuf, source: io::Error },
     #[error(transparent)]

@@ -5,6 +5,7 @@ mod cluster;
 mod error;
 mod machine;
 mod node;
+mod operator;
 mod ports;
 mod process;
 mod readiness;
@@ -44,6 +45,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Up(args) => up::up(&args, python),
         Verb::Status(args) => status::status(&args),
         Verb::Down(folder) => down(&folder.path()?),
+        Verb::Drain(args) => operator::drain(&args),
         Verb::Node(args) => node::node(*args, python),
     }
 }

@@ -90,7 +90,9 @@ pub fn spawn_detached(command: &mut Command, log: fs::File) -> io::Result<Child>
 pub fn end(roots: &[Process]) -> Result<(), Error> {
     let family = with_descendants(roots);
     for root in roots {
+        // One signal alone would have a node drain. Two of the same kind might arrive as one.
         root.signal(Signal::TERM);
+        root.signal(Signal::INT);
         root.signal(Signal::CONT);
     }
     wait_until_gone(roots, TERM_GRACE);

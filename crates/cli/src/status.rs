@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 
 use serde::Serialize;
 use upwell_link::{Address, tls::Tls};
-use upwell_protocol::{Counts, NodeId, Peer, Status, UNIT, View};
+use upwell_protocol::{Counts, Duty, NodeId, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
@@ -16,10 +16,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 pub type Answers = BTreeMap<NodeId, Status>;
 
 pub fn status(args: &args::Status) -> Result<(), Error> {
-    let overview = match &args.address {
+    let overview = match &args.target.address {
         Some(address) => Overview::of_remote(address)?,
         None => {
-            let cluster = Cluster::open(&args.folder.path()?)?;
+            let cluster = Cluster::open(&args.target.folder.path()?)?;
             Overview::of_local(&cluster, &ask_local_nodes(&cluster))
         }
     };
@@ -147,7 +147,7 @@ impl<'a> Account<'a> {
         let (process, answer) = (node.process(), self.answers.get(&node.id));
         let state = match (answer, process.as_ref().map(process::Process::state)) {
             (Some(status), _) if status.ready => "ready",
-            (Some(_), _) => "joining",
+            (Some(_), _) => self.unready_state(node.id),
             (None, Some(process::State::Running)) => "silent",
             (None, Some(process::State::Frozen)) => "frozen",
             (None, _) => "down",
@@ -182,7 +182,7 @@ impl<'a> Account<'a> {
             alive: member.alive,
             state: match view.working(id) {
                 Some(_) => "ready",
-                None if member.alive => "joining",
+                None if member.alive => self.unready_state(id),
                 None => "down",
             },
             roles: self.roles(id, member.alive),
@@ -202,6 +202,14 @@ impl<'a> Account<'a> {
             lost: config.lost,
         });
         rows.collect()
+    }
+
+    /// Why a node that is running takes no work.
+    fn unready_state(&self, node: NodeId) -> &'static str {
+        match self.view {
+            Some(view) if view.living(node).is_some() && view.duty(node) != Duty::Working => "draining",
+            _ => "joining",
+        }
     }
 
     /// A dead voter keeps its seat until it is replaced, but a dead node leads and schedules nothing.

@@ -36,6 +36,6 @@ pub use lease::Ref;
 pub use payload::{Delivery, Incoming, Outcome, Outgoing};
 pub use recipe::Recipe;
 pub use session::{RECONNECT_TIMEOUT, Session};
-pub use status::{Report, local_status, status, survey};
+pub use status::{Report, command, local_status, status, survey};
 pub use work::Order;
 pub use worker::{Inputs, Worker};

@@ -5,8 +5,8 @@ use std::{net::SocketAddr, sync::mpsc, thread, time::Duration};
 
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::{Error, tls::Tls, unix};
-use upwell_protocol::Status;
 use upwell_protocol::wire::{Hello, NodeFrame};
+use upwell_protocol::{Command, Status};
 
 #[derive(Clone, Debug)]
 pub struct Report {
@@ -17,12 +17,17 @@ pub struct Report {
 
 /// Asks one node. A frozen one makes this fail after about `timeout`.
 pub fn status(endpoint: SocketAddr, tls: &Tls, timeout: Duration) -> Result<Report, Error> {
-    ask(tls.dial(endpoint, timeout)?)
+    ask(tls.dial(endpoint, timeout)?, Hello::Status)
+}
+
+/// Gives one node a command. The report is from before the command has had any effect.
+pub fn command(endpoint: SocketAddr, tls: &Tls, command: Command, timeout: Duration) -> Result<Report, Error> {
+    ask(tls.dial(endpoint, timeout)?, Hello::Command(command))
 }
 
 /// Asks the node behind a Unix socket.
 pub fn local_status(socket: &str, timeout: Duration) -> Result<Report, Error> {
-    ask(unix::dial(socket, timeout)?.0)
+    ask(unix::dial(socket, timeout)?.0, Hello::Status)
 }
 
 /// Asks many nodes at once. Answers come as they arrive, so a caller may stop at the first that suits it.
@@ -39,8 +44,8 @@ pub fn survey(
     answers
 }
 
-fn ask(mut stream: impl Read + Write) -> Result<Report, Error> {
-    stream.write_all(&frame::encode(&Hello::Status))?;
+fn ask(mut stream: impl Read + Write, hello: Hello) -> Result<Report, Error> {
+    stream.write_all(&frame::encode(&hello))?;
     stream.flush()?;
     match FrameReader::default().read_frame(&mut stream)? {
         NodeFrame::Status { status, socket } => Ok(Report { status: *status, socket }),

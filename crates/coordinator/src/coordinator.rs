@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use upwell_protocol::coordination::{Body, ClusterId, Council, CouncilId, Message, Position, Request, State};
-use upwell_protocol::{Charter, Duration, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+use upwell_protocol::{Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
 
 use crate::outbox::{Event, Outbox};
 use crate::{clock::Clock, council::Seat, disk::Record, joining::Joining, leader::Leader, ledger::Ledger};
@@ -130,6 +130,12 @@ impl Coordinator {
     pub fn propose(&mut self, now: Time, change: ShardChange) {
         let now = self.stir(now);
         self.request(now, Request::Change(change));
+    }
+
+    /// Asks that this node's duty advance. Like a proposal, it must be repeated.
+    pub fn withdraw(&mut self, now: Time, duty: Duty) {
+        let now = self.stir(now);
+        self.request(now, Request::Withdraw(self.info.peer, duty));
     }
 
     /// Fires timers, and appends all that is to be done. It costs next to nothing when nothing is due.

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, mem, net::SocketAddr};
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
-use upwell_protocol::{Duration, Incarnation, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+use upwell_protocol::{Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
 
 use crate::plan::{self, Draft, Evictions, Offer, Offers};
 use crate::{inquest::Inquest, outbox::Outbox, topology};
@@ -18,6 +18,7 @@ pub(crate) struct Leader {
     me: Peer,
     inquest: Inquest,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
+    withdrawals: Vec<(Peer, Duty)>,
     changes: Vec<ShardChange>,
     offers: Offers,
     evictions: Evictions,
@@ -36,6 +37,7 @@ impl Leader {
             me,
             inquest,
             joins: BTreeMap::new(),
+            withdrawals: Vec::new(),
             changes: Vec::new(),
             offers: Offers::default(),
             evictions: Evictions::default(),
@@ -63,6 +65,12 @@ impl Leader {
     pub fn handle_request(&mut self, now: Time, view: &View, request: Request) {
         match request {
             Request::Suspect(peer) => self.inquest.open(now, peer),
+            Request::Withdraw(peer, duty) => {
+                if view.duty(peer.node) < duty && !self.withdrawals.contains(&(peer, duty)) {
+                    self.withdrawals.push((peer, duty));
+                    self.has_news = true;
+                }
+            }
             Request::Change(ShardChange::Offer { shard, version, from, reach, intact }) => {
                 self.has_news |= self.offers.record(view, shard, Offer { from, reach, intact, version });
             }
@@ -116,6 +124,7 @@ impl Leader {
                 self.inquest.dismiss(peer);
             }
         }
+        self.withdrawals.drain(..).for_each(|(peer, duty)| draft.withdraw(peer, duty));
         let mut joined = Vec::new();
         for (info, replaces) in mem::take(&mut self.joins).into_values() {
             if is_current(&state.view, info.peer, replaces) {
@@ -147,9 +156,14 @@ impl Leader {
     fn choose_seats(&mut self, now: Time, state: &State, view: &View, joined: &[Peer]) -> Vec<Peer> {
         let seated = &state.council.seats;
         let is_present = |peer| seated.contains(&peer) || joined.contains(&peer) || self.inquest.vouches_for(peer);
-        let present = topology::living(view).filter(|info| is_present(info.peer));
-        let seats = plan::choose_voters(present.collect(), self.me, seated, is_present);
-        self.candidates = plan::choose_voters(topology::living(view).collect(), self.me, &seats, is_present);
+        let staying = topology::staying(view);
+        let mut present: Vec<_> = staying.iter().copied().filter(|info| is_present(info.peer)).collect();
+        if present.len() < 2 {
+            // A node that is leaving keeps its seat, rather than leave a council of one.
+            present = topology::living(view).filter(|info| is_present(info.peer)).collect();
+        }
+        let seats = plan::choose_voters(present, self.me, seated, is_present);
+        self.candidates = plan::choose_voters(staying, self.me, &seats, is_present);
         self.candidates.retain(|peer| !is_present(*peer));
         self.candidates.iter().for_each(|peer| self.inquest.open(now, *peer));
         seats

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
-use upwell_protocol::{BlobId, CallerId, Charter, DiskOp, Message, NodeInfo, Peer, SessionId, ShardId, Volume};
+use upwell_protocol::{
+    BlobId, CallerId, Charter, Command, DiskOp, Message, NodeInfo, Peer, SessionId, ShardId, Volume,
+};
 pub use upwell_store::copies::Limits;
 
 #[derive(Clone, Debug)]
@@ -59,6 +61,8 @@ pub enum Input {
         session: SessionId,
         for_good: bool,
     },
+
+    Command(Command),
 }
 
 #[derive(Debug)]
@@ -99,5 +103,9 @@ pub enum Output {
     Restart {
         reason: String,
         legacy: Legacy,
+    },
+    /// Answers [`Command::Drain`]: the process should end, and `outcome` says how far the handover got.
+    Exit {
+        outcome: String,
     },
 }

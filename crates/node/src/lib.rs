@@ -2,6 +2,7 @@
 
 mod blobs;
 mod context;
+mod departure;
 mod io;
 mod node;
 mod shard;

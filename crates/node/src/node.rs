@@ -6,14 +6,15 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, CallerId, Counts, DiskImage, Durability, Map, Message, Peer, PlacementMessage, SessionId, ShardId, Status,
-    Time, View, Volume, earliest,
+    BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Map, Message, Peer, PlacementMessage, SessionId,
+    ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
 
 use crate::blobs::{BlobEvent, Blobs};
 use crate::context::{Context, Outbox};
+use crate::departure::{Departure, Step};
 use crate::shard::{Shard, Ticket};
 use crate::{Config, Input, Legacy, Output};
 
@@ -30,14 +31,16 @@ pub struct Node {
     outbox: Outbox,
     seed: u64,
     stage: Stage,
+    /// From when the node is told to drain.
+    departure: Option<Departure>,
 }
 
 #[derive(PartialEq)]
 enum Stage {
     Living,
-    /// The cluster has moved on without this life, for this reason. It does nothing more but finish its writes.
+    /// This life has drained, or the cluster has moved on without it, for this reason. It does nothing more but finish its writes.
     Retiring(String),
-    /// The runtime has been told to start another life.
+    /// The runtime has been told to start another life, or to exit.
     Over,
 }
 
@@ -57,12 +60,13 @@ impl Node {
             outbox: Outbox { me, outputs: Vec::new(), loopback: Default::default() },
             seed,
             stage: Stage::Living,
+            departure: None,
         }
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
         let ends_write = matches!(input, Input::Synced { .. } | Input::BlobPersisted(_) | Input::BlobDamaged(_));
-        if self.stage != Stage::Living && !ends_write {
+        if self.stage != Stage::Living && !ends_write && !matches!(input, Input::Command(Command::Drain)) {
             return;
         }
         let home = self.outbox.me.node.shard();
@@ -86,6 +90,9 @@ impl Node {
                 self.copies.handle_blob_damaged(now, blob);
             }
 
+            Input::Command(Command::Drain) => _ = self.departure.get_or_insert(Departure::new(now)),
+
+            Input::WorkerStarted(session) if self.is_leaving() => self.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session) => {
                 self.sessions.insert(session, home);
                 self.with_shard(now, home, |shard, cx| shard.admit_worker(cx, session));
@@ -111,7 +118,8 @@ impl Node {
         }
         while self.stage == Stage::Living {
             self.each_shard(now, Shard::poll);
-            if !self.poll_parts(now) {
+            self.poll_departure(now);
+            if self.stage != Stage::Living || !self.poll_parts(now) {
                 break;
             }
         }
@@ -130,7 +138,12 @@ impl Node {
         }
         // Nothing can be pulled before the node has joined.
         let blobs = self.view.as_ref().and_then(|_| self.blobs.deadline());
-        let parts = [self.coordinator.deadline(), self.copies.deadline(), blobs];
+        let parts = [
+            self.coordinator.deadline(),
+            self.copies.deadline(),
+            blobs,
+            self.departure.as_ref().map(Departure::deadline),
+        ];
         earliest(parts.into_iter().chain(self.shards.values().map(Shard::deadline)))
     }
 
@@ -138,7 +151,7 @@ impl Node {
         let mut counts = Counts { blobs: self.blobs.count() as u64, ..Counts::default() };
         self.shards.values().for_each(|shard| shard.count(&mut counts));
         let node = self.outbox.me.node;
-        let ready = self.shards.get(&node.shard()).is_some_and(Shard::is_saving);
+        let ready = self.departure.is_none() && self.shards.get(&node.shard()).is_some_and(Shard::is_saving);
         Status { node, view: self.view.as_deref().cloned(), leader: self.coordinator.leader(), ready, counts }
     }
 
@@ -263,7 +276,7 @@ impl Node {
                 let cx = &mut Context { now, view, copies, blobs, outbox };
                 self.shards.insert(id, Shard::recover(cx, first, snapshot, batches, end));
             }
-            copies::Event::Demoted { shard } if shard.home() == self.outbox.me.node => {
+            copies::Event::Demoted { shard } if shard.home() == self.outbox.me.node && !self.is_leaving() => {
                 self.restart(now, "its shard has been given to another node".into())
             }
             copies::Event::Demoted { shard } => {
@@ -314,6 +327,21 @@ impl Node {
         }
     }
 
+    fn is_leaving(&self) -> bool {
+        self.departure.is_some()
+            && self.view.as_ref().is_some_and(|view| view.duty(self.outbox.me.node) == Duty::Leaving)
+    }
+
+    fn poll_departure(&mut self, now: Time) {
+        let (Some(departure), me) = (&mut self.departure, self.outbox.me.node) else { return };
+        let is_drained = self.shards.get(&me.shard()).is_none_or(Shard::is_drained);
+        match departure.poll(now, me, self.view.as_deref(), is_drained) {
+            Step::Wait => {}
+            Step::Ask(duty) => self.coordinator.withdraw(now, duty),
+            Step::Exit(outcome) => self.restart(now, outcome.into()),
+        }
+    }
+
     fn restart(&mut self, now: Time, reason: String) {
         if self.stage == Stage::Living {
             self.stage = Stage::Retiring(reason);
@@ -338,7 +366,11 @@ impl Node {
                 return;
             }
         }
-        self.outbox.push(Output::Restart { reason: std::mem::take(reason), legacy: Legacy(self.copies.legacy()) });
+        let reason = std::mem::take(reason);
+        self.outbox.push(match self.departure {
+            Some(_) => Output::Exit { outcome: reason },
+            None => Output::Restart { reason, legacy: Legacy(self.copies.legacy()) },
+        });
         self.stage = Stage::Over;
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Incarnation, Lsn, NodeId, Resources, ShardId};
+use crate::{Epoch, Incarnation, Lsn, NodeId, Resources, Set, ShardId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Durability {
@@ -48,6 +48,18 @@ pub struct Member {
     /// The node's latest life. An incarnation that has been declared dead never comes back.
     pub info: NodeInfo,
     pub alive: bool,
+    pub duty: Duty,
+}
+
+/// How far one life of a node has got with leaving. It only ever advances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Duty {
+    #[default]
+    Working,
+    /// It is given no more jobs, and finishes or passes on those that it has.
+    Draining,
+    /// Its shards, its copies and its roles go to other nodes.
+    Leaving,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,10 +122,45 @@ impl View {
         self.shards.get(&shard)?.primary
     }
 
-    /// A node runs work only while it is the primary of its own shard.
+    /// A node takes work only while it is the primary of its own shard, and means to stay.
     pub fn working(&self, node: NodeId) -> Option<&NodeInfo> {
-        self.living(node).filter(|info| self.primary(node.shard()) == Some(info.peer))
+        let member = self.members.get(&node).filter(|member| member.alive && member.duty == Duty::Working)?;
+        Some(&member.info).filter(|info| self.primary(node.shard()) == Some(info.peer))
     }
+
+    pub fn duty(&self, node: NodeId) -> Duty {
+        self.members.get(&node).map(|member| member.duty).unwrap_or_default()
+    }
+
+    /// Whether the nodes that mean to stay could take over from this one, and still save.
+    pub fn can_spare(&self, node: NodeId) -> bool {
+        let Some(leaver) = self.living(node) else { return false };
+        let staying = self.members.values().filter(|member| member.alive && member.duty == Duty::Working);
+        let others: Vec<_> = staying.filter(|member| member.info.peer.node != node).collect();
+        let machines: Set<_> = others.iter().map(|member| &member.info.machine).collect();
+        // The coordinator never gives up its last two seats.
+        others.len() >= 2
+            && machines.len() >= self.copies_to_save()
+            && machines.iter().any(|machine| **machine != leaver.machine)
+    }
+
+    /// The fewest proven copies with which a shard saves anything.
+    pub fn copies_to_save(&self) -> usize {
+        usize::from(self.charter.copies).clamp(1, 2)
+    }
+
+    /// Whether the node has a seat, or a proven copy of any shard.
+    pub fn relies_on(&self, node: NodeId) -> bool {
+        let mut proven = self.shards.values().flat_map(|config| config.primary.iter().chain(&config.backups));
+        proven.any(|copy| copy.node == node) || self.voters.contains(&node)
+    }
+}
+
+/// What an operator may tell a node to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Hand everything over to other nodes, and exit.
+    Drain,
 }
 
 /// One node's account of the cluster.
@@ -123,7 +170,7 @@ pub struct Status {
     /// `None` until the node has joined.
     pub view: Option<View>,
     pub leader: Option<NodeId>,
-    /// The node's own shard is at home and saving.
+    /// The node's own shard is at home and saving, and the node is not draining.
     pub ready: bool,
     pub counts: Counts,
 }

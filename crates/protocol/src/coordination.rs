@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Member, NodeId, NodeInfo, Peer, ShardChange, ShardConfig, ShardId, View};
+use crate::{Duty, Incarnation, Member, NodeId, NodeInfo, Peer, ShardChange, ShardConfig, ShardId, View};
 
 /// Drawn at random by the founder, so that two clusters never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +118,8 @@ pub enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Suspect(Peer),
+    /// From a node that is on its way out, about itself.
+    Withdraw(Peer, Duty),
     Change(ShardChange),
 }
 

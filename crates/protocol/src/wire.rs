@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::session::{Reply, Request};
-use crate::{BlobId, CallerId, Peer, Status};
+use crate::{BlobId, CallerId, Command, Peer, Status};
 
 /// The first frame on every connection, from the side that opened it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub enum Hello {
     Worker,
     /// Answered by one [`NodeFrame::Status`].
     Status,
+    /// Answered like [`Hello::Status`]. Later statuses show what came of it.
+    Command(Command),
     /// From another node, and answered in kind. Blobs then follow, unframed.
     Blobs,
 }

@@ -24,7 +24,8 @@ pub use options::{Error, Listening, Options};
 use upwell_node::{Config, Node};
 use upwell_protocol::{DiskImage, Time};
 
-/// Runs a node on this thread until SIGTERM or SIGINT, whose handlers it replaces for good. A panic in any of its
+/// Runs a node on this thread until it has drained. SIGTERM or SIGINT, whose handlers it replaces for good, starts
+/// that, and a second signal ends the node at once. A panic in any of its
 /// threads aborts the process.
 pub fn run(options: Options, on_listening: impl FnOnce(Listening)) -> Result<(), Error> {
     drive(options, on_listening, Node::new)

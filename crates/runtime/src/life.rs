@@ -7,7 +7,9 @@ use std::{io, mem};
 use mio::{Events, Poll};
 use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::wire::NodeFrame;
-use upwell_protocol::{DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Volume, earliest};
+use upwell_protocol::{
+    Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Volume, earliest,
+};
 
 use crate::blobs::Blobs;
 use crate::disk::VolumeWriter;
@@ -15,7 +17,7 @@ use crate::host::Host;
 use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, Peers, Transfers};
-use crate::os::{self, clock, clock::Alarm};
+use crate::os::{self, clock, clock::Alarm, signals};
 use crate::sessions::{Sessions, Template};
 use crate::{Error, tokens};
 
@@ -76,7 +78,7 @@ impl<C: Core> Life<C> {
         let poll = Poll::new()?;
         let registry = poll.registry();
         let (mailbox, mail) = Mailbox::new(registry, tokens::MAILBOX)?;
-        os::watch(registry, host.stop_requests, tokens::STOP)?;
+        os::watch(registry, host.stop_requests, tokens::SIGNALS)?;
         if let Some(owner) = &host.owner {
             os::watch(registry, owner, tokens::STOP)?;
         }
@@ -159,7 +161,10 @@ impl<C: Core> Life<C> {
                 tokens::EXITS => self.sessions.exited(event.token()),
                 tokens::LISTENER => self.sessions.accept(now, &self.blobs),
                 tokens::ALARM => self.alarm.rang(),
-                tokens::STOP => self.ending = Some(Ending::Stop),
+                tokens::SIGNALS if signals::stop_request_count() == 1 => {
+                    self.inbox.push(Input::Command(Command::Drain))
+                }
+                tokens::SIGNALS | tokens::STOP => self.ending = Some(Ending::Stop),
                 // The mailbox is looked at in every turn.
                 _ => {}
             }
@@ -271,6 +276,13 @@ impl<C: Core> Life<C> {
             Output::Close(session) => {
                 self.sessions.close(session);
                 inbox.forget(session);
+            }
+            Output::Exit { outcome } => {
+                // An embedded node shares its script's terminal, and has nothing to tell.
+                if self.volumes.is_some() {
+                    log!("the node exits: {outcome}");
+                }
+                self.ending = Some(Ending::Stop);
             }
             Output::Restart { reason, legacy } => self.ending = Some(Ending::Restart { reason, legacy }),
         }

@@ -161,6 +161,15 @@ impl Local {
         self.pop(&key, true)
     }
 
+    /// Gives up every waiting job that could run elsewhere.
+    pub fn surrender_all(&mut self) -> Vec<TaskId> {
+        let queues = self.queues.extract_if(.., |(_, mobility), _| *mobility != Mobility::Pinned);
+        let jobs: Vec<_> =
+            queues.flat_map(|(_, queue)| queue.levels.into_values().flatten()).map(|(job, _)| job).collect();
+        self.load.queued -= jobs.len() as u32;
+        jobs
+    }
+
     fn pop(&mut self, key: &(Shape, Mobility), shallowest: bool) -> Option<TaskId> {
         let queue = self.queues.get_mut(key)?;
         let job = queue.pop(shallowest);

@@ -19,6 +19,8 @@ pub enum Fault {
         damage: Option<Damage>,
         downtime: Duration,
     },
+    /// The nodes are told to drain. Each comes back this long after it exits.
+    Drain(Vec<HostId>, Duration),
     /// The nodes never return.
     Destroy {
         hosts: Vec<HostId>,

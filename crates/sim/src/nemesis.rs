@@ -26,6 +26,7 @@ enum Kind {
     CrashWorkers,
     KillNode,
     KillSeveral,
+    Drain,
     PowerOffMachine,
     PowerOffEverything,
     DamageDisk,
@@ -53,12 +54,13 @@ pub struct Nemesis {
 }
 
 impl Kind {
-    const ALL: [Kind; 19] = {
+    const ALL: [Kind; 20] = {
         use Kind::*;
         [
             CrashWorkers,
             KillNode,
             KillSeveral,
+            Drain,
             PowerOffMachine,
             PowerOffEverything,
             DamageDisk,
@@ -94,7 +96,7 @@ impl Kind {
     fn destroys_data(self, setup: &Setup) -> bool {
         match self {
             Kind::DamageDisk | Kind::DestroyMachine => true,
-            Kind::KillNode | Kind::PowerOffMachine => setup.charter.durability != Durability::Disk,
+            Kind::KillNode | Kind::PowerOffMachine | Kind::Drain => setup.charter.durability != Durability::Disk,
             _ => false,
         }
     }
@@ -197,6 +199,10 @@ impl Nemesis {
             Kind::CrashWorkers => Fault::CrashWorkers { host, percent: self.rng.pick(&[30, 100]) },
             Kind::KillNode => stop(vec![host], Death::Killed, None),
             Kind::KillSeveral => stop(if self.rng.percent(25) { everyone } else { side }, Death::Killed, None),
+            Kind::Drain => {
+                let is_alone = sim.setup.charter.durability != Durability::Disk || self.rng.percent(70);
+                Fault::Drain(if is_alone { vec![host] } else { side }, span)
+            }
             Kind::PowerOffMachine => stop(machine, Death::PowerLost, None),
             Kind::PowerOffEverything => stop(everyone, Death::PowerLost, None),
             Kind::DamageDisk => {

@@ -176,6 +176,7 @@ impl Simulation {
                     cx.agenda.add(lasting(downtime), Event::Boot(id));
                 }
             }
+            Fault::Drain(hosts, leave) => hosts.into_iter().for_each(|id| self.hosts[id].drain(leave, cx)),
             Fault::Destroy { hosts, how } => {
                 for id in hosts {
                     stop(&mut self.hosts[id], how, cx);

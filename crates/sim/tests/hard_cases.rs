@@ -239,3 +239,49 @@ fn a_task_that_always_crashes_fails_after_its_retries_with_its_name() {
         Ok(())
     });
 }
+
+#[test]
+fn a_drained_node_hands_over_its_actor_and_its_running_task_and_nothing_runs_twice() {
+    for declared in [false, true] {
+        stage(rollout(declared, true, Checkpoints::OnRequest), |sim, step| {
+            run_until_started(sim, step, STEPS / 2)?;
+            sim.strike(Fault::Drain(vec![AWAY], PAUSE));
+            finish_work(sim)?;
+            let starts = sim.oracle().starts_of(step);
+            assert_eq!(starts.len(), STEPS + 1);
+            assert_ne!(starts.last(), Some(&AWAY), "the actor never moved");
+            assert!(sim.wait_for(PATIENCE, |sim| sim.trace().story().contains("it has handed everything over"))?);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_drained_node_copies_the_results_that_had_only_lineage() {
+    const LINKS: usize = 6;
+    let link = Function { declared: true, large: true, ..Function::default() };
+    stage(
+        |library| scenes::chain(library, LINKS, link.clone(), GO_AWAY, PAUSE),
+        |sim, link| {
+            run_until_started(sim, link, LINKS)?;
+            sim.run_for(PAUSE / 4)?;
+            sim.strike(Fault::Drain(vec![AWAY], PAUSE));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(link).len(), LINKS);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_drain_waits_for_a_running_task_but_not_for_ever() {
+    for (duration, runs) in [(PAUSE, 1), (8 * PAUSE, 2)] {
+        stage(late_submission(vec![Compute(duration), Unseeded]), |sim, task| {
+            run_until_started(sim, task, 1)?;
+            sim.strike(Fault::Drain(vec![HOME], PAUSE));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(task).len(), runs);
+            Ok(())
+        });
+    }
+}

@@ -9,7 +9,7 @@ mod shards;
 use std::sync::Arc;
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, State};
-use upwell_protocol::{Member, NodeInfo, Peer, ShardChange, Time, View};
+use upwell_protocol::{Duty, Member, NodeInfo, Peer, ShardChange, Time, View};
 
 pub(crate) use evictions::Evictions;
 pub(crate) use offers::{Offer, Offers};
@@ -41,10 +41,16 @@ impl<'a> Draft<'a> {
         }
     }
 
+    pub fn withdraw(&mut self, peer: Peer, duty: Duty) {
+        if let Some(member) = self.view.members.get_mut(&peer.node).filter(|member| member.info.peer == peer) {
+            Arc::make_mut(member).duty = duty.max(member.duty);
+        }
+    }
+
     /// Supersedes any earlier life of the same node.
     pub fn admit(&mut self, info: NodeInfo) {
         if !topology::is_living(&self.view, info.peer) {
-            self.view.members.insert(info.peer.node, Arc::new(Member { info, alive: true }));
+            self.view.members.insert(info.peer.node, Arc::new(Member { info, alive: true, duty: Duty::Working }));
         }
     }
 

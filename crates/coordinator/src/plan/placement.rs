@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{NodeInfo, Peer, Set, ShardConfig, ShardId, View};
+use upwell_protocol::{NodeId, NodeInfo, Peer, Set, ShardConfig, ShardId, View};
 
 use super::evictions::{Evictions, Standing};
 use crate::{random::scatter, topology};
@@ -18,6 +18,7 @@ pub(super) struct Placement<'a> {
     view: &'a View,
     /// How many copies each shard should have.
     pub copies: usize,
+    /// Without those that are leaving, here and below.
     living: Vec<&'a NodeInfo>,
     pub living_machines: usize,
     has_several_racks: bool,
@@ -27,10 +28,10 @@ pub(super) struct Placement<'a> {
 
 impl<'a> Placement<'a> {
     pub fn new(view: &'a View) -> Self {
-        let living: Vec<_> = topology::living(view).collect();
+        let living = topology::staying(view);
         let mut copysets = BTreeMap::<_, Vec<_>>::new();
         for (shard, config) in &view.shards {
-            copysets.entry(config.copyset).or_default().extend(view.living(shard.home()));
+            copysets.entry(config.copyset).or_default().extend(find(&living, shard.home()));
         }
         // Dead machines count, so that a mass death does not lower the number of copies.
         let machines = view.members.values().map(|member| &member.info.machine).collect::<Set<_>>().len();
@@ -57,12 +58,18 @@ impl<'a> Placement<'a> {
         copyset
     }
 
+    pub fn is_staying(&self, node: NodeId) -> bool {
+        find(&self.living, node).is_some()
+    }
+
     /// The nodes that should hold the shard. The first should be its primary.
     pub fn wanted(&self, shard: ShardId, config: &ShardConfig, evictions: &Evictions) -> Vec<Peer> {
-        let home = self.view.living(shard.home());
+        let home = find(&self.living, shard.home());
         let home = home.filter(|info| evictions.standing(shard, info.peer) != Standing::Barred);
         let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
-        while chosen.len() < self.copies.min(self.living_machines) {
+        // A primary that is leaving needs an heir, even if the shard has no other use for a second copy.
+        let fewest = if chosen.iter().all(|first| self.is_staying(first.peer.node)) { 1 } else { 2 };
+        while chosen.len() < self.copies.min(self.living_machines).max(fewest) {
             let first = |worst, mind_racks| {
                 self.candidates(shard, config).find(|info| {
                     let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
@@ -83,7 +90,7 @@ impl<'a> Placement<'a> {
             self.living.partition_point(|info| info.peer.node < shard.home())
         } else {
             let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
-            let holders: Vec<_> = holders.filter_map(|peer| self.view.living(peer.node)).collect();
+            let holders: Vec<_> = holders.filter_map(|peer| find(&self.living, peer.node)).collect();
             preferred.extend(self.copysets.get(&config.copyset).into_iter().flatten());
             preferred.sort_by_key(|mate| holders.iter().all(|holder| holder.peer != mate.peer));
             preferred.extend(holders);
@@ -99,6 +106,11 @@ impl<'a> Placement<'a> {
         let needs_rack = self.has_several_racks && chosen.len() + 1 == self.copies && self.copies > 1;
         is_new_machine(chosen, info) && !(needs_rack && chosen.iter().all(|other| other.rack == info.rack))
     }
+}
+
+/// `nodes` are in the order of their IDs.
+fn find<'a>(nodes: &[&'a NodeInfo], node: NodeId) -> Option<&'a NodeInfo> {
+    nodes.binary_search_by_key(&node, |info| info.peer.node).ok().map(|index| nodes[index])
 }
 
 fn is_new_machine(chosen: &[&NodeInfo], info: &NodeInfo) -> bool {

@@ -37,7 +37,7 @@ pub(crate) fn choose_voters(
 /// Prefers nodes that do not vote, and then those that have the role already.
 pub(super) fn choose_schedulers(view: &View) -> Vec<NodeId> {
     let current: Set<NodeId> = view.schedulers.iter().copied().collect();
-    let mut nodes: Vec<NodeId> = topology::living(view).map(|info| info.peer.node).collect();
+    let mut nodes: Vec<NodeId> = topology::staying(view).iter().map(|info| info.peer.node).collect();
     let count = nodes.len().div_ceil(NODES_PER_SCHEDULER).max(FEWEST_SCHEDULERS);
     nodes.sort_by_cached_key(|node| (view.voters.contains(node), !current.contains(node)));
     nodes.truncate(count);

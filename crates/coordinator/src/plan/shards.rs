@@ -106,8 +106,8 @@ impl Reviser<'_> {
         }
         if !config.backups.is_empty() {
             config.last_proven.clear();
-        } else if self.placement.copies == 1 {
-            config.last_proven = vec![shard.home()];
+        } else if let Some(primary) = config.primary.filter(|_| self.placement.copies == 1) {
+            config.last_proven = vec![primary.node];
         }
         config
     }
@@ -156,8 +156,11 @@ impl Reviser<'_> {
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {
-        if let Some(home) = config.backups.iter_mut().find(|backup| backup.node == shard.home()) {
-            std::mem::swap(home, &mut primary);
+        let is_relieved = !self.placement.is_staying(primary.node);
+        let heirs = config.backups.iter_mut().filter(|backup| self.placement.is_staying(backup.node));
+        let heirs = heirs.filter(|backup| is_relieved || backup.node == shard.home());
+        if let Some(heir) = heirs.min_by_key(|heir| (heir.node != shard.home(), self.primaries.get(&heir.node))) {
+            std::mem::swap(heir, &mut primary);
             config.primary = Some(primary);
         }
         let machine = |peer: &Peer| self.view.living(peer.node).map(|info| &info.machine);

@@ -36,6 +36,8 @@ pub(super) struct Host {
     /// The next checkpoint is due at the second time, or from the first if the log is long.
     window: (Time, Time),
     pub warned: bool,
+    /// The actor is about to move, so it takes a checkpoint and no more calls.
+    pub is_leaving: bool,
 }
 
 enum Checkpoint {
@@ -65,6 +67,7 @@ impl Host {
             covered: 0,
             window: (now, now),
             warned: false,
+            is_leaving: false,
         };
         host.plan_checkpoint(now, Duration::ZERO);
         host
@@ -80,7 +83,7 @@ impl Host {
 
     /// The next step to send, with the values that it needs.
     pub fn next_step(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<(StepId, Vec<Value>)> {
-        if self.stalled || self.in_flight.len() >= MAX_STEPS_IN_FLIGHT {
+        if self.stalled || self.is_leaving || self.in_flight.len() >= MAX_STEPS_IN_FLIGHT {
             return None;
         }
         let mut index = self.next.or_else(|| self.restore(cx, ledger))?;
@@ -135,7 +138,13 @@ impl Host {
     pub fn checkpoint_at(&self) -> Option<Time> {
         let uncovered = self.next?.saturating_sub(self.covered);
         let due = if uncovered >= MAX_STEPS_BETWEEN_CHECKPOINTS { self.window.0 } else { self.window.1 };
+        let due = if self.is_leaving { Time(0) } else { due };
         (uncovered > 0 && matches!(self.checkpoint, Checkpoint::None)).then_some(due)
+    }
+
+    /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.
+    pub fn is_packed(&self) -> bool {
+        self.in_flight.is_empty() && matches!(self.checkpoint, Checkpoint::None) && self.checkpoint_at().is_none()
     }
 
     pub fn order_checkpoint_if_due(&mut self, cx: &mut Context) {

@@ -36,6 +36,7 @@ pub(super) struct Executor {
     spent: Vec<SessionId>,
     /// When to look at each actor again, for its checkpoint's sake.
     alarms: BTreeSet<(Time, TaskId)>,
+    is_draining: bool,
     pub started_where_made: u64,
     pub started_for_others: u64,
 }
@@ -47,6 +48,10 @@ pub(super) fn shape_of(job: &Job) -> Shape {
         Some(_) => Class::Actor,
     };
     Shape { class, resources: job.demand().resources.clone() }
+}
+
+fn is_pinned(ledger: &Ledger, job: TaskId) -> bool {
+    ledger.tables().job(job).is_some_and(|job| super::placer::mobility_of(job) == Mobility::Pinned)
 }
 
 impl Executor {
@@ -61,6 +66,7 @@ impl Executor {
             hosted_by: Map::default(),
             spent: Vec::new(),
             alarms: BTreeSet::new(),
+            is_draining: false,
             started_where_made: 0,
             started_for_others: 0,
         }
@@ -105,6 +111,31 @@ impl Executor {
 
     pub fn deadline(&self) -> Option<Time> {
         earliest([self.alarms.first().map(|(at, _)| *at), self.pool.deadline()])
+    }
+
+    /// From now on, large results are always copied, and actors take no more calls unless they cannot move.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+        self.alarms.extend(self.hosts.keys().map(|actor| (Time(0), *actor)));
+    }
+
+    /// Gives up every job that has no worker and could run elsewhere.
+    pub fn evict(&mut self, ledger: &Ledger) -> Vec<TaskId> {
+        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., |job| !is_pinned(ledger, *job)).collect();
+        unstaffed.iter().for_each(|job| self.release(*job));
+        [unstaffed, self.local.surrender_all()].concat()
+    }
+
+    /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.
+    pub fn packed_actor(&self, ledger: &Ledger) -> Option<SessionId> {
+        let packed = self.hosts.iter().filter(|(actor, host)| host.is_packed() && !is_pinned(ledger, **actor));
+        packed.map(|(_, host)| host.session).min()
+    }
+
+    /// Whether nothing is running or about to, and only actors that cannot move are left.
+    pub fn is_spent(&self, ledger: &Ledger) -> bool {
+        let is_idle = self.attempts.is_empty() && self.unstaffed.is_empty() && self.local.load().queued == 0;
+        is_idle && self.hosts.keys().all(|actor| is_pinned(ledger, *actor))
     }
 
     fn start_next(&mut self, now: Time) -> Option<TaskId> {
@@ -171,6 +202,7 @@ impl Executor {
     /// Gives an actor all that is ready for it.
     pub fn pump(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, actor: TaskId) {
         let Some(host) = self.hosts.get_mut(&actor) else { return };
+        host.is_leaving = self.is_draining && !is_pinned(ledger, actor);
         host.record_checkpoint(cx, ledger, keeper);
         let session = host.session;
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
@@ -224,10 +256,11 @@ impl Executor {
         task: Option<TaskId>,
         results: &mut [Value],
     ) {
+        let is_staying = !self.is_draining;
         let (tables, Some(attempt)) = (ledger.tables(), self.attempt(session, task)) else { return };
         // A task that may run on one node only could not run again once that node is gone.
         let is_free = |job: &Job| job.actor.is_none() && super::placer::mobility_of(job) != Mobility::Pinned;
-        let can_rerun = tables.job(attempt.step.job).is_some_and(is_free);
+        let can_rerun = is_staying && tables.job(attempt.step.job).is_some_and(is_free);
         // Running a step that has a history again would need that history, which ends with the step.
         let step =
             tables.step(attempt.step).filter(|step| can_rerun && step.spec.deterministic && step.history.is_empty());

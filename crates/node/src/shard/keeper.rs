@@ -34,15 +34,37 @@ impl Keeper {
     }
 
     fn copy(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, blob: BlobId) -> bool {
-        let copied = *self.copying.entry(blob).or_insert_with(|| {
-            cx.copies.keep_blob(cx.now, blob);
-            false
-        });
+        let copied = self.start_copying(cx, blob);
         if !copied {
             ledger.unpark(blob, waiter);
             ledger.park(blob, waiter);
         }
         copied
+    }
+
+    /// Returns whether the copies have the blob already.
+    fn start_copying(&mut self, cx: &mut Context, blob: BlobId) -> bool {
+        *self.copying.entry(blob).or_insert_with(|| {
+            cx.copies.keep_blob(cx.now, blob);
+            false
+        })
+    }
+
+    /// Copies a blob that has only lineage, if its bytes are here. Call it until it returns true.
+    pub fn preserve(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) -> bool {
+        if self.rebuilds.contains_key(&blob) {
+            // That ends in a copy anyway.
+            return true;
+        }
+        if matches!(ledger.tables().objects().custody(blob), Some(Custody::Lineage { .. })) && cx.blobs.is_present(blob)
+        {
+            if !self.start_copying(cx, blob) {
+                return false;
+            }
+            ledger.commit(cx, Record::Copied(blob));
+        }
+        self.let_go(ledger, blob);
+        true
     }
 
     pub fn handle_copied(&mut self, ledger: &mut Ledger, blob: BlobId) {

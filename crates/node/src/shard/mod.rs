@@ -5,6 +5,7 @@
 mod actor;
 mod attempt;
 mod callers;
+mod drain;
 mod executor;
 mod keeper;
 mod ledger;
@@ -17,12 +18,13 @@ mod surveys;
 use bytes::Bytes;
 use upwell_protocol::session::{Notice, Op, Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Durability, Duration, Lsn, Mail, NodeId, Resources, SessionId, ShardId, Time, Value,
-    codec, earliest,
+    BlobId, CallerId, Counts, Durability, Duration, Duty, Lsn, Mail, NodeId, Resources, SessionId, ShardId, Time,
+    Value, codec, earliest,
 };
 use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 
 use self::callers::Callers;
+use self::drain::Drain;
 use self::executor::Executor;
 use self::keeper::Keeper;
 use self::ledger::{Deferred, Ledger, Waiter};
@@ -46,6 +48,7 @@ pub(crate) struct Shard {
     placer: Placer,
     reads: Reads,
     surveys: Surveys,
+    drain: Option<Drain>,
     settle_at: Option<Time>,
     age_at: Option<Time>,
 }
@@ -123,6 +126,7 @@ impl Shard {
             placer: Placer::default(),
             reads: Reads::default(),
             surveys: Surveys::default(),
+            drain: None,
             settle_at: None,
             age_at: None,
         }
@@ -173,6 +177,7 @@ impl Shard {
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
         self.follow_up(cx);
         loop {
+            self.poll_drain(cx);
             self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
             while let Some(worker) = self.executor.poll_retirement(cx.now) {
                 self.close(cx, worker);
@@ -193,6 +198,14 @@ impl Shard {
         }
         if tables.leases().retains_any() {
             self.age_at.get_or_insert(cx.now + retention(cx) / RETENTION_TICKS.into());
+        }
+    }
+
+    fn poll_drain(&mut self, cx: &mut Context) {
+        while let Shard { drain: Some(drain), ledger, executor, keeper, placer, .. } = self
+            && let Some(worker) = drain.poll(cx, ledger, executor, keeper, placer)
+        {
+            self.close(cx, worker);
         }
     }
 
@@ -218,6 +231,7 @@ impl Shard {
             self.placer.deadline(&self.executor),
             self.reads.deadline(),
             self.surveys.deadline(),
+            self.drain.as_ref().and_then(Drain::deadline),
             self.settle_at,
             self.age_at,
         ])
@@ -312,6 +326,9 @@ impl Shard {
     }
 
     pub fn handle_view(&mut self, cx: &mut Context) {
+        if self.drain.is_none() && self.ledger.shard.home() == cx.me() && cx.view.duty(cx.me()) == Duty::Draining {
+            self.drain = Some(Drain::begin(cx.now, &self.ledger, &mut self.executor));
+        }
         self.placer.handle_view(cx, &mut self.ledger, &mut self.executor);
     }
 
@@ -350,6 +367,11 @@ impl Shard {
     /// Whether the client that wrote the blob is still attached.
     pub fn may_yet_name(&self, blob: BlobId) -> bool {
         self.callers.session_of(blob.task.caller).is_some()
+    }
+
+    /// Whether handing the shard over would cost no work. One that came home during the drain has started none.
+    pub fn is_drained(&self) -> bool {
+        self.drain.as_ref().is_none_or(|drain| drain.is_done(&self.ledger))
     }
 
     pub fn is_saving(&self) -> bool {

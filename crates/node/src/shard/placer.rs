@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
-    BlobId, CallerId, Duration, Failure, Message, NodeId, Placement, PlacementMessage, Resources, Shape, TaskId, Time,
-    Want, earliest,
+    BlobId, CallerId, Demand, Duration, Duty, Failure, Message, NodeId, Placement, PlacementMessage, Resources, Shape,
+    TaskId, Time, Want, earliest,
 };
 use upwell_scheduler::{Asker, Mobility, Reporter};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
@@ -55,6 +55,14 @@ pub(super) fn mobility_of(job: &Job) -> Mobility {
     }
 }
 
+/// Whether the job may run only on this node, which is draining and can still take it.
+fn is_bound_here(cx: &Context, job: &Job) -> bool {
+    let Demand { placement, resources, .. } = job.demand();
+    *placement == Placement::Node { node: cx.me(), soft: false }
+        && cx.view.duty(cx.me()) == Duty::Draining
+        && cx.view.living(cx.me()).is_some_and(|info| info.resources.covers(resources))
+}
+
 impl Placer {
     pub fn place(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) {
         self.place_since(cx, ledger, executor, id, cx.now);
@@ -62,7 +70,9 @@ impl Placer {
 
     fn place_since(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId, since: Time) {
         let Some(job) = ledger.tables().job(id) else { return };
-        let at_home = ledger.shard.home() == cx.me();
+        // A node that is draining keeps only what cannot run anywhere else.
+        let at_home =
+            ledger.shard.home() == cx.me() && (cx.view.duty(cx.me()) == Duty::Working || is_bound_here(cx, job));
         match self.choose(cx, ledger.tables(), job, at_home, since) {
             Destination::Node(node) if node.shard() != ledger.shard => {
                 let reason = if at_home { MoveReason::Preference } else { MoveReason::Rescue };
@@ -90,6 +100,7 @@ impl Placer {
             Placement::Node { node, soft } if fits(&node) && (!soft || job.last_move != Some(MoveReason::Overflow)) => {
                 return Destination::Node(node);
             }
+            Placement::Node { node, .. } if at_home && is_bound_here(cx, job) => return Destination::Node(node),
             Placement::Node { node, soft: false } => {
                 return match view.working(node) {
                     Some(info) => {

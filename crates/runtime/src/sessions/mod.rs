@@ -289,6 +289,10 @@ impl Session {
         let (role, news) = match (hello, &self.process) {
             (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
             (Hello::Status, _) => (Role::Inquirer, News::StatusWanted(id)),
+            (Hello::Command(command), _) => {
+                inbox.push(Input::Command(command));
+                (Role::Inquirer, News::StatusWanted(id))
+            }
             (Hello::Worker, Some(_)) if template.claim_worker(now) => (Role::Worker, Input::WorkerStarted(id).into()),
             (Hello::Worker, Some(process)) => return process.kill(),
             (Hello::Worker | Hello::Node(_) | Hello::Blobs, _) => return,

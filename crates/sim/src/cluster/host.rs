@@ -2,7 +2,7 @@
 
 use upwell_node::{Config, Legacy, Limits};
 use upwell_protocol::{
-    CallerId, Charter, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time,
+    CallerId, Charter, Command, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time,
 };
 
 use super::disk::{Damage, Disk};
@@ -28,6 +28,8 @@ pub struct Host {
     pub absent: bool,
     powered: bool,
     lives: u32,
+    /// How long the node stays away, if this life has been told to drain.
+    leave: Option<Duration>,
     /// What a process that is restarting by itself has in its memory.
     legacy: Legacy,
     /// While the process is frozen: until when, and what is waiting for it.
@@ -49,6 +51,7 @@ impl Host {
             absent: id >= setup.machines.len() - setup.latecomers,
             powered: true,
             lives: 0,
+            leave: None,
             legacy: Legacy::default(),
             frozen: None,
             disk: Disk::default(),
@@ -153,6 +156,12 @@ impl Host {
                 self.legacy = legacy;
                 cx.after_about(RESTART_TIME, Event::Boot(self.id));
             }
+            Err(Exit::Drained) => {
+                let leave = self.leave.expect("only a node that is told to drain exits");
+                self.disk.settle();
+                self.kill(cx);
+                cx.after(leave, Event::Boot(self.id));
+            }
             Err(Exit::DiskFailed) => {
                 cx.tell(Detail::Faults, format_args!("n{} stops, since its disk failed a write", self.id));
                 self.disk.lose_power(&mut cx.rng);
@@ -160,6 +169,17 @@ impl Host {
                 cx.after_about(REPAIR_TIME, Event::Boot(self.id));
             }
         }
+    }
+
+    pub fn command(&mut self, command: Command, cx: &mut Context) {
+        if let Some(process) = &self.process {
+            self.handle(process.life, HostEvent::Command(command), cx);
+        }
+    }
+
+    pub fn drain(&mut self, leave: Duration, cx: &mut Context) {
+        self.leave = self.process.as_ref().map(|_| leave);
+        self.command(Command::Drain, cx);
     }
 
     pub fn freeze(&mut self, until: Time, cx: &mut Context) {
@@ -191,7 +211,7 @@ impl Host {
     }
 
     fn end_process(&mut self, silence: Duration, cx: &mut Context) {
-        (self.frozen, self.legacy) = Default::default();
+        (self.frozen, self.legacy, self.leave) = Default::default();
         if let Some(process) = self.process.take() {
             process.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
             process.end(silence, cx);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, CallerId, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
+use upwell_protocol::{BlobId, CallerId, Command, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
 
 use super::blobs::Blobs;
 use super::disk::Disk;
@@ -22,6 +22,7 @@ pub enum HostEvent {
     Packet(Packet),
     Poll,
     Thaw,
+    Command(Command),
     Synced(Volume, u64),
     BlobWritten(BlobId, u64),
     BlobCopied(BlobId, Bytes),
@@ -46,6 +47,7 @@ struct Session {
 /// Why a process ends by itself.
 pub enum Exit {
     Restart(Legacy),
+    Drained,
     DiskFailed,
 }
 
@@ -160,6 +162,7 @@ impl Process {
                 }
             }
             HostEvent::BlobCopied(blob, bytes) => self.store(blob, bytes, cx),
+            HostEvent::Command(command) => self.input(Input::Command(command), cx),
             HostEvent::RotFound(blob) => self.handle_rot(blob, disk, cx),
             HostEvent::Dialled(driver, resume) => {
                 let session = cx.new_session();
@@ -291,6 +294,7 @@ impl Process {
                 cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
             }
             Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
+            Output::Exit { outcome } => cx.tell(Detail::Faults, format_args!("n{host} exits: {outcome}")),
             Output::Restart { reason, .. } => {
                 cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}"))
             }
@@ -330,6 +334,7 @@ impl Process {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
             }
+            Output::Exit { .. } => return Err(Exit::Drained),
             Output::Restart { legacy, .. } => return Err(Exit::Restart(legacy)),
         }
         Ok(())

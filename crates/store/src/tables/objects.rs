@@ -148,6 +148,14 @@ impl Objects {
         copied.map(|(id, _)| *id).collect()
     }
 
+    /// The blobs that are kept once, in the order of their IDs.
+    pub fn lineage_blobs(&self) -> Vec<BlobId> {
+        let is_kept_once = |id: &BlobId| matches!(self.custody(*id), Some(Custody::Lineage { .. }));
+        let mut blobs: Vec<_> = self.entries.keys().copied().filter(is_kept_once).collect();
+        blobs.sort_unstable();
+        blobs
+    }
+
     /// Where the actor was last heard of.
     pub fn host(&self, actor: ActorId) -> Option<ShardId> {
         if let State::Actor { host, .. } = self.state(actor)? { Some(*host) } else { None }

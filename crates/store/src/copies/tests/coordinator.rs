@@ -34,7 +34,7 @@ impl Coordinator {
     pub fn view(&self) -> Arc<View> {
         let member = |&peer: &Peer| {
             let info = NodeInfo { peer, machine: peer.node.to_string(), rack: None, resources: Default::default() };
-            (peer.node, Arc::new(Member { info, alive: true }))
+            (peer.node, Arc::new(Member { info, alive: true, duty: Default::default() }))
         };
         Arc::new(View {
             version: self.version,

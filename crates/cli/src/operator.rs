@@ -1,0 +1,74 @@
+//! Commands that change a running cluster, from any machine that has its key.
+
+use std::{collections::BTreeSet, net::SocketAddr, thread, time::Duration};
+
+use upwell_link::tls::Tls;
+use upwell_protocol::{Command, Duty, View};
+
+use crate::args::{Subject, Target};
+use crate::cluster::Cluster;
+use crate::error::Error;
+use crate::say;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+/// Beyond the address's own nodes, which may be the very ones that are leaving.
+const SPARE_CONTACTS: usize = 4;
+
+/// A line to a cluster.
+struct Console {
+    tls: Tls,
+    endpoints: BTreeSet<SocketAddr>,
+}
+
+impl Console {
+    fn open(target: &Target) -> Result<Self, Error> {
+        let (endpoints, key) = match &target.address {
+            Some(address) => (address.resolve()?, address.key()?),
+            None => {
+                let cluster = Cluster::open(&target.folder.path()?)?;
+                (cluster.address().resolve()?, cluster.key)
+            }
+        };
+        Ok(Console { tls: Tls::new(&key), endpoints: endpoints.into_iter().collect() })
+    }
+
+    /// The newest that any node shows.
+    fn view(&mut self) -> Result<View, Error> {
+        let answers = upwell_client::survey(self.endpoints.iter().copied(), &self.tls, ANSWER_TIMEOUT);
+        let views = answers.into_iter().filter_map(|(_, answer)| answer.ok()?.status.view);
+        let view = views.max_by_key(|view| view.version).ok_or(Error::NoView)?;
+        let living = view.members.values().filter(|member| member.alive);
+        self.endpoints.extend(living.map(|member| member.info.peer.address).take(SPARE_CONTACTS));
+        Ok(view)
+    }
+}
+
+/// Returns once the node has exited, which it does within a limit of its own.
+pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
+    let mut console = Console::open(target)?;
+    let view = console.view()?;
+    let peer = view.living(*node).ok_or(Error::NoSuchNode(*node))?.peer;
+    if !view.can_spare(*node) {
+        return Err(Error::NoHeir(*node));
+    }
+    upwell_client::command(peer.address, &console.tls, Command::Drain, ANSWER_TIMEOUT)?;
+    let mut was_relieved = false;
+    loop {
+        thread::sleep(POLL_PERIOD);
+        let is_gone = match upwell_client::status(peer.address, &console.tls, ANSWER_TIMEOUT) {
+            Err(upwell_link::Error::Io(error)) => error.kind() == std::io::ErrorKind::ConnectionRefused,
+            _ => false,
+        };
+        let view = console.view()?;
+        was_relieved |= view.duty(*node) == Duty::Leaving && !view.relies_on(*node);
+        if is_gone || view.living(*node).is_none_or(|info| info.peer != peer) {
+            break;
+        }
+    }
+    if !was_relieved {
+        return Err(Error::DrainCutShort(*node));
+    }
+    say(format_args!("Node {node} has handed everything over, and has exited."));
+    Ok(())
+}

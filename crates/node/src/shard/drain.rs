@@ -1,0 +1,57 @@
+//! Empties the shard of a node that is draining, so that handing it over costs no work.
+
+use upwell_protocol::{BlobId, Duration, Lsn, SessionId, Time};
+
+use super::executor::Executor;
+use super::keeper::Keeper;
+use super::ledger::Ledger;
+use super::placer::Placer;
+use crate::context::Context;
+
+/// How long running steps get to finish. Those that need longer are replayed elsewhere, as after a crash.
+const GRACE: Duration = Duration::from_secs(20);
+
+pub(super) struct Drain {
+    /// `None` once it is over.
+    grace_until: Option<Time>,
+    /// Blobs that are on this node alone. The executor makes no more of them.
+    uncopied: Vec<BlobId>,
+    /// The end of the log when the last job and the last blob were seen to.
+    emptied_at: Option<Lsn>,
+}
+
+impl Drain {
+    pub fn begin(now: Time, ledger: &Ledger, executor: &mut Executor) -> Self {
+        executor.drain();
+        Drain { grace_until: Some(now + GRACE), uncopied: ledger.tables().objects().lineage_blobs(), emptied_at: None }
+    }
+
+    /// Passes on every job that is not running. Returns the worker of an actor that is ready to go, if there is one.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        keeper: &mut Keeper,
+        placer: &mut Placer,
+    ) -> Option<SessionId> {
+        self.grace_until.take_if(|until| *until <= cx.now);
+        if let Some(worker) = executor.packed_actor(ledger) {
+            return Some(worker);
+        }
+        executor.evict(ledger).into_iter().for_each(|job| placer.place(cx, ledger, executor, job));
+        self.uncopied.retain(|blob| !keeper.preserve(cx, ledger, *blob));
+        if self.uncopied.is_empty() && (self.grace_until.is_none() || executor.is_spent(ledger)) {
+            ledger.hasten(*self.emptied_at.get_or_insert(ledger.appended()));
+        }
+        None
+    }
+
+    pub fn is_done(&self, ledger: &Ledger) -> bool {
+        self.emptied_at.is_some_and(|lsn| ledger.is_saved(lsn))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.grace_until
+    }
+}
