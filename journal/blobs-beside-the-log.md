@@ -1,0 +1,25 @@
+# Large values are copied beside the log
+
+**Problem.** Checkpoints of 1 MB and weights of 10 MB must be on three machines before anything rests on them. Saves of
+a few hundred bytes share those machines, and have 5 ms in all.
+
+**Options**, weighed on paper.
+
+- *In the log.* One mechanism, but every save behind 10 MB waits for it.
+- *Append the record at once, and hold the saved mark back until the bytes are copied.* The same wait, by another name.
+- *Copy first, on other connections and threads, and append afterwards.* Only the process that wrote the bytes waits, and
+  an actor does not even wait for its own checkpoint.
+
+**Chosen:** the last. A blob is an object of the shard where it was made, so holds collect it like any other, and a result
+that goes to another shard is only a pointer.
+
+**Blobs are not named by content.** That would make recomputation trivial, but equal values need not have equal pickles.
+A blob has an ID of its own, and a digest of what it means.
+
+**Cutting lineage.** Copying whatever is still alive after a second was the first idea. It copies every link of a chain,
+since lineage keeps them all alive. Instead each blob carries what rebuilding it would cost, its inputs included, and the
+result that would exceed 250 ms is copied. A rebuild is an ordinary task, so a chain is recovered by messages, without
+recursion. A result whose task submitted anything is always copied, because its history ends with the task.
+
+**Spreading.** A blob's source serves two readers and refers each later one to an earlier one. With the two copies, weights
+leave their source four times, however many nodes read them.
