@@ -19,7 +19,8 @@ Only an ID's owner can say that it has expired, and the letter that asks waits f
 
 cloudpickle gives such a class a random ID, so the replay's submission looked new: an actor's call was applied twice, or
 declared code was wrongly called nondeterministic. See [code-fingerprints](code-fingerprints.md). Found by reading the
-code. Guarded by `test_a_rerun_task_knows_the_classes_that_it_defined_before`.
+code. Guarded by `test_a_rerun_task_knows_the_classes_that_it_defined_before`. For the same reason a lost result of such a
+class could not be recomputed: `test_a_lost_result_is_recomputed_even_if_its_class_was_defined_in_the_task`.
 
 ## A task's subprocess could not write to its standard output
 

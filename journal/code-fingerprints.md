@@ -19,7 +19,8 @@ classes' random IDs, only for code that is defined inside a task.
 Leaving the ID out of the digest would not do: the replay would then read old results whose class is not its own, and
 `isinstance` and dataclass equality would fail. So a worker derives the ID from the step, the class's name, how many of
 that name the step has pickled, and the class's contents. That means replacing one private function of cloudpickle's,
-whose major version is therefore pinned.
+whose major version is therefore pinned. A class that first appears in a task's result leaves the step out of its ID,
+since lineage recomputes a result under another task ID and compares digests.
 
 **What is left.** A class that cannot be imported by its name, and that outlives the step which first pickled it (say in
 a module's cache), keeps that step's ID in that worker, and can still make another step's replay fork.

@@ -1,13 +1,15 @@
 """What only shows with several nodes, or several drivers."""
 
+import json
 import os
+import signal
 import socket
 
 import numpy
 import pytest
 
 import upwell
-from support import CLUSTER_NODES, CPUS, Counter, echo, on_node, run_script, until
+from support import CLUSTER_NODES, CPUS, Counter, LocalCluster, echo, on_node, run_script, until
 from upwell import ObjectRef, get, put, remote
 from upwell.exceptions import TaskUnschedulableError
 
@@ -101,6 +103,29 @@ def test_a_later_driver_sees_a_module_as_it_is_now(shared_cluster, tmp_path):
     for version in ("first", "the second"):
         (tmp_path / "edited.py").write_text(f"def version(): return {version!r}")
         assert run_script(source, shared_cluster.address, cwd=tmp_path).stdout == f"{version}\n"
+
+
+def test_a_lost_result_is_recomputed_even_if_its_class_was_defined_in_the_task(tmp_path):
+    @remote(deterministic=True)
+    def make():
+        class Batch:
+            def __init__(self):
+                self.rows = bytes(1 << 17)
+
+        return Batch()
+
+    cluster = LocalCluster(tmp_path / "cluster")
+    try:
+        cluster.up(4, 1)
+        here = upwell.init(cluster.address)["node_id"]
+        victim = next(node for node in json.loads(cluster.command("status", "--json"))["nodes"] if node["id"] != here)
+        ref = make.options(**on_node(victim["id"], soft=True)).remote()
+        upwell.wait([ref], fetch_local=False)
+        os.kill(victim["pid"], signal.SIGKILL)
+        assert get(ref).rows == bytes(1 << 17)
+    finally:
+        upwell.shutdown()
+        cluster.down()
 
 
 def test_a_dead_address_is_a_clear_error(disconnected):

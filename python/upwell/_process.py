@@ -46,6 +46,8 @@ class Thread(threading.local):
     run: Run | None = None
     label = ""
     classes_named: Counter[str] | None = None
+    returning = False
+    """The step's own code is over, and its results are being pickled."""
 
 
 process = Process()

@@ -133,7 +133,10 @@ def _results(label: str, returns: int, returned: Any) -> list[Outgoing | Failure
     values = [returned] if returns == 1 else list(returned)
     if len(values) != returns:
         raise ValueError(f"{label} returned {len(values)} values, but num_returns={returns}.")
+    thread.returning = True
     try:
         return list(map(dumps, values))
     except Exception as error:
         raise unpicklable(f"the result of {label}", error) from error
+    finally:
+        thread.returning = False
