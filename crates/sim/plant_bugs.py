@@ -1,6 +1,6 @@
 """Shows that the simulator can fail: plants one bug at a time in a copy of the engine, and expects a seed to catch it.
 
-    python3 crates/sim/plant_bugs.py [--seeds 0..3000] [--threads N] [NAME ...]
+python3 crates/sim/plant_bugs.py [--seeds 0..3000] [--threads N] [NAME ...]
 """
 
 import argparse
