@@ -136,8 +136,7 @@ impl Connection {
             self.signs_of_life += u64::from(shows_progress(&frame));
             match frame {
                 NodeFrame::Reply(reply) => {
-                    let deliveries =
-                        reply.values().iter().map(|value| self.deliver(value)).collect::<Result<_, _>>()?;
+                    let deliveries = reply.values().map(|value| self.deliver(value)).collect::<Result<_, _>>()?;
                     return Ok(Some(Heard::Reply(reply, deliveries)));
                 }
                 NodeFrame::Allocated { blob, offset } => return Ok(Some(Heard::Allocated(blob, offset))),

@@ -1,5 +1,6 @@
-//! A session's background thread. It writes what nobody else has, reads for a driver that is not waiting, and finds a
-//! driver's shard again. It keeps off the socket while other threads use it, and sleeps for good when they stop.
+//! A session's background thread. It writes what nobody else has, cuts short a bundle that is late, reads for a driver
+//! that is not waiting, and finds a driver's shard again. It keeps off the socket while other threads use it, and
+//! sleeps for good when they stop.
 
 use std::time::{Duration, Instant};
 use std::{io, mem, sync::Arc, thread};
@@ -61,6 +62,8 @@ impl Keeper {
             if let Some(number) = state.ledger.last_unsaved() {
                 state.ask_confirmation(number);
             }
+            let now = Instant::now();
+            state.decline_if_late(now);
             state.try_write();
 
             let was_busy = mem::take(&mut state.is_busy);
@@ -68,6 +71,7 @@ impl Keeper {
                 self.roaming.is_some() && (state.ledger.awaits_anything() || !state.allocations.is_empty());
             let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
             let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
+            let timeout = state.work.bundle_ends_at().map(|at| at - now).or(timeout);
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             drop(state);
 

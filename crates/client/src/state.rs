@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
-use upwell_protocol::session::{Notice, Op, Reply};
+use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, TaskId};
 
@@ -107,8 +107,22 @@ impl State {
     }
 
     pub fn ask(&mut self, within: Option<TaskId>, op: Op) -> Ticket {
+        self.decline();
         self.begin_write();
         self.ledger.ask(self.connection.as_mut().map(|it| &mut it.outbox), within, op)
+    }
+
+    /// Gives the node back the rest of the bundle, if there is one.
+    fn decline(&mut self) {
+        if let Some(current) = self.work.decline() {
+            self.send(Some(current), false, Op::Decline, Vec::new());
+        }
+    }
+
+    pub fn decline_if_late(&mut self, now: Instant) {
+        if self.work.bundle_ends_at().is_some_and(|at| at <= now) {
+            self.decline();
+        }
     }
 
     /// Asks for room in the node's shared memory, if this process has it.
@@ -227,6 +241,10 @@ impl State {
                 self.notices.push_back(notice);
             }
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
+            Reply::Bundle(runs) => {
+                self.work.push_bundle(runs, deliveries);
+                self.alarm.ring_within(BUNDLE_LIFE);
+            }
             Reply::Restore { spec, gpus, .. } => {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
             }

@@ -1,9 +1,9 @@
 //! A worker's orders, the threads that wait for them, and the steps that are under way.
 
 use std::collections::VecDeque;
-use std::thread::ThreadId;
+use std::{thread::ThreadId, time::Instant};
 
-use upwell_protocol::session::Run;
+use upwell_protocol::session::{BUNDLE_LIFE, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
 use crate::Delivery;
@@ -29,11 +29,23 @@ pub struct Step {
     pub replaying: bool,
     pub finished: bool,
     pub implied: bool,
+    pub unhurried: bool,
+    pub began: Instant,
+}
+
+/// Tasks that wait for their turn on this worker.
+struct Bundle {
+    /// The task that is running, or is about to be.
+    current: TaskId,
+    /// Never empty.
+    followers: VecDeque<(Run, Vec<Delivery>)>,
+    ends_at: Instant,
 }
 
 #[derive(Default)]
 pub struct Work {
     orders: VecDeque<Order>,
+    bundle: Option<Bundle>,
     steps: Map<TaskId, Step>,
     actor_step: Option<TaskId>,
     /// The thread that took an actor's first order takes them all, which keeps them in order and one at a time.
@@ -46,6 +58,32 @@ pub struct Work {
 impl Work {
     pub fn push(&mut self, order: Order) {
         self.orders.push_back(order);
+    }
+
+    /// `deliveries` has the values of all the runs, in order.
+    pub fn push_bundle(&mut self, runs: Vec<Run>, deliveries: Vec<Delivery>) {
+        let (code, mut deliveries) = (deliveries.first().cloned(), deliveries.into_iter());
+        let complete = |run: Run| {
+            let code = code.as_ref().filter(|_| run.values.len() < run.spec.needs.len()).cloned();
+            let values = code.into_iter().chain(deliveries.by_ref().take(run.values.len())).collect();
+            (run, values)
+        };
+        self.begin_next(runs.into_iter().map(complete).collect(), Instant::now() + BUNDLE_LIFE);
+    }
+
+    fn begin_next(&mut self, mut followers: VecDeque<(Run, Vec<Delivery>)>, ends_at: Instant) {
+        let Some((run, values)) = followers.pop_front() else { return };
+        self.bundle = (!followers.is_empty()).then_some(Bundle { current: run.spec.id, followers, ends_at });
+        self.orders.push_back(Order::Run(run, values));
+    }
+
+    pub fn bundle_ends_at(&self) -> Option<Instant> {
+        self.bundle.as_ref().map(|bundle| bundle.ends_at)
+    }
+
+    /// Drops the tasks that wait for their turn, if there are any, and returns the one that they were to follow.
+    pub fn decline(&mut self) -> Option<TaskId> {
+        self.bundle.take().map(|bundle| bundle.current)
     }
 
     pub fn queued(&self) -> usize {
@@ -91,10 +129,12 @@ impl Work {
         if !is_task {
             self.actor_thread = Some(thread);
         }
-        if let Order::Run(Run { spec, replaying, finished, implied, .. }, _) = &order {
+        if let Order::Run(Run { spec, replaying, finished, implied, unhurried, .. }, _) = &order {
             let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
             let (replaying, finished, implied) = (*replaying, *finished, *implied);
-            self.steps.insert(id, Step { id, driver, is_task, deterministic, replaying, finished, implied });
+            let (unhurried, began) = (*unhurried, Instant::now());
+            let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began };
+            self.steps.insert(id, step);
             self.actor_step = (!is_task).then_some(id);
         }
         Some(order)
@@ -114,7 +154,10 @@ impl Work {
         self.steps.entry(step).and_modify(|step| step.implied |= step.deterministic);
     }
 
-    pub fn finish(&mut self, step: TaskId) {
+    /// Returns whether the next task of a bundle has taken its place.
+    pub fn finish(&mut self, step: TaskId) -> bool {
         self.steps.remove(&step);
+        let bundle = self.bundle.take_if(|bundle| bundle.current == step);
+        bundle.map(|Bundle { followers, ends_at, .. }| self.begin_next(followers, ends_at)).is_some()
     }
 }

@@ -51,12 +51,14 @@ impl Worker<'_> {
         let me = thread::current().id();
         let mut state = author.exchange.open()?;
         state.work.begin_idling();
-        // No other thread could take over from an actor's.
-        let timeout = timeout.filter(|_| !state.work.is_actor_thread(me));
-        drop(state);
-        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        let waited = author.exchange.wait(host, Want::Order, deadline);
-        let mut state = waited.inspect_err(|_| author.exchange.state.lock().work.end_idling())?;
+        if !state.is_met(Want::Order, me) {
+            // No other thread could take over from an actor's.
+            let timeout = timeout.filter(|_| !state.work.is_actor_thread(me));
+            drop(state);
+            let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+            let waited = author.exchange.wait(host, Want::Order, deadline);
+            state = waited.inspect_err(|_| author.exchange.state.lock().work.end_idling())?;
+        }
         state.work.end_idling();
         let order = state.work.take(me);
         if let Some(Order::Run(run, _)) = &order {
@@ -98,10 +100,18 @@ impl Worker<'_> {
         let checkpoint = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
 
         let mut state = author.exchange.open()?;
-        let finish = Finish { results: values, digest: hash.into(), checkpoint };
+        let now = Instant::now();
+        state.decline_if_late(now);
+        let may_wait = step.unhurried && !step.is_task && checkpoint.is_none() && state.work.queued() > 0;
+        let took_us = (now - step.began).as_micros().try_into().unwrap_or(u32::MAX);
+        let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us };
         state.send(Some(own), false, Op::Finish(finish), blobs);
-        state.work.finish(own);
-        state.write();
+        match state.work.finish(own) {
+            // The bundle's last task writes for all, or else the keeper does.
+            true => {}
+            false if may_wait => state.write_soon(),
+            false => state.write(),
+        }
         author.contexts.set(Context::default());
         Ok(())
     }

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CallerId, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value};
 
+/// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
+pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     /// Rises with each request of a caller, from 1, across reconnections. Replies quote it.
@@ -56,6 +59,8 @@ pub enum Op {
 
     /// The step `within` is over.
     Finish(Finish),
+    /// The tasks that follow `within` in its bundle will not be run here.
+    Decline,
     /// Answers [`Reply::Checkpoint`]; `None` if the actor cannot be saved just now.
     Checkpoint(Option<Value>),
     /// The actor that this worker hosts ends for good, say because its constructor raised.
@@ -83,6 +88,8 @@ pub struct Finish {
     pub digest: Digest,
     /// The actor's state after this step, saved together with the results. A constructor has one if it can.
     pub checkpoint: Option<Value>,
+    /// How long the step took in its worker.
+    pub took_us: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +135,10 @@ pub enum Reply {
     /// A task may arrive while this worker's other tasks are blocked, and then needs a thread of its own. An actor's
     /// orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time, in the order sent.
     Run(Run),
+    /// Tasks of one function, for an idle worker to run in order. Each begins as the last finishes, unless the worker
+    /// has said [`Op::Decline`], as it must if a task is about to block or [`BUNDLE_LIFE`] is over. Only the first has
+    /// the code among its values.
+    Bundle(Vec<Run>),
     /// Become this actor, from a checkpoint in place of its constructor. `spec` has no arguments.
     Restore {
         spec: Spec,
@@ -153,6 +164,9 @@ pub struct Run {
     /// Which of the node's GPUs a task or a constructor has. A process that is given any has run nothing before, and
     /// will run no other job.
     pub gpus: Vec<u32>,
+    /// The step's finish may wait a moment to share a write with the next. A crash would then lose it, and hide which
+    /// step was running, so this is never so for a job that has crashed or that may not be retried.
+    pub unhurried: bool,
 }
 
 /// Text for the person running a driver. It is not saved.
@@ -173,11 +187,13 @@ pub struct NodeReport {
 
 impl Reply {
     /// The values in this reply, whose blobs the runtime lends to the client.
-    pub fn values(&self) -> &[Value] {
-        match self {
+    pub fn values(&self) -> impl Iterator<Item = &Value> {
+        let bundled = if let Reply::Bundle(runs) = self { &runs[..] } else { &[] };
+        let own = match self {
             Reply::Values { values, .. } | Reply::Run(Run { values, .. }) => values,
             Reply::Restore { checkpoint, .. } => std::slice::from_ref(checkpoint),
             _ => &[],
-        }
+        };
+        own.iter().chain(bundled.iter().flat_map(|run| &run.values))
     }
 }

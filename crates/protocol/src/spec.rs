@@ -93,6 +93,11 @@ impl Spec {
         self.needs.iter().chain(&self.refs).copied()
     }
 
+    /// The object that has a task's function.
+    pub fn code(&self) -> Option<ObjectId> {
+        self.needs.first().copied().filter(|_| matches!(self.kind, Kind::Task(_)))
+    }
+
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),

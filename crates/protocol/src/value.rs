@@ -72,6 +72,10 @@ impl Value {
         if let Body::Blob(blob) = &self.body { Some(blob) } else { None }
     }
 
+    pub fn inline_bytes(&self) -> usize {
+        if let Body::Inline(bytes) = &self.body { bytes.len() } else { 0 }
+    }
+
     /// Every object that must live while this value does.
     pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
         self.refs.iter().copied().chain(self.blob().map(|blob| blob.id))

@@ -3,12 +3,14 @@
 //! Nothing here is saved. A [`Local`] scheduler is rebuilt from its shard's jobs, and a [`Global`] one from the next
 //! load reports.
 
+mod bundles;
 mod global;
 mod gpus;
 mod local;
 mod pool;
 mod uplink;
 
+pub use bundles::RunTimes;
 pub use global::Global;
 pub use local::{Local, Mobility};
 pub use pool::Pool;

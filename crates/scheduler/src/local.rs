@@ -46,6 +46,10 @@ impl Queue {
         self.levels.values().next().expect("an empty queue is removed")[0].1
     }
 
+    fn deepest(&self) -> TaskId {
+        self.levels.values().next_back().expect("an empty queue is removed")[0].0
+    }
+
     fn pop(&mut self, shallowest: bool) -> TaskId {
         let level = if shallowest { self.levels.first_entry() } else { self.levels.last_entry() };
         let mut level = level.expect("an empty queue is removed");
@@ -109,6 +113,27 @@ impl Local {
             self.load.actors += 1;
         }
         Some((job, taken))
+    }
+
+    /// Takes the next job of this shape if it is `wanted`, to run on what another job has taken.
+    pub fn take_next(&mut self, shape: &Shape, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
+        let mut alike = self.queues.iter().filter(|((queued, _), _)| queued == shape);
+        let key = alike.find(|(_, queue)| wanted(queue.deepest()))?.0.clone();
+        self.pop(&key, false)
+    }
+
+    /// Returns a job that was taken to the head of its queue.
+    pub fn put_back(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility) {
+        let queue = self.queues.entry((shape, mobility)).or_default();
+        let level = queue.levels.entry(depth).or_default();
+        level.push_front((job, level.front().map_or(now, |(_, since)| *since)));
+        queue.len += 1;
+        self.load.queued += 1;
+    }
+
+    /// The queued jobs for each core that tasks have.
+    pub fn even_share(&self) -> usize {
+        self.load.queued.div_ceil((self.load.capacity.cpu / UNIT).max(1) as u32) as usize
     }
 
     pub fn stop(&mut self, job: TaskId, taken: &Shape) {

@@ -70,6 +70,10 @@ impl Pool {
         self.claim_for_actor()
     }
 
+    pub fn has_one_task(&self, session: SessionId) -> bool {
+        self.workers.get(&session).is_some_and(|worker| worker.tasks == 1)
+    }
+
     pub fn block(&mut self, now: Time, session: SessionId) {
         self.update(now, session, |worker| worker.blocked += 1);
     }

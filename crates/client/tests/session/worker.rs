@@ -27,7 +27,15 @@ fn task(position: u64) -> Run {
         returns: 1,
         deterministic: true,
     };
-    Run { spec, values: Vec::new(), replaying: false, finished: false, implied: false, gpus: Vec::new() }
+    Run {
+        spec,
+        values: Vec::new(),
+        replaying: false,
+        finished: false,
+        implied: false,
+        gpus: Vec::new(),
+        unhurried: false,
+    }
 }
 
 /// Carries out one order.

@@ -1,7 +1,11 @@
 //! One run of one step, and how its requests compare with the step's history.
 
-use upwell_protocol::{Digest, Lsn, SessionId, Time};
+use std::collections::VecDeque;
+
+use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
 use upwell_store::tables::{Answer, By, Progress, Slot, Step, StepId};
+
+use super::ledger::Ledger;
 
 pub(super) struct Attempt {
     pub step: StepId,
@@ -15,6 +19,8 @@ pub(super) struct Attempt {
     pub diverged: bool,
     /// How many of its reads are waiting for other work.
     pub blocked: u32,
+    /// The rest of its bundle.
+    pub followers: VecDeque<TaskId>,
     position: usize,
 }
 
@@ -28,9 +34,10 @@ pub(super) enum Verdict {
 }
 
 impl Attempt {
-    pub fn new(id: StepId, step: &Step, session: SessionId, now: Time, began: Lsn) -> Self {
-        let replaying = !step.history.is_empty() || step.progress != Progress::Open;
-        Attempt { step: id, session, started_at: now, began, replaying, diverged: false, blocked: 0, position: 0 }
+    pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
+        let (began, replaying) = (ledger.appended(), ledger.tables().step(id).is_some_and(Step::has_run));
+        let (diverged, blocked, followers, position) = Default::default();
+        Attempt { step: id, session, started_at: now, began, replaying, diverged, blocked, followers, position }
     }
 
     /// The recorded answer, if `question` is what was asked next last time.

@@ -1,16 +1,17 @@
 //! Runs a shard's jobs on this node's workers. A shard that is away from home gives it nothing to do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use upwell_protocol::session::{Finish, Notice, Reply, Run};
+use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Reply};
 use upwell_protocol::{
     Body, Class, Duration, Failure, Map, Resources, SessionId, Shape, TaskId, Time, UNIT, Value, earliest,
 };
-use upwell_scheduler::{Local, Mobility, Pool};
+use upwell_scheduler::{Local, Mobility, Pool, RunTimes};
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
+use super::bundle;
 use super::keeper::Keeper;
 use super::ledger::{Ledger, Waiter};
 use crate::Output;
@@ -24,6 +25,7 @@ const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
 pub(super) struct Executor {
     pub local: Local,
     pool: Pool,
+    run_times: RunTimes,
     /// What each started job has taken from `local`.
     taken: Map<TaskId, Shape>,
     /// Started jobs that lack only a worker.
@@ -59,6 +61,7 @@ impl Executor {
         Executor {
             pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
             local: Local::new(resources),
+            run_times: RunTimes::default(),
             taken: Map::default(),
             unstaffed: Vec::new(),
             attempts: Map::default(),
@@ -166,26 +169,44 @@ impl Executor {
         };
         let session = if gpus.is_empty() { self.pool.claim_for_task(cx.now, driver) } else { self.pool.claim_unused() };
         let Some(session) = session else { return false };
-        *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
-        self.run(cx, ledger, StepId { job: id, index: 0 }, session, values);
+        let run = bundle::order(ledger, StepId { job: id, index: 0 }, values, gpus);
+        let may_lead = run.unhurried && run.gpus.is_empty() && self.pool.has_one_task(session);
+        let code = run.spec.code().filter(|_| may_lead && self.local.load().queued > 0);
+        let (reply, followers) = match code.map(|code| self.run_times.bundle_size(code, self.local.even_share())) {
+            Some(size @ 2..) => {
+                let runs = bundle::fill(cx, ledger, &mut self.local, run, size);
+                let followers = runs[1..].iter().map(|run| run.spec.id).collect();
+                (Reply::Bundle(runs), followers)
+            }
+            _ => (Reply::Run(run), VecDeque::new()),
+        };
+        cx.reply(session, reply);
+        self.begin_task(cx.now, ledger, id, session, followers);
         true
+    }
+
+    fn begin_task(&mut self, now: Time, ledger: &Ledger, id: TaskId, session: SessionId, followers: VecDeque<TaskId>) {
+        *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
+        let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
+        attempt.followers = followers;
+        self.attempts.insert(id, attempt);
+    }
+
+    /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.
+    pub fn take_back(&mut self, now: Time, ledger: &Ledger, task: TaskId) {
+        let followers = self.attempts.get_mut(&task).map(|attempt| std::mem::take(&mut attempt.followers));
+        for job in followers.into_iter().flatten().rev().filter_map(|id| ledger.tables().job(id)) {
+            self.local.put_back(now, job.spec().id, shape_of(job), job.depth, super::placer::mobility_of(job));
+        }
+        if let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) {
+            self.run_times.note(code, BUNDLE_LIFE);
+        }
     }
 
     fn release(&mut self, job: TaskId) {
         if let Some(taken) = self.taken.remove(&job) {
             self.local.stop(job, &taken);
         }
-    }
-
-    fn run(&mut self, cx: &mut Context, ledger: &Ledger, id: StepId, session: SessionId, values: Vec<Value>) {
-        let step = ledger.tables().step(id).expect("a step is run from the tables");
-        let attempt = Attempt::new(id, step, session, cx.now, ledger.appended());
-        let (finished, implied) =
-            (step.progress != Progress::Open, step.spec.deterministic && ledger.is_saved(step.rests_on));
-        let (spec, replaying) = (step.spec.clone(), attempt.replaying);
-        let gpus = if id.index == 0 { self.local.gpus_of(id.job) } else { Vec::new() };
-        cx.reply(session, Reply::Run(Run { spec, values, replaying, finished, implied, gpus }));
-        self.attempts.insert(step.spec.id, attempt);
     }
 
     /// Something that the job lacked may have come.
@@ -206,7 +227,10 @@ impl Executor {
         host.record_checkpoint(cx, ledger, keeper);
         let session = host.session;
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
-            self.run(cx, ledger, step, session, values);
+            let gpus = if step.index == 0 { self.local.gpus_of(actor) } else { Vec::new() };
+            let run = bundle::order(ledger, step, values, gpus);
+            self.attempts.insert(run.spec.id, Attempt::new(ledger, step, session, cx.now));
+            cx.reply(session, Reply::Run(run));
         }
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
         host.order_checkpoint_if_due(cx);
@@ -277,10 +301,13 @@ impl Executor {
     }
 
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId, finish: Finish) {
-        let attempt = self.end_attempt(cx.now, task);
+        let attempt = self.end_attempt(cx.now, ledger, task);
         let (id, tables) = (attempt.step, ledger.tables());
         let (Some(job), Some(step)) = (tables.job(id.job), tables.step(id)) else { return };
         let (is_new, faithful) = (step.progress == Progress::Open, attempt.was_faithful(step, finish.digest));
+        if let Some(code) = step.spec.code() {
+            self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
+        }
         let divergence = || Failure::Diverged { function: step.spec.label.clone() };
         if let Some(host) = self.hosts.get_mut(&id.job) {
             host.handle_finished(cx.now, id, is_new && finish.checkpoint.is_some());
@@ -299,11 +326,18 @@ impl Executor {
         self.pump(cx, ledger, keeper, id.job);
     }
 
-    fn end_attempt(&mut self, now: Time, task: TaskId) -> Attempt {
-        let attempt = self.attempts.remove(&task).expect("only a running step ends");
+    /// The next task of its bundle, if there is one, inherits its worker and all that it had taken.
+    fn end_attempt(&mut self, now: Time, ledger: &Ledger, task: TaskId) -> Attempt {
+        let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
         if !self.hosts.contains_key(&attempt.step.job) {
             if attempt.blocked > 0 {
                 self.lend(now, attempt.session, task, false);
+            }
+            if let Some(next) = attempt.followers.pop_front() {
+                let taken = self.taken.remove(&task).expect("a running task has started");
+                self.taken.insert(next, taken);
+                self.begin_task(now, ledger, next, attempt.session, std::mem::take(&mut attempt.followers));
+                return attempt;
             }
             self.pool.finish(now, attempt.session);
             self.spent.extend(self.local.gpus_of(task).first().map(|_| attempt.session));
@@ -329,7 +363,13 @@ impl Executor {
         self.pool.remove(session);
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let tasks: BTreeMap<_, _> = on_worker.map(|(task, attempt)| (*task, attempt.blocked > 0)).collect();
-        tasks.keys().for_each(|task| _ = self.end_attempt(cx.now, *task));
+        let mut bundled: Vec<TaskId> = Vec::new();
+        for task in tasks.keys() {
+            let followers = &self.attempts[task].followers;
+            bundled.extend(followers.front().map(|_| task).into_iter().chain(followers));
+            self.take_back(cx.now, ledger, *task);
+            self.end_attempt(cx.now, ledger, *task);
+        }
         self.spent.retain(|spent| *spent != session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
@@ -340,9 +380,13 @@ impl Executor {
             }
             return self.unstaffed.push(actor);
         }
+        if crashed {
+            // The worker may have got further than it said. Run singly, the culprit will give itself away.
+            bundled.iter().for_each(|task| ledger.commit(cx, Record::Suspect(*task)));
+        }
         let all_blocked = tasks.values().all(|blocked| *blocked);
         for (task, blocked) in tasks {
-            if crashed && (all_blocked || !blocked) {
+            if crashed && (all_blocked || !blocked) && !bundled.contains(&task) {
                 ledger.commit(cx, Record::Crash { job: task, during: Some(0) });
             }
             self.retry(cx, ledger, keeper, task);

@@ -4,6 +4,7 @@
 
 mod actor;
 mod attempt;
+mod bundle;
 mod callers;
 mod drain;
 mod executor;

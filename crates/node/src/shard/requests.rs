@@ -91,6 +91,7 @@ impl Desk<'_> {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
                 }
             }
+            Op::Decline => reader.task.into_iter().for_each(|task| self.executor.take_back(cx.now, self.ledger, task)),
             Op::Checkpoint(state) => self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state),
             Op::Exit { reason } => {
                 let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));

@@ -187,7 +187,7 @@ impl Sessions {
         if far_behind && matches!(reply, Reply::Notice(_)) {
             return;
         }
-        for blob in reply.values().iter().filter_map(Value::blob) {
+        for blob in reply.values().filter_map(Value::blob) {
             match blobs.expect(blob.id, inbox) {
                 Some(content) => line.state.outbox.push_blob(blob.id, content),
                 None => return self.end(id, &Fault::BlobLost, inbox),

@@ -26,14 +26,28 @@ pub struct Pipe {
     pub life: Life,
     pub session: SessionId,
     last_upload: Time,
+    /// What waits to share a write, and is lost if the process dies.
+    unwritten: Option<Vec<Upload>>,
 }
 
 impl Pipe {
     pub fn new(life: Life, session: SessionId) -> Self {
-        Pipe { life, session, last_upload: Time(0) }
+        Pipe { life, session, last_upload: Time(0), unwritten: None }
+    }
+
+    /// Until the next flush, nothing is written.
+    pub fn hold_back(&mut self) {
+        self.unwritten.get_or_insert_default();
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.unwritten.take().into_iter().flatten().for_each(|upload| self.send(upload, cx));
     }
 
     pub fn send(&mut self, upload: Upload, cx: &mut Context) {
+        if let Some(unwritten) = self.unwritten.as_mut().filter(|_| !matches!(upload, Upload::End { .. })) {
+            return unwritten.push(upload);
+        }
         cx.in_order(&mut self.last_upload, Event::Host(self.life, HostEvent::FromClient(self.session, upload)));
     }
 }

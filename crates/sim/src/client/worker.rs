@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::session::{Finish, Op, Reply, Run};
-use upwell_protocol::{Failure, Kind, SessionId, TaskId, Value, codec};
+use upwell_protocol::session::{BUNDLE_LIFE, Finish, Op, Reply, Run};
+use upwell_protocol::{Failure, Kind, SessionId, TaskId, Time, Value, codec};
 
 use super::caller::Caller;
 use super::memory::{ActorState, Memory};
@@ -30,11 +30,23 @@ struct Work {
     actor: Option<ActorState>,
     /// An actor's orders, while it is busy with an earlier one.
     orders: VecDeque<Delivery>,
+    bundle: Option<Bundle>,
+    /// Results that are held back are written by this time.
+    write_by: Time,
+}
+
+/// Tasks that wait for their turn.
+struct Bundle {
+    current: TaskId,
+    /// Never empty.
+    followers: VecDeque<Run>,
+    delivery: Delivery,
 }
 
 struct Step {
     run: Run,
     token: u64,
+    began: Time,
     thread: Thread,
     /// The failure among its needed values, if there is one. It then ends with that, without running.
     doom: Option<Failure>,
@@ -67,8 +79,8 @@ impl Worker {
                 return cx.oracle.flag(Promise::Contract, format!("{:?} came before a welcome", delivery.reply));
             };
             cx.oracle.admitted(caller);
-            let (steps, actor, orders) = Default::default();
-            self.work = Some(Work { caller: Caller::new(caller, pipe), steps, actor, orders });
+            let (steps, actor, orders, bundle, write_by) = Default::default();
+            self.work = Some(Work { caller: Caller::new(caller, pipe), steps, actor, orders, bundle, write_by });
         } else if let Some(work) = &mut self.work {
             work.hear(delivery, self.life, cx);
             self.advance(cx);
@@ -88,21 +100,33 @@ impl Worker {
             let Some(index) = work.steps.iter().position(|step| step.is_runnable) else {
                 match work.orders.pop_front_if(|_| work.steps.is_empty()) {
                     Some(order) => work.obey(&order, self.life, cx),
-                    None => return,
+                    None => return work.hurry(cx),
                 }
                 continue;
             };
             let step = &mut work.steps[index];
             step.is_runnable = false;
             match if step.doom.is_some() { Pause::Done } else { step.thread.run(&mut work.caller, cx) } {
-                Pause::Blocked => {}
+                Pause::Blocked => work.hurry(cx),
                 Pause::Computing(time) => {
                     cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, step.run.spec.id)));
+                    if cx.agenda.now() + time >= work.write_by {
+                        work.hurry(cx);
+                    }
+                    // Its results stay unwritten meanwhile, for a crash to lose.
+                    if work.steps.len() == 1 {
+                        return;
+                    }
                 }
                 Pause::Crashed => self.crash(cx),
                 Pause::Done => {
                     let step = work.steps.remove(index);
+                    work.pace(&step.run, cx);
+                    let id = step.run.spec.id;
                     work.finish(step, cx);
+                    if let Some(Bundle { followers, delivery, .. }) = work.bundle.take_if(|it| it.current == id) {
+                        work.begin_next(followers, delivery, self.life, cx);
+                    }
                 }
             }
         }
@@ -113,6 +137,16 @@ impl Work {
     fn hear(&mut self, delivery: Delivery, life: Life, cx: &mut Context) {
         match &delivery.reply {
             Reply::Run(run) if matches!(run.spec.kind, Kind::Task(_)) => self.obey(&delivery, life, cx),
+            Reply::Bundle(runs) => {
+                if !self.steps.is_empty() || !runs.iter().all(|run| run.unhurried) {
+                    cx.oracle.flag(Promise::Contract, format!("{runs:?} should not have been bundled"));
+                }
+                let mut runs = VecDeque::from(runs.clone());
+                let code = runs[0].values[0].clone();
+                runs.iter_mut().skip(1).for_each(|run| run.values.insert(0, code.clone()));
+                self.write_by = cx.agenda.now() + BUNDLE_LIFE;
+                self.begin_next(runs, delivery, life, cx);
+            }
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
             reply => {
                 if let Reply::Saved(number) = reply {
@@ -123,6 +157,32 @@ impl Work {
                 }
             }
         }
+    }
+
+    fn begin_next(&mut self, mut followers: VecDeque<Run>, delivery: Delivery, life: Life, cx: &mut Context) {
+        let run = followers.pop_front().expect("a bundle is not empty");
+        self.begin(&run, &delivery, life, cx);
+        self.bundle = (!followers.is_empty()).then_some(Bundle { current: run.spec.id, followers, delivery });
+    }
+
+    /// Decides whether the finish of this step is written at once.
+    fn pace(&mut self, run: &Run, cx: &mut Context) {
+        if run.unhurried && !self.orders.is_empty() && self.write_by <= cx.agenda.now() {
+            self.write_by = cx.agenda.now() + BUNDLE_LIFE;
+        }
+        let has_next = self.bundle.is_some() || !self.orders.is_empty();
+        match &mut self.caller.pipe {
+            Some(pipe) if run.unhurried && has_next && cx.agenda.now() < self.write_by => pipe.hold_back(),
+            _ => self.hurry(cx),
+        }
+    }
+
+    /// Declines the rest of the bundle, and writes all that has been held back.
+    fn hurry(&mut self, cx: &mut Context) {
+        if let Some(bundle) = self.bundle.take() {
+            self.caller.send(Some(bundle.current), false, Op::Decline, cx);
+        }
+        self.caller.pipe.iter_mut().for_each(|pipe| pipe.flush(cx));
     }
 
     fn obey(&mut self, order: &Delivery, life: Life, cx: &mut Context) {
@@ -164,11 +224,11 @@ impl Work {
         let outcomes = thread.read(&spec.needs, &run.values, delivery, cx);
         outcomes.iter().for_each(|outcome| thread.memory.learn_outcome(outcome));
         let doom = outcomes.into_iter().find_map(Result::err);
-        self.steps.push(Step { run: run.clone(), token, thread, doom, is_runnable: true });
+        self.steps.push(Step { run: run.clone(), token, began: cx.agenda.now(), thread, doom, is_runnable: true });
     }
 
     fn finish(&mut self, step: Step, cx: &mut Context) {
-        let Step { run: Run { spec, finished, .. }, token, thread, doom, .. } = step;
+        let Step { run: Run { spec, finished, .. }, token, began, thread, doom, .. } = step;
         let library = cx.library.clone();
         let function = &library[thread.function];
         let Thread { mut memory, readings, .. } = thread;
@@ -208,7 +268,8 @@ impl Work {
 
         let applied = self.actor.as_ref().map(|actor| actor.applied.clone()).unwrap_or_default();
         cx.oracle.finished(spec.id, Product { outcomes, readings, applied });
-        self.caller.send(Some(spec.id), false, Op::Finish(Finish { results, digest, checkpoint }), cx);
+        let took_us = (cx.agenda.now() - began).as_micros() as u32;
+        self.caller.send(Some(spec.id), false, Op::Finish(Finish { results, digest, checkpoint, took_us }), cx);
     }
 
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {

@@ -371,7 +371,7 @@ impl Process {
 
     fn reply(&mut self, id: SessionId, reply: Reply, cx: &mut Context) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let blobs = reply.values().iter().filter_map(|value| value.blob());
+        let blobs = reply.values().filter_map(|value| value.blob());
         let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
         let delivery = Delivery { loans: loans.collect(), reply };
         let event = match session.client {

@@ -154,7 +154,7 @@ impl Generator {
         let (placement, pause) = (self.soft_placement(), self.rng.span_ms(500..=6_000));
         let (declared, large) = (self.rng.percent(60), self.rng.percent(80));
         let compute = Instruction::Compute(self.compute_time());
-        let scene = match self.rng.below(9) {
+        let scene = match self.rng.below(11) {
             0 | 1 => {
                 let link = Function { declared, large, ..Function::of([compute]) };
                 scenes::chain(&mut self.library, self.rng.within(2..=10), link, placement, pause)
@@ -169,6 +169,10 @@ impl Generator {
             6 => {
                 let (size, placement) = (self.rng.within(15..=25), self.affinity(true));
                 scenes::crowd(&mut self.library, size, declared, placement, pause / 2)
+            }
+            9 | 10 => {
+                let (size, run_time) = (self.rng.within(20..=80), Duration::from_micros(self.rng.below(150) as u64));
+                scenes::flurry(&mut self.library, size, declared, run_time, placement)
             }
             5 if workers_crash => scenes::crasher(&mut self.library),
             _ => {

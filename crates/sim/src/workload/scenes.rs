@@ -94,6 +94,22 @@ pub fn crowd(library: &mut Library, size: usize, declared: bool, placement: Plac
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// Many tasks of one function at once, which are bundled while they are brief. Those of the second wave wait for a slow
+/// result, so their bundles are cut short.
+pub fn flurry(library: &mut Library, size: usize, declared: bool, run_time: Duration, placement: Placement) -> Scene {
+    let [quick, slow] = [1, 300].map(|ms| library.add(Function::of([Compute(Duration::from_millis(ms))])));
+    let star = library.add(Function { declared, ..Function::of([Compute(run_time)]) });
+    let reader = library.add(Function { declared, ..Function::of([Get(vec![0])]) });
+    let mut body = vec![Task(quick.with(&[], &[]), placement), Get(vec![0]), BeginBatch];
+    body.extend((0..size).map(|_| Task(star.with(&[0], &[]), placement)));
+    body.extend((0..size / 4).map(|_| Task(reader.with(&[], &[0]), placement)));
+    let pending = 1 + size + size / 4;
+    body.extend([Get((0..pending).collect()), Task(slow.with(&[], &[]), Placement::Spread)]);
+    body.extend((0..size / 4).map(|_| Task(reader.with(&[], &[pending]), placement)));
+    body.extend([EndBatch, Get((0..=pending + size / 4).collect())]);
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// A task that takes its worker down every time, and another that needs its result.
 pub fn crasher(library: &mut Library) -> Scene {
     let star = library.add(Function::of([Compute(Duration::from_millis(5)), Crash]));

@@ -25,6 +25,7 @@ pub struct Job {
     pub last_move: Option<MoveReason>,
     /// Worker crashes since the job last made progress.
     pub(super) crashes: u32,
+    pub(super) is_suspect: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +98,8 @@ impl Job {
     pub(super) fn new(spec: Spec, depth: u16, rests_on: Lsn) -> Self {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
-        Job { steps, cut: 0, actor, barriers: BTreeMap::new(), depth, moves: 0, last_move: None, crashes: 0 }
+        let barriers = BTreeMap::new();
+        Job { steps, cut: 0, actor, barriers, depth, moves: 0, last_move: None, crashes: 0, is_suspect: false }
     }
 
     pub fn spec(&self) -> &Spec {
@@ -124,6 +126,11 @@ impl Job {
     /// Whether this is an actor whose constructor has returned.
     pub fn has_state(&self) -> bool {
         self.step(0).is_none_or(|constructor| constructor.progress != Progress::Open)
+    }
+
+    /// Whether the job can afford a crash that cannot be traced to one step.
+    pub fn can_risk_a_crash(&self) -> bool {
+        self.crashes == 0 && !self.is_suspect && self.demand().max_retries > 0
     }
 
     pub fn is_dead(&self) -> bool {
@@ -198,6 +205,11 @@ impl Job {
 impl Step {
     fn new(spec: Spec, rests_on: Lsn) -> Self {
         Step { spec, progress: Progress::Open, history: Vec::new(), held: Vec::new(), rests_on }
+    }
+
+    /// Whether an earlier attempt left anything that the next must repeat.
+    pub fn has_run(&self) -> bool {
+        !self.history.is_empty() || self.progress != Progress::Open
     }
 
     pub(super) fn remember(&mut self, slot: Slot, answer: Answer) {

@@ -60,6 +60,8 @@ pub enum Record {
         job: TaskId,
         during: Option<u64>,
     },
+    /// The task's worker died while running it or another, and there is no telling which.
+    Suspect(TaskId),
     Fail {
         job: TaskId,
         failure: Failure,

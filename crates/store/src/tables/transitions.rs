@@ -43,6 +43,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Finish { step, finish } => finish_step(d, step, finish),
         Record::Checkpoint { step, state } => checkpoint(tables, step, state),
         Record::Crash { job, during } => crash(d, job, during),
+        Record::Suspect(job) => job_mut(tables, job).is_suspect = true,
         Record::Fail { job, failure } => fail_job(d, job, failure),
         Record::Move { job, to, reason } => move_job(d, job, to, reason),
 
@@ -151,7 +152,7 @@ fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = Ob
     lacking == 0
 }
 
-fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoint: state }: Finish) {
+fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoint: state, .. }: Finish) {
     let tables = &mut *d.tables;
     let job = tables.jobs.get_mut(&id.job).expect("a running step's job is here");
     let is_actor = job.actor.is_some();

@@ -1,0 +1,54 @@
+//! Orders for workers: one step, or a bundle of brief tasks that run one after another on a single grant.
+
+use upwell_protocol::session::Run;
+use upwell_protocol::{TaskId, Value};
+use upwell_scheduler::Local;
+use upwell_store::tables::{Job, Progress, StepId};
+
+use super::executor::shape_of;
+use super::ledger::{Ledger, Waiter};
+use crate::context::Context;
+
+/// A bundle takes no more tasks once their arguments come to this, since they are copied while other workers wait.
+const MAX_BUNDLE_BYTES: usize = 64 << 10;
+
+pub(super) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u32>) -> Run {
+    let job = ledger.tables().job(id.job).expect("a step is run from the tables");
+    let step = job.step(id.index).expect("a step is run from the tables");
+    Run {
+        spec: step.spec.clone(),
+        values,
+        replaying: step.has_run(),
+        finished: step.progress != Progress::Open,
+        implied: step.spec.deterministic && ledger.is_saved(step.rests_on),
+        gpus,
+        unhurried: job.can_risk_a_crash(),
+    }
+}
+
+/// Takes queued tasks that can follow `first`, up to `size` in all, and returns the orders for the whole bundle.
+pub(super) fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
+    let shape = shape_of(ledger.tables().job(first.spec.id).expect("a step is run from the tables"));
+    // Code that may be shown to a declared task may not yet be shown to others.
+    let likeness = (first.spec.code(), first.spec.driver, first.spec.deterministic);
+    let can_follow = |job: &Job| {
+        let is_fresh = job.step(0).is_some_and(|step| !step.has_run());
+        is_fresh
+            && job.can_risk_a_crash()
+            && (job.spec().code(), job.spec().driver, job.spec().deterministic) == likeness
+    };
+    let (mut runs, mut size_bytes) = (Vec::with_capacity(size.min(1 + local.load().queued as usize)), 0);
+    runs.push(first);
+    while runs.len() < size && size_bytes < MAX_BUNDLE_BYTES {
+        let is_wanted = |id: TaskId| ledger.tables().job(id).is_some_and(can_follow);
+        let Some(job) = local.take_next(&shape, is_wanted) else { break };
+        let mut run = order(ledger, StepId { job, index: 0 }, Vec::new(), Vec::new());
+        // A task whose values cannot be shown yet is queued again when they can.
+        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, run.spec.deterministic) {
+            size_bytes += run.spec.args.len() + values.iter().map(Value::inline_bytes).sum::<usize>();
+            run.values = values;
+            runs.push(run);
+        }
+    }
+    runs
+}
