@@ -47,7 +47,7 @@ rust-tools:
 
 .venv/build-tools:
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet "maturin>=1.9,<2" numpy psutil
+	$(BIN)/pip install --quiet "pip>=25.1" "maturin>=1.9,<2" numpy psutil
 	touch $@
 
 # The stamp bears the time at which the build began, so that an edit made meanwhile is not missed.
