@@ -27,3 +27,30 @@ class could not be recomputed: `test_a_lost_result_is_recomputed_even_if_its_cla
 The script read an embedded node's address from a pipe and then closed it, and workers had inherited that pipe as their
 standard output. The script now relays it. Found by reading the code. Guarded by
 `test_what_c_code_and_subprocesses_write_reaches_the_script`.
+
+## Found by the simulator's seeds
+
+`cargo test -p upwell-sim` guards all of these, though the rarest need more seeds than it runs. Rates are from the sweep
+in which each showed.
+
+| What went wrong | Why | What showed it |
+|---|---|---|
+| A rollout that was moved twice hung for ever | Its call waited on a barrier that only the job held, and the job had left | P1, 7 seeds of 2,000 |
+| A call overtook a saved call of the same task's earlier attempt | Passing again through a shard with its older calls replaced the job's newest barrier | P3, 2 of 4,000 |
+| A returning driver was told that its saved requests were gone | A fenced primary that did not know it yet gave the welcome. A welcome now waits for a fresh save | P4, 1 of 4,000 |
+| A result that had been read became `Unschedulable` | Its lineage was a task pinned to the node that had died. Such results are now copied | P2, 4 of 4,000 |
+| With `memory` durability, a partition or a freeze left a shard waiting for an operator | Fenced nodes restarted, and then looked as if they had lost power. They now write down their memory first, and say so | Recovery, 25 of 20,000 |
+| A shard never saved again after a restart with a damaged blob | Its primary asked only backups for the bytes, and had only learners | Recovery, 1 of 4,000 |
+| The same, when no other node had ever had that blob | Nobody told the copies of the damage, so learners waited for it | Recovery, 3 of 20,000 |
+| A node spun a core until it had joined | A damaged blob set a deadline that only a member acts on | A deadline that stays in the past, 35 of 2,000 |
+| A freed large value stayed in memory and on disk for as long as its writer lived | It was taken for one that its writer was yet to name | Collection, half of all seeds, once the simulator stopped ending idle workers before it looked |
+| A quiet shard kept its largest snapshot for ever | Only the log's growth called for a new one | Collection, about 1 in 8 with small segments |
+| An idle node kept old segments | The rewrite that frees them was left for a next poll that never came | Collection, 1 of 20,000 |
+| A dropped copy stayed for ever once a cluster had fewer machines than copies | It was kept until the shard was at full strength | Collection, 30 of 20,000 |
+
+Two that it found are still open:
+
+- **An actor that cannot be pickled can keep itself alive.** It keeps its whole log, so an argument that leads back to its
+  own handle is a cycle of holds (about 90 seeds of 4,000). The audit kills such actors before it checks collection.
+- **A blob is checked only when it is read.** Bits that flip on each of its copies in turn lose it unnoticed, and a read of
+  it then waits instead of failing (3 of 20,000). The simulator damages no disk while another has unnoticed damage.

@@ -14,7 +14,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 CRATES = ["protocol", "store", "coordinator", "scheduler", "node", "sim"]
-SEEDS_PER_ROUND = 500
+SEEDS_PER_ROUND = 100
+# A planted bug can make a node loop for ever, which is a way of being caught.
+ROUND_LIMIT_S = 60
 
 # Each bug is a file, a piece of it, and what takes that piece's place.
 BUGS = {
@@ -90,7 +92,10 @@ def first_failure(workspace: Path, seeds: range, threads: int) -> str | None:
     for start in seeds[::SEEDS_PER_ROUND]:
         some = f"{start}..{min(start + SEEDS_PER_ROUND, seeds.stop)}"
         command = [workspace / "target/release/upwell-sim", "--seeds", some, "--threads", str(threads)]
-        run = subprocess.run(command, capture_output=True, text=True, check=False)
+        try:
+            run = subprocess.run(command, capture_output=True, text=True, check=False, timeout=ROUND_LIMIT_S)
+        except subprocess.TimeoutExpired:
+            return f"one of seeds {some} never ends"
         if failures := re.findall(r"^seed \d+: broken: .*", run.stdout, re.MULTILINE):
             return f"{len(failures)} of seeds {some}, first {failures[0]:.100}"
     return None

@@ -2,7 +2,7 @@
 //!
 //! The edge is this: a fault that destroys data strikes one machine, and only when every shard has all its copies.
 
-use upwell_protocol::{Durability, Duration, NodeId, View};
+use upwell_protocol::{Durability, Duration, NodeId, ShardId, View};
 
 use crate::audit;
 use crate::cluster::{Cut, Damage, Host, Noise};
@@ -30,6 +30,8 @@ enum Kind {
     PowerOffMachine,
     PowerOffEverything,
     DamageDisk,
+    /// Kills a shard's backups, and then wipes its primary before others can have caught up.
+    WipeLonePrimary,
     DestroyMachine,
     FailDisk,
     StallDisk,
@@ -54,7 +56,7 @@ pub struct Nemesis {
 }
 
 impl Kind {
-    const ALL: [Kind; 20] = {
+    const ALL: [Kind; 21] = {
         use Kind::*;
         [
             CrashWorkers,
@@ -64,6 +66,7 @@ impl Kind {
             PowerOffMachine,
             PowerOffEverything,
             DamageDisk,
+            WipeLonePrimary,
             DestroyMachine,
             FailDisk,
             StallDisk,
@@ -88,6 +91,7 @@ impl Kind {
             CrashWorkers | StallDisk | BreakSession | KillDriver | ResetConnections => true,
             KillSeveral | PowerOffEverything | FailDisk => is_on_disk,
             DamageDisk | DestroyMachine => has_copies,
+            WipeLonePrimary => is_on_disk && has_copies,
             // Even a fault that only makes a node restart loses its shard, if that is nowhere but in its memory.
             _ => is_on_disk || has_copies,
         }
@@ -95,7 +99,7 @@ impl Kind {
 
     fn destroys_data(self, setup: &Setup) -> bool {
         match self {
-            Kind::DamageDisk | Kind::DestroyMachine => true,
+            Kind::DamageDisk | Kind::WipeLonePrimary | Kind::DestroyMachine => true,
             Kind::KillNode | Kind::PowerOffMachine | Kind::Drain => setup.charter.durability != Durability::Disk,
             _ => false,
         }
@@ -145,7 +149,9 @@ impl Nemesis {
                 break;
             }
             self.is_wounded |= kind.destroys_data(&sim.setup);
-            if let Some(fault) = self.invent(kind, sim) {
+            if kind == Kind::WipeLonePrimary {
+                self.wipe_lone_primary(sim)?;
+            } else if let Some(fault) = self.invent(kind, sim) {
                 sim.strike(fault);
             }
             if kind == Kind::DestroyMachine {
@@ -185,6 +191,18 @@ impl Nemesis {
         }
     }
 
+    fn wipe_lone_primary(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
+        let host = sim.activity().busiest;
+        let view = sim.statuses().find_map(|status| status.view);
+        let Some(shard) = view.and_then(|view| view.shards.get(&ShardId(host as u32)).cloned()) else { return Ok(()) };
+        let backups = shard.backups.iter().map(|peer| peer.node.0 as HostId).collect();
+        let (how, downtime) = (Death::Killed, self.rng.span_ms(600..=LONGEST_FAULT_MS));
+        sim.strike(Fault::Stop { hosts: backups, how, damage: None, downtime });
+        sim.run_for(self.rng.span_ms(1..=200))?;
+        sim.strike(Fault::Stop { hosts: vec![host], how, damage: Some(Damage::Emptied), downtime });
+        Ok(())
+    }
+
     fn invent(&mut self, kind: Kind, sim: &Simulation) -> Option<Fault> {
         let everyone: Vec<_> = sim.members().map(|host| host.id).collect();
         let host = self.target(&everyone, sim);
@@ -212,6 +230,7 @@ impl Nemesis {
                 let is_spare = others.iter().any(|id| machines[*id] != machines[others[0]]);
                 is_spare.then_some(Fault::Destroy { hosts: machine, how })?
             }
+            Kind::WipeLonePrimary => unreachable!("it takes two strikes"),
             Kind::FailDisk => Fault::FailDisk(host),
             Kind::StallDisk => Fault::StallDisk(host, span),
             Kind::Freeze => Fault::Freeze(if self.rng.percent(70) { vec![host] } else { side }, span),

@@ -7,6 +7,7 @@ use crate::rng::Rng;
 
 /// Longer than the faults, the clock jumps and the recovery of any run together.
 const RETENTION_S: u32 = 90;
+const MAX_EVENTS_PER_MACHINE: u64 = 200_000;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -19,6 +20,8 @@ pub struct Setup {
     pub cpus_per_node: u32,
     pub limits: Limits,
     pub costs: Costs,
+    /// A run that needs more events than this has a storm in it.
+    pub max_events: u64,
 }
 
 /// Typical times. Each use is drawn from around them.
@@ -46,6 +49,7 @@ impl Setup {
             machines: (0..machines).collect(),
             latecomers: 0,
             cpus_per_node: 2,
+            max_events: MAX_EVENTS_PER_MACHINE * machines as u64,
             limits: Limits::default(),
             costs: Costs {
                 latency: micros(&[50, 500, 2_000, 8_000]),

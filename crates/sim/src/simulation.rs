@@ -15,8 +15,6 @@ use crate::workload::{Function, FunctionId, Library};
 
 /// How often a condition that is costly to check is checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// A run that needs more events than this for each node has a storm in it.
-const MAX_EVENTS_PER_NODE: u64 = 2_000_000;
 const MAX_SPECS_LISTED: usize = 8;
 
 pub struct Simulation {
@@ -108,7 +106,7 @@ impl Simulation {
             if let Some(violation) = self.cx.oracle.violation() {
                 return Err(violation.clone());
             }
-            if self.events > MAX_EVENTS_PER_NODE * self.hosts.len() as u64 {
+            if self.events > self.setup.max_events {
                 Promise::Recovery.broken(format!("there is no end to the events{}", self.describe()))?;
             }
         }

@@ -1,0 +1,31 @@
+# Judging the engine in a simulator
+
+**The problem.** A checker must know the right answer, but programs here may be unseeded, may fork on a replay, and may
+see values that are not saved yet. So there is no one sequential run to compare with.
+
+**What a program is.** A function mixes all that it learns into one number, and each submission carries a token made from
+that number and its place in the code. Equal tokens mean the same submission as the user sees it, whatever IDs it got.
+That makes three checks local: a token is saved under one ID, is in an actor's state at most once, and comes after the
+token of its caller's previous call.
+
+**Which reads count.** Drivers' and undeclared steps' reads must agree for ever. A declared step's reads count once its own
+result has been read, and then recursively. Treating every read alike would flag what the design allows, and ignoring
+declared reads would miss a wrong answer that passes through one.
+
+**Faults** are a few kinds for each seed, timed by counting requests, so that they land in the middle of a save more often
+than a timer's would. A fault that destroys data waits until the cluster is whole.
+
+**Retention** passes by jumping every clock, which costs 4 simulated seconds where waiting would cost minutes.
+
+**Wrong guesses.**
+- Checking a fork's order when a call is applied flagged frozen nodes that had woken and not yet learnt of their death. It is
+  now checked when a reply is shown.
+- Ending idle workers before checking collection hid a leak of every copied blob. They now only release their code.
+- At the real log sizes no seed took a snapshot, so most seeds use segments of 2 or 8 KiB.
+
+**Cost.** `cargo run --release -p upwell-sim -- --seeds 0..20000 --threads 12` took 34 s, or about 20 ms of CPU a seed.
+
+**Can it fail?** `python3 crates/sim/plant_bugs.py` plants bugs one at a time in a copy of the engine.
+
+**Not simulated.** Drivers are never partitioned from nodes, a disk never fills (it only fails a sync), blobs have no real
+size, and a node pays no CPU. `Costs` is where a cost model goes.
