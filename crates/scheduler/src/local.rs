@@ -10,6 +10,10 @@ use crate::gpus::Gpus;
 const PATIENCE: Duration = Duration::from_micros(1000);
 /// The same, for a job that should not be moved lightly. It must not wait for ever beside an idle node.
 const LONG_PATIENCE: Duration = Duration::from_millis(200);
+/// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
+const TRIFLE: Duration = Duration::from_micros(100);
+/// ...unless none has started for this long, because other work has the cores.
+const STALL: Duration = Duration::from_millis(3);
 /// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
@@ -39,11 +43,23 @@ pub struct Local {
 struct Queue {
     levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
     len: u32,
+    /// About how long each of the latest jobs will run.
+    run_time: Duration,
+    served_at: Time,
 }
 
 impl Queue {
     fn shallowest_since(&self) -> Time {
         self.levels.values().next().expect("an empty queue is removed")[0].1
+    }
+
+    /// When a job that is free to leave should.
+    fn overflows_at(&self) -> Time {
+        let since = self.shallowest_since();
+        match self.run_time < TRIFLE {
+            true => (since.max(self.served_at) + STALL).min(since + LONG_PATIENCE),
+            false => since + PATIENCE,
+        }
     }
 
     fn deepest(&self) -> TaskId {
@@ -78,8 +94,9 @@ impl Local {
         self.gpus.of(job)
     }
 
-    pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility) {
-        let queue = self.queues.entry((shape, mobility)).or_default();
+    pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility, run_time: Duration) {
+        let queue = self.queues.entry((shape, mobility)).or_insert_with(|| Queue { run_time, ..Queue::default() });
+        queue.run_time = (queue.run_time * 15 + run_time) / 16;
         queue.levels.entry(depth).or_default().push_back((job, now));
         queue.len += 1;
         self.load.queued += 1;
@@ -100,6 +117,7 @@ impl Local {
         if starved {
             self.next_starved_turn = now + STARVED_TURN_GAP;
         }
+        self.queues.get_mut(&key)?.served_at = now;
         let job = self.pop(&key, starved)?;
         let (mut taken, _) = key;
         if taken.class == Class::DisplacedActor {
@@ -163,7 +181,7 @@ impl Local {
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since + LONG_PATIENCE)),
-                Mobility::Free => Some((key, queue, since + PATIENCE)),
+                Mobility::Free => Some((key, queue, queue.overflows_at())),
             }
         })
     }
@@ -224,7 +242,7 @@ mod tests {
     fn the_deepest_job_runs_here_and_the_shallowest_is_passed_on() {
         let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
         for depth in [1, 0, 2] {
-            local.push(Time(0), job(depth.into()), shape.clone(), depth, Mobility::Free);
+            local.push(Time(0), job(depth.into()), shape.clone(), depth, Mobility::Free, PATIENCE);
         }
         assert_eq!(local.start(Time(0)).unwrap().0, job(2));
         assert_eq!(local.start(Time(0)), None);
@@ -236,8 +254,8 @@ mod tests {
     #[test]
     fn a_shallow_job_is_not_starved_by_deep_ones() {
         let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free);
-        local.push(Time(0) + STARVATION, job(1), shape, 1, Mobility::Pinned);
+        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, PATIENCE);
+        local.push(Time(0) + STARVATION, job(1), shape, 1, Mobility::Pinned, PATIENCE);
         assert_eq!(local.start(Time(0) + STARVATION).unwrap().0, job(0));
     }
 
@@ -245,26 +263,34 @@ mod tests {
     fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
         let mut local = Local::new(Resources::cpus(2));
         for position in 0..3 {
-            local.push(Time(0), job(position), one_cpu(Class::DisplacedActor), 0, Mobility::Settled);
+            local.push(Time(0), job(position), one_cpu(Class::DisplacedActor), 0, Mobility::Settled, PATIENCE);
         }
-        local.push(Time(0), job(3), one_cpu(Class::Task), 0, Mobility::Free);
+        local.push(Time(0), job(3), one_cpu(Class::Task), 0, Mobility::Free, PATIENCE);
         assert_eq!(std::iter::from_fn(|| local.start(Time(0))).count(), 4);
     }
 
     #[test]
     fn a_reluctant_job_leaves_only_after_a_long_wait() {
         let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Reluctant);
+        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Reluctant, PATIENCE);
         assert_eq!(local.surrender(Time(0) + PATIENCE, &shape), None);
         assert_eq!(local.surrender(local.surplus_at().unwrap(), &shape), Some(job(0)));
     }
 
     #[test]
+    fn trifles_leave_only_if_their_queue_stalls() {
+        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+        (0..2).for_each(|position| local.push(Time(0), job(position), shape.clone(), 0, Mobility::Free, TRIFLE / 10));
+        local.start(Time(0) + 2 * PATIENCE);
+        assert_eq!(local.surplus_at(), Some(Time(0) + 2 * PATIENCE + STALL));
+    }
+
+    #[test]
     fn a_settled_job_leaves_only_if_actors_hold_its_cores() {
         let mut local = Local::new(Resources::cpus(1));
-        local.push(Time(0), job(0), one_cpu(Class::Task), 0, Mobility::Settled);
+        local.push(Time(0), job(0), one_cpu(Class::Task), 0, Mobility::Settled, PATIENCE);
         assert_eq!(local.surplus_at(), None);
-        local.push(Time(0), job(1), one_cpu(Class::Actor), 0, Mobility::Settled);
+        local.push(Time(0), job(1), one_cpu(Class::Actor), 0, Mobility::Settled, PATIENCE);
         assert_eq!(local.start(Time(0)).unwrap().0, job(1));
         assert_eq!(local.surplus_at(), Some(Time(0)));
     }

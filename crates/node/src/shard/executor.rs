@@ -76,7 +76,8 @@ impl Executor {
     }
 
     pub fn enqueue(&mut self, now: Time, job: &Job, mobility: Mobility) {
-        self.local.push(now, job.spec().id, shape_of(job), job.depth, mobility);
+        let run_time = self.run_times.expected(job.spec().code());
+        self.local.push(now, job.spec().id, shape_of(job), job.depth, mobility, run_time);
     }
 
     pub fn add_worker(&mut self, now: Time, session: SessionId) {
