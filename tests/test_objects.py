@@ -1,11 +1,12 @@
 import copy
 import pickle
+import signal
 
 import numpy
 import pytest
 
 from support import echo, once_exists
-from upwell import ObjectRef, get, put, remote, wait
+from upwell import ObjectRef, _native, get, put, remote, wait
 from upwell.exceptions import GetTimeoutError, ObjectExpiredError
 
 pytestmark = pytest.mark.usefixtures("engine")
@@ -132,3 +133,16 @@ def test_an_id_that_was_never_issued_reads_as_expired():
 def test_an_id_of_a_node_that_never_existed_is_refused():
     with pytest.raises(ValueError, match="not an ID of this cluster"):
         ObjectRef.from_hex("7fffffff" + put(1).hex()[8:])
+
+
+EDGES = [sign * (2**bits + offset) for bits in range(66) for offset in (-1, 0) for sign in (1, -1)]
+SCALARS = [None, True, False, 0.5, -0.0, float("inf"), "", "é" * 100, "é" * 200, "\ud800", b"", b"x" * 255, b"x" * 256]
+
+
+def test_simple_values_are_pickled_as_python_would():
+    for value in [*EDGES, *SCALARS, (), (1,), ("a", None), (1, 2.0, b"c"), (1, 2, 3, 4), ((1,),), signal.SIGINT]:
+        theirs = pickle.dumps(value, 5)
+        ours = _native.pickle_simple(value) or theirs
+        copies = [pickle.loads(ours), _native.unpickle(ours), _native.unpickle(theirs)]
+        assert [repr(copy) for copy in copies] == 3 * [repr(value)]
+        assert _native.digest(ours) == _native.digest(theirs)

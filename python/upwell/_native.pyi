@@ -43,6 +43,12 @@ def die_with_parent() -> None:
 def digest(payload: Outgoing) -> bytes:
     """Sixteen bytes that depend on what the payload means, not on its pickle's memo, framing or order of sets."""
 
+def pickle_simple(value: object) -> bytes | None:
+    """The pickle of a number, a short string or the like, or of a short tuple of them. None for any other value."""
+
+def unpickle(stream: bytes) -> Any:
+    """As `pickle.loads`, but quicker for what `pickle_simple` makes."""
+
 def adopt(id: bytes) -> ObjectRef[Any]:
     """The ref with this `_id`, for unpickling: it shares the hold of any living ref to the object, and takes none.
 

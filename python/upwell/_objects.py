@@ -6,7 +6,7 @@ import math
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from upwell._errors import exception_of, is_error
-from upwell._native import ObjectRef
+from upwell._native import ObjectRef, unpickle
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
 from upwell.exceptions import GetTimeoutError, RaySystemError
@@ -77,7 +77,7 @@ def value_of(payload: Incoming) -> Any:
     if type(payload) is not bytes and is_error(payload):
         raise exception_of(payload)
     try:
-        return loads(payload)
+        return unpickle(payload) if type(payload) is bytes else loads(payload)
     except Exception as error:
         raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
 

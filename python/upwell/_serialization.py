@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import cloudpickle
 
-from upwell._native import ObjectRef, adopt
+from upwell._native import ObjectRef, adopt, pickle_simple, unpickle
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
@@ -58,6 +58,8 @@ _idle: list[Pickler] = []
 
 
 def dumps(value: Any) -> Outgoing:
+    if simple := pickle_simple(value):
+        return simple
     try:
         pickler = _idle.pop()
     except IndexError:
@@ -80,7 +82,7 @@ def dumps(value: Any) -> Outgoing:
 def loads(payload: Any) -> Any:
     """Unpickles any payload but a `Failure`."""
     if type(payload) is bytes:
-        return pickle.loads(payload)
+        return unpickle(payload)
     return pickle.loads(payload[1], buffers=payload[2])
 
 

@@ -6,7 +6,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import ObjectRef
+from upwell._native import ObjectRef, pickle_simple
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
 
@@ -21,6 +21,8 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
     that the refs' values fill.
     """
     needs: list[ObjectRef[Any]] = []
+    if not kwargs and (simple := pickle_simple(args)):
+        return simple, needs
     for value in args:
         if type(value) is ObjectRef:
             needs.append(value)

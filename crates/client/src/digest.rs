@@ -65,7 +65,7 @@ impl From<Hash> for Digest {
 }
 
 /// The opcodes that protocols 4 and 5 write, under the names that `pickletools` gives them.
-mod op {
+pub mod op {
     macro_rules! opcodes {
         ($($name:ident = $code:literal,)*) => { $(pub const $name: u8 = $code;)* };
     }

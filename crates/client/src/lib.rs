@@ -30,6 +30,7 @@ mod work;
 mod worker;
 
 pub use digest::digest;
+pub use digest::op as pickle_opcodes;
 pub use error::{Ending, Error};
 pub use host::{Host, Plain};
 pub use lease::Ref;

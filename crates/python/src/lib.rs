@@ -6,9 +6,14 @@ mod payload;
 mod recipe;
 mod refs;
 mod session;
+mod simple;
 mod text;
 
 use pyo3::prelude::*;
+
+// A task costs dozens of small allocations, on which the system's allocator spent a seventh of the time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 // The open session is found through a global that only the interpreter's lock keeps a fork away from.
 #[pymodule(gil_used = true)]
@@ -26,6 +31,7 @@ mod _native {
         recipe::Recipe,
         refs::{ObjectRef, adopt},
         session::Session,
+        simple::{pickle_simple, unpickle},
     };
 
     #[pyfunction]

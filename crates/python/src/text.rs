@@ -18,9 +18,9 @@ pub fn parse_id<T: FromStr<Err = BadId>>(text: &str) -> PyResult<T> {
 }
 
 pub fn caller_to_hex(caller: CallerId) -> String {
-    let mut digits = TaskId { caller, position: 0 }.result(0).to_string();
-    digits.truncate(CALLER_DIGITS);
-    digits
+    let bytes = TaskId { caller, position: 0 }.result(0).to_bytes();
+    let digit = |index: usize| b"0123456789abcdef"[usize::from(bytes[index / 2] >> (4 - index % 2 * 4) & 15)];
+    (0..CALLER_DIGITS).map(|index| char::from(digit(index))).collect()
 }
 
 pub fn caller_from_hex(text: &str) -> PyResult<CallerId> {
