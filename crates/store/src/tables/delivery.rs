@@ -81,6 +81,7 @@ impl Delivery<'_> {
             Letter::Hosting(actor) => tables.objects.set_host(actor, from),
             Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
             Letter::Borrow(id) => self.lend(id, from),
+            Letter::Lent(id) => tables.objects.confirm_borrow(id),
             Letter::Release(ids) => tables.objects.release_all(ids),
             Letter::Want(id) => {
                 if !tables.objects.want(id, Some(Waiter::Shard(from))) {
@@ -114,6 +115,7 @@ impl Delivery<'_> {
             self.tables.objects.seal(id, Failure::Expired.into(), Marks::at(self.lsn));
         } else {
             self.tables.objects.hold(id);
+            self.send(to, Letter::Lent(id));
         }
     }
 

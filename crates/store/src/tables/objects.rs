@@ -16,10 +16,19 @@ pub struct Objects {
     entries: Map<ObjectId, Entry>,
     /// Holds to give back, in batches.
     owed: BTreeMap<ShardId, Vec<ObjectId>>,
+    borrows: BTreeMap<ObjectId, Borrow>,
     last_series: u64,
     /// Empty between records.
     #[serde(skip)]
     pub(super) chores: VecDeque<Chore>,
+}
+
+/// A hold that was asked of an object's owner, and may not be in place yet.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Borrow {
+    unanswered: u32,
+    /// Shards that have lent the object meanwhile. Theirs may be the only holds, so they are not given back yet.
+    lenders: Vec<ShardId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,7 +111,14 @@ impl State {
 
 impl Objects {
     pub(super) fn new(shard: ShardId) -> Self {
-        Objects { shard, entries: Map::default(), owed: BTreeMap::new(), last_series: 0, chores: VecDeque::new() }
+        Objects {
+            shard,
+            entries: Map::default(),
+            owed: BTreeMap::new(),
+            borrows: BTreeMap::new(),
+            last_series: 0,
+            chores: VecDeque::new(),
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -197,6 +213,9 @@ impl Objects {
             hash_map::Entry::Vacant(vacant) => {
                 let lender = Some(id.owner()).filter(|owner| *owner != self.shard);
                 vacant.insert(Entry { holds: 1, lender, state: State::unknown(id, lender.is_none()) });
+                if lender.is_some() {
+                    self.borrows.entry(id).or_default().unanswered += 1;
+                }
                 self.chores.push_back(Chore::Borrow(id));
             }
         }
@@ -212,9 +231,22 @@ impl Objects {
         let entry = entry.or_insert_with(|| Entry { holds: 0, lender: Some(from), state: State::unknown(id, false) });
         entry.holds += 1;
         if entry.holds > 1 {
-            self.owed.entry(from).or_default().push(id);
+            match self.borrows.get_mut(&id) {
+                Some(borrow) => borrow.lenders.push(from),
+                None => self.owed.entry(from).or_default().push(id),
+            }
         }
         entry.holds == 1
+    }
+
+    /// The owner has taken the hold that this shard asked for.
+    pub(super) fn confirm_borrow(&mut self, id: ObjectId) {
+        let borrow = self.borrows.get_mut(&id).expect("only a borrow is answered so");
+        borrow.unanswered -= 1;
+        if borrow.unanswered == 0 {
+            borrow.lenders.iter().for_each(|lender| self.owed.entry(*lender).or_default().push(id));
+            self.borrows.remove(&id);
+        }
     }
 
     pub(super) fn release_all(&mut self, ids: impl IntoIterator<Item = ObjectId>) {

@@ -155,6 +155,8 @@ pub(super) enum Letter {
 
     /// Takes a hold at the owner, for an ID that came from outside the engine.
     Borrow(ObjectId),
+    /// Answers a borrow.
+    Lent(ObjectId),
     Release(Vec<ObjectId>),
     Want(ObjectId),
     /// Answers a want, in its envelope.
