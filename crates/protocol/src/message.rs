@@ -20,6 +20,8 @@ pub enum Message {
 pub struct Mail {
     pub from: ShardId,
     pub to: ShardId,
+    /// The version of the sender's view. The letters may follow from anything that was done under it.
+    pub view: u64,
     /// How many of `to`'s letters `from` has saved.
     pub acknowledged: u64,
     /// How many letters came before these.

@@ -62,7 +62,11 @@ impl Mailer {
     }
 
     pub fn handle_mail(&mut self, cx: &mut Context, ledger: &mut Ledger, mail: Mail) {
-        let Mail { from, acknowledged, first, letters, .. } = mail;
+        let Mail { from, view, acknowledged, first, letters, .. } = mail;
+        // A later view may have replaced this primary, and then these would answer letters that it never wrote.
+        if view > cx.view.version {
+            return;
+        }
         let channel = ledger.tables().post().channel(from);
         let mut received = channel.map_or(0, |channel| channel.received);
         if channel.is_some_and(|channel| (channel.acknowledged + 1..=channel.written()).contains(&acknowledged)) {
@@ -120,7 +124,7 @@ impl Route {
             let letters: Vec<_> = unsent.take_while(fits).cloned().collect();
             (self.sent, self.acknowledge_at) = (first + letters.len() as u64, None);
             if let Some(primary) = primary {
-                let mail = Mail { from, to, acknowledged: self.received, first, letters };
+                let mail = Mail { from, to, view: cx.view.version, acknowledged: self.received, first, letters };
                 cx.outbox.send(primary.address, Message::Mail(mail));
             }
         }
