@@ -27,7 +27,7 @@ const MAX_IDLE_SEGMENTS: usize = 16;
 
 /// All work ends, its results can be read by ID, and then everything is collected.
 pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
-    sim.run_for(sim.calm_from() - sim.now())?;
+    sim.outlast_faults()?;
     sim.note("the faults are over");
     sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
     finish_work(sim)?;

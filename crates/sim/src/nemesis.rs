@@ -181,7 +181,7 @@ impl Nemesis {
     }
 
     fn let_heal(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
-        sim.run_for(sim.calm_from() - sim.now())?;
+        sim.outlast_faults()?;
         loop {
             sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
             if !sim.wait_for(VOTER_CATCH_UP, |sim| !sim.is_whole())? {

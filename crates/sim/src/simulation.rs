@@ -42,10 +42,6 @@ impl Simulation {
         self.cx.now()
     }
 
-    pub fn calm_from(&self) -> Time {
-        self.calm_from
-    }
-
     /// The sum of every jump of every clock.
     pub fn clock_jumps(&self) -> Duration {
         self.clock_jumps
@@ -181,7 +177,9 @@ impl Simulation {
                     self.hosts[id].absent = true;
                 }
             }
-            Fault::FailDisk(host) => self.hosts[host].process.iter_mut().for_each(|process| process.fail_disk()),
+            Fault::FailDisk(host) => {
+                self.hosts[host].process.iter_mut().for_each(|process| process.set_disk_failing(true))
+            }
             Fault::StallDisk(host, span) => {
                 self.hosts[host].process.iter_mut().for_each(|process| process.stall_disk(lasting(span)));
             }
@@ -207,6 +205,13 @@ impl Simulation {
     pub fn release_code(&mut self) {
         let workers = self.hosts.iter_mut().flat_map(|host| &mut host.process).flat_map(|process| process.workers());
         workers.for_each(|worker| worker.release_code(&mut self.cx));
+    }
+
+    /// Runs until every fault so far is over. A failing disk that nothing has written to since is mended.
+    pub fn outlast_faults(&mut self) -> Result<(), Violation> {
+        self.run_for(self.calm_from - self.now())?;
+        self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.set_disk_failing(false));
+        Ok(())
     }
 
     pub fn jump_all_clocks(&mut self, by: Duration) {

@@ -127,8 +127,8 @@ impl Process {
         self.poll_by(cx.now(), cx);
     }
 
-    pub fn fail_disk(&mut self) {
-        self.disk_is_failing = true;
+    pub fn set_disk_failing(&mut self, is_failing: bool) {
+        self.disk_is_failing = is_failing;
     }
 
     pub fn stall_disk(&mut self, until: Time) {
