@@ -6,7 +6,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import ObjectRef, pickle_simple
+from upwell._native import ObjectRef, pickle_simple, unpickle
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
 
@@ -41,7 +41,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
 
 
 def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
-    call = loads(payload)
+    call = unpickle(payload) if type(payload) is bytes else loads(payload)
     if type(call) is tuple:
         return call, {}
     values, keywords, places = call

@@ -89,7 +89,7 @@ impl Session {
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, driver| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, driver, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
-            Op::Submit { spec, digest }
+            Op::Submit { spec: Arc::new(spec), digest }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
         self.author.settle(host, &made).map(|()| refs)

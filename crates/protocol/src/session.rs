@@ -1,5 +1,7 @@
 //! What a driver or a worker says to its node, and hears back. A session is ordered and loses nothing while it lasts.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CallerId, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value};
@@ -25,7 +27,7 @@ pub enum Op {
     /// `digest` covers all that makes this the same submission on a replay: the code's meaning (but not the ID under
     /// which this process put it), the target, the arguments and the refs. It is ignored without `within`.
     Submit {
-        spec: Spec,
+        spec: Arc<Spec>,
         digest: Digest,
     },
     /// Creates `id.result(0)`.
@@ -151,7 +153,7 @@ pub enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     /// A task, a constructor or a call.
-    pub spec: Spec,
+    pub spec: Arc<Spec>,
     /// One for each of `spec.needs`. Every blob is on this node.
     pub values: Vec<Value>,
     /// An earlier attempt left a history: each submit and put must wait for its [`Reply::Identity`].

@@ -78,13 +78,13 @@ pub struct Name {
 }
 
 impl Spec {
-    pub fn results(&self) -> impl Iterator<Item = ObjectId> + use<> {
+    pub fn results(&self) -> impl Iterator<Item = ObjectId> + Clone + use<> {
         let id = self.id;
         (0..self.returns).map(move |index| id.result(index))
     }
 
     /// The objects that this submission brings into being.
-    pub fn creates(&self) -> impl Iterator<Item = ObjectId> + use<> {
+    pub fn creates(&self) -> impl Iterator<Item = ObjectId> + Clone + use<> {
         self.results().chain(matches!(self.kind, Kind::Actor(..)).then(|| self.id.actor()))
     }
 

@@ -15,7 +15,7 @@ use crate::{host::OrRaise, payload, refs::id_bytes};
 pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> PyResult<Bound<'py, PyAny>> {
     match order {
         Order::Run(mut run, values) => {
-            let Inputs { code, args, values } = Inputs::sort(&mut run.spec, values).or_raise()?;
+            let Inputs { code, args, values } = Inputs::sort(Arc::make_mut(&mut run.spec), values).or_raise()?;
             Run { client: client.clone(), run, code, unopened: Mutex::new(Some((args, values))) }.into_bound_py_any(py)
         }
         Order::Restore { spec, checkpoint, gpus } => {

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell import _errors
 from upwell._interface import ActorExit
-from upwell._native import ObjectRef, Restore, Run, Session, SessionLost, adopt
+from upwell._native import ObjectRef, Restore, Run, Session, SessionLost, adopt, pickle_simple
 from upwell._process import process, thread
 from upwell._serialization import dumps, forwarded, unpicklable
 from upwell._submission import unpack
@@ -128,6 +128,8 @@ class Worker:
 
 
 def _results(label: str, returns: int, returned: Any) -> list[Outgoing | Failure]:
+    if returns == 1 and (simple := pickle_simple(returned)):
+        return [simple]
     if returns == 0:
         return []
     values = [returned] if returns == 1 else list(returned)

@@ -28,7 +28,7 @@ fn task(position: u64) -> Run {
         deterministic: true,
     };
     Run {
-        spec,
+        spec: spec.into(),
         values: Vec::new(),
         replaying: false,
         finished: false,
@@ -145,7 +145,7 @@ fn large_arguments_travel_as_a_put_and_come_back_as_arguments() {
     wire.reply(Reply::Run(Run { spec, values: vec![blob(lent, &bytes)], ..task(2) }));
     serve(&session, |order| {
         let Order::Run(mut run, values) = order else { panic!("expected a run") };
-        let inputs = Inputs::sort(&mut run.spec, values).unwrap();
+        let inputs = Inputs::sort(std::sync::Arc::make_mut(&mut run.spec), values).unwrap();
         assert!(inputs.values.is_empty() && session.open(inputs.args).unwrap().unwrap().stream == args);
     });
 }

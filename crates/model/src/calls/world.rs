@@ -261,7 +261,7 @@ impl World {
         let caller = CallerId { shard: id(at), epoch: Epoch(self.left.failovers.into()), serial: 1 };
         let spec = program::call(TaskId { caller, position: position.into() }, TASK_CALLS + position);
         let slot = Some(Slot { position: position.into(), question: Digest([position; 16]) });
-        self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec })
+        self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec: spec.into() })
     }
 
     /// The reply that the task must read before it goes on.

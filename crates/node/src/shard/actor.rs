@@ -125,7 +125,9 @@ impl Host {
     }
 
     pub fn handle_finished(&mut self, now: Time, step: StepId, with_checkpoint: bool) {
-        self.in_flight.retain(|sent| *sent != step);
+        if let Some(position) = self.in_flight.iter().position(|sent| *sent == step) {
+            self.in_flight.remove(position);
+        }
         if let Checkpoint::Ordered { since, .. } = &mut self.checkpoint {
             *since = now;
         }

@@ -112,7 +112,7 @@ impl Keeper {
             self.last_id.position += 1;
             let spec = Spec { id: self.last_id, ..(**recipe).clone() };
             self.rebuilds.insert(id, spec.clone());
-            ledger.commit(cx, Record::Submit { by: self.by(), spec });
+            ledger.commit(cx, Record::Submit { by: self.by(), spec: spec.into() });
         }
         let rerun = &self.rebuilds[&id];
         let (result, function) = (rerun.id.result(index), rerun.label.clone());

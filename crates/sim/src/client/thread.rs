@@ -222,7 +222,7 @@ impl Thread {
         let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor());
         let (id, digest, creates) = (spec.id, origin.digest, handle.into_iter().chain(spec.results()).collect());
         cx.oracle.submitted(spec.clone(), origin);
-        self.propose(Op::Submit { spec, digest }, id, creates, caller, cx);
+        self.propose(Op::Submit { spec: spec.into(), digest }, id, creates, caller, cx);
     }
 
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {

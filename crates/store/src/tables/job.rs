@@ -1,6 +1,7 @@
 //! A task or an actor, with all that is needed to run it again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,7 @@ pub struct StepId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
-    pub spec: Spec,
+    pub spec: Arc<Spec>,
     pub progress: Progress,
     pub history: Vec<Event>,
     /// What the step made or borrowed, on every branch of its history.
@@ -75,7 +76,7 @@ pub struct Actor {
     /// For each calling shard, the call that is due next.
     due: BTreeMap<ShardId, Turn>,
     /// Calls that overtook an earlier one, because the route to the actor changed.
-    early: BTreeMap<(ShardId, Turn), Spec>,
+    early: BTreeMap<(ShardId, Turn), Arc<Spec>>,
     /// The shards that forward letters to this actor.
     pub(super) trail: Vec<ShardId>,
 }
@@ -90,12 +91,12 @@ pub(super) struct Turn {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Call {
-    pub spec: Spec,
+    pub spec: Arc<Spec>,
     pub turn: Turn,
 }
 
 impl Job {
-    pub(super) fn new(spec: Spec, depth: u16, rests_on: Lsn) -> Self {
+    pub(super) fn new(spec: Arc<Spec>, depth: u16, rests_on: Lsn) -> Self {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
         let barriers = BTreeMap::new();
@@ -103,7 +104,7 @@ impl Job {
     }
 
     pub fn spec(&self) -> &Spec {
-        self.actor.as_ref().map_or_else(|| &self.steps[0].spec, |actor| &actor.spec)
+        self.actor.as_ref().map_or_else(|| &*self.steps[0].spec, |actor| &actor.spec)
     }
 
     pub fn demand(&self) -> &Demand {
@@ -138,7 +139,8 @@ impl Job {
     }
 
     pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
-        self.steps.iter().map(|step| &step.spec).chain(self.actor.iter().flat_map(|actor| actor.early.values()))
+        let early = self.actor.iter().flat_map(|actor| actor.early.values());
+        self.steps.iter().map(|step| &step.spec).chain(early).map(Arc::as_ref)
     }
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
@@ -182,7 +184,7 @@ impl Job {
     }
 
     /// Leaves only a tombstone of the actor. Returns the calls that will now never be answered.
-    pub(super) fn bury(&mut self, death: Failure) -> Vec<Spec> {
+    pub(super) fn bury(&mut self, death: Failure) -> Vec<Arc<Spec>> {
         let actor = self.actor.as_mut().expect("a task leaves no tombstone");
         (actor.death, actor.checkpoint) = (Some(death), None);
         self.barriers.clear();
@@ -203,7 +205,7 @@ impl Job {
 }
 
 impl Step {
-    fn new(spec: Spec, rests_on: Lsn) -> Self {
+    fn new(spec: Arc<Spec>, rests_on: Lsn) -> Self {
         Step { spec, progress: Progress::Open, history: Vec::new(), held: Vec::new(), rests_on }
     }
 

@@ -1,6 +1,7 @@
 //! The unfinished actor calls that were submitted in this shard, in each caller's order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Map, ObjectId, Spec, TaskId};
@@ -22,7 +23,7 @@ struct Lane {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Unsent {
-    pub spec: Spec,
+    pub spec: Arc<Spec>,
     /// The call holds this itself, since its caller may end or move on before it is sealed.
     pub barrier: Option<ObjectId>,
 }

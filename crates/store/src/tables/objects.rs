@@ -4,6 +4,7 @@
 //! hold is in place before the ref arrives, so no message can race with a count reaching zero.
 
 use std::collections::{BTreeMap, VecDeque, hash_map};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Blob, BlobId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
@@ -69,7 +70,7 @@ pub enum Custody {
     Copied,
     /// Kept once. Running the spec again gives the bytes back, as its result `index`.
     Lineage {
-        recipe: Box<Spec>,
+        recipe: Arc<Spec>,
         index: u32,
         blob: Blob,
     },

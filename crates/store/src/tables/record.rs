@@ -1,5 +1,7 @@
 //! What a shard's log says, and what a shard says to another.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Finish;
@@ -12,12 +14,12 @@ use super::job::{Call, Job, StepId};
 pub enum Record {
     Submit {
         by: By,
-        spec: Spec,
+        spec: Arc<Spec>,
     },
     /// A submission that must not run: its results are `failure` from the start.
     Refuse {
         by: By,
-        spec: Spec,
+        spec: Arc<Spec>,
         failure: Failure,
     },
     Put {

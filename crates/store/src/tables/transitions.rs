@@ -1,5 +1,7 @@
 //! What each record does to the tables.
 
+use std::sync::Arc;
+
 use upwell_protocol::session::Finish;
 use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
@@ -83,8 +85,8 @@ fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item = ObjectId>
 }
 
 /// Creates objects for the asker. Each has one hold more, which belongs to the work that will seal it.
-fn create(tables: &mut Tables, by: By, id: TaskId, objects: impl IntoIterator<Item = ObjectId>) {
-    let objects: Vec<_> = objects.into_iter().inspect(|id| tables.objects.create(*id)).collect();
+fn create(tables: &mut Tables, by: By, id: TaskId, objects: impl IntoIterator<Item = ObjectId> + Clone) {
+    objects.clone().into_iter().for_each(|id| tables.objects.create(id));
     hold(tables, by, objects, Some(Answer::Made(id)));
 }
 
@@ -95,7 +97,7 @@ fn admit_copied(tables: &mut Tables, value: &Value) -> Option<BlobId> {
     Some(blob)
 }
 
-fn submit(d: &mut Delivery, by: By, spec: Spec) {
+fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
     create(tables, by, id, spec.creates());
     let (caller, parent) = match by {
@@ -130,7 +132,7 @@ fn submit(d: &mut Delivery, by: By, spec: Spec) {
     }
 }
 
-fn add_job(d: &mut Delivery, spec: Spec, depth: u16, rests_on: Lsn) {
+fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, rests_on: Lsn) {
     let (id, tables) = (spec.id, &mut *d.tables);
     // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
     let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));
@@ -163,7 +165,7 @@ fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoin
 
     let mut blobs = Vec::new();
     for (index, &blob) in (0..).zip(&results).filter_map(|(index, value)| Some((index, value.blob()?))) {
-        let lineage = || Custody::Lineage { recipe: Box::new(step.spec.clone()), index, blob };
+        let lineage = || Custody::Lineage { recipe: step.spec.clone(), index, blob };
         tables.objects.admit_blob(blob.id, || if blob.rebuild_us == 0 { Custody::Copied } else { lineage() });
         blobs.push(blob.id);
     }
