@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use upwell_protocol::session::Op;
 use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
@@ -144,7 +145,9 @@ impl Author {
             self.contexts.set(Context { owed: Some(*made), ..context });
             return Ok(());
         }
-        self.await_save(host, made)
+        let since = Instant::now();
+        self.await_save(host, made)?;
+        self.exchange.lock().map(|mut state| state.note_lone_save(since))
     }
 
     pub fn await_save(&self, host: &impl Host, &Made { id, step, number, .. }: &Made) -> Result<(), Error> {

@@ -19,6 +19,7 @@ mod lease;
 mod ledger;
 mod memory;
 mod outbox;
+mod pacing;
 mod payload;
 mod recipe;
 mod scout;

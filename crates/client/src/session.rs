@@ -85,6 +85,8 @@ impl Session {
         let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
         let (args, refs) =
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
+        let below = self.author.exchange.open()?.stride.add(args.len());
+        below.map(|below| self.ask(host, Op::AwaitRoom { below }, None)).transpose()?;
         let digest = recipe.digest(digest, needs);
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, driver| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, driver, needs) };

@@ -12,6 +12,7 @@ use upwell_protocol::{BlobId, Map, NodeId, TaskId};
 use crate::alarm::{Alarm, Bell};
 use crate::connection::{Connection, Heard, breach};
 use crate::ledger::{Answer, Ledger, Ticket};
+use crate::pacing::{BATCH_HINT, Streak, Stride};
 use crate::waiters::{Waiters, Want};
 use crate::work::{Order, Work};
 use crate::{Delivery, Ending, lease::Lease, memory::Memory};
@@ -61,6 +62,8 @@ pub struct State {
     pub allocations: Map<BlobId, Option<Option<u64>>>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
+    pub stride: Stride,
+    streak: Streak,
     /// When the last submission was made, and how many came just before it.
     burst: (Instant, u32),
     lease: Arc<Lease>,
@@ -80,6 +83,8 @@ impl State {
             notices: VecDeque::new(),
             allocations: Map::default(),
             is_busy: false,
+            stride: Stride::default(),
+            streak: Streak::default(),
             burst: (Instant::now(), 0),
             lease,
             alarm,
@@ -108,6 +113,7 @@ impl State {
 
     pub fn ask(&mut self, within: Option<TaskId>, op: Op) -> Ticket {
         self.decline();
+        self.streak.end();
         self.begin_write();
         self.ledger.ask(self.connection.as_mut().map(|it| &mut it.outbox), within, op)
     }
@@ -139,6 +145,14 @@ impl State {
     pub fn ask_confirmation(&mut self, number: u64) {
         if !self.ledger.will_be_confirmed(number) {
             self.send(None, true, Op::Flush, Vec::new());
+        }
+    }
+
+    /// A submission or a put has waited for a save of its own.
+    pub fn note_lone_save(&mut self, since: Instant) {
+        if self.role != Role::Worker && self.streak.add(since, Instant::now()) {
+            self.notices.push_back(Notice::Warning(BATCH_HINT.into()));
+            self.wake_satisfied();
         }
     }
 

@@ -1,7 +1,7 @@
 //! A worker's orders, the threads that wait for them, and the steps that are under way.
 
 use std::collections::VecDeque;
-use std::{thread::ThreadId, time::Instant};
+use std::{sync::Arc, thread::ThreadId, time::Instant};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
@@ -13,7 +13,7 @@ pub enum Order {
     /// With one delivery for each of the spec's needs.
     Run(Run, Vec<Delivery>),
     Restore {
-        spec: Spec,
+        spec: Arc<Spec>,
         checkpoint: Delivery,
         gpus: Vec<u32>,
     },

@@ -54,6 +54,11 @@ pub enum Op {
         count: u32,
         timeout: Option<Duration>,
     },
+    /// Answered by an empty [`Reply::Ready`] once fewer than this many of the shard's submissions are unfinished, or
+    /// else after a while, since they may be waiting for this very caller. A step gives up its CPU meanwhile.
+    AwaitRoom {
+        below: u64,
+    },
     /// The get or wait with this number is no longer wanted. Its answer may already be on the way.
     Abandon(u64),
     /// Answered by [`Reply::Cluster`].
@@ -143,7 +148,7 @@ pub enum Reply {
     Bundle(Vec<Run>),
     /// Become this actor, from a checkpoint in place of its constructor. `spec` has no arguments.
     Restore {
-        spec: Spec,
+        spec: Arc<Spec>,
         checkpoint: Value,
         gpus: Vec<u32>,
     },

@@ -104,7 +104,7 @@ impl Run {
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Restore {
     client: Arc<Session>,
-    spec: Spec,
+    spec: Arc<Spec>,
     #[pyo3(get)]
     gpus: Vec<u32>,
     unopened: Mutex<Option<Delivery>>,

@@ -119,7 +119,7 @@ impl Host {
             ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
             return None;
         }
-        cx.reply(self.session, Reply::Restore { spec: actor.spec, checkpoint, gpus: self.gpus.clone() });
+        cx.reply(self.session, Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone() });
         self.covered = first;
         Some(first)
     }

@@ -12,6 +12,9 @@ use super::executor::Executor;
 use super::ledger::{Deferred, Lack, Ledger, Waiter};
 use crate::context::Context;
 
+/// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ReadId {
     pub session: SessionId,
@@ -22,6 +25,8 @@ pub(super) struct ReadId {
 pub(super) struct Reads {
     open: BTreeMap<ReadId, Read>,
     timeouts: BTreeSet<(Time, ReadId)>,
+    /// Those that wait for room, by the backlog that each must see the shard fall below.
+    crowded: BTreeSet<(u64, ReadId)>,
 }
 
 struct Read {
@@ -43,6 +48,8 @@ enum Kind {
     Get { sealed: usize },
     /// Ends once `lacking` more objects are sealed.
     Wait { lacking: usize, timeout_at: Option<Time>, outcome: Outcome },
+    /// Ends once fewer submissions are unfinished.
+    Room { below: u64, timeout_at: Time },
 }
 
 enum Outcome {
@@ -102,6 +109,23 @@ impl Reads {
         self.advance(cx, ledger, executor, id);
     }
 
+    pub fn await_room(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        id: ReadId,
+        reader: Reader,
+        below: u64,
+    ) {
+        let timeout_at = cx.now + ROOM_TIMEOUT;
+        self.timeouts.insert((timeout_at, id));
+        self.crowded.insert((below, id));
+        let kind = Kind::Room { below, timeout_at };
+        self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, kind });
+        self.advance(cx, ledger, executor, id);
+    }
+
     /// One thing that the read was parked on has come.
     pub fn retry(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
         if let Some(Read { kind: Kind::Wait { lacking, .. }, .. }) = self.open.get_mut(&id) {
@@ -129,7 +153,11 @@ impl Reads {
                 answer_wait(cx, ledger, executor, id, read);
                 return self.close(cx.now, ledger, executor, id);
             }
-            Kind::Wait { .. } => {}
+            Kind::Room { below, timeout_at } if ledger.tables().unfinished() < *below || *timeout_at <= cx.now => {
+                cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
+                return self.close(cx.now, ledger, executor, id);
+            }
+            Kind::Wait { .. } | Kind::Room { .. } => {}
         }
         if let (false, Some(task)) = (std::mem::replace(&mut read.blocked, true), read.reader.task) {
             executor.set_blocked(cx.now, id.session, task, true);
@@ -143,6 +171,11 @@ impl Reads {
             Kind::Wait { timeout_at, .. } => {
                 timeout_at.map(|at| self.timeouts.remove(&(at, id)));
                 &read.objects
+            }
+            Kind::Room { below, timeout_at } => {
+                self.timeouts.remove(&(timeout_at, id));
+                self.crowded.remove(&(below, id));
+                &[]
             }
         };
         parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
@@ -159,6 +192,9 @@ impl Reads {
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
         while let Some(&(_, id)) = self.timeouts.first().filter(|(at, _)| *at <= cx.now) {
             self.timeouts.pop_first();
+            self.advance(cx, ledger, executor, id);
+        }
+        while let Some(&(_, id)) = self.crowded.last().filter(|(below, _)| ledger.tables().unfinished() < *below) {
             self.advance(cx, ledger, executor, id);
         }
     }

@@ -83,6 +83,7 @@ impl Desk<'_> {
                     Wait { objects, count: count as usize, timeout },
                 );
             }
+            Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, id),
 

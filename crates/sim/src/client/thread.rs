@@ -139,6 +139,7 @@ impl Thread {
                     self.ask(Op::Wait { objects, count, timeout: *timeout }, false, caller, cx);
                 }
             }
+            Instruction::AwaitRoom(below) => self.ask(Op::AwaitRoom { below: *below }, false, caller, cx),
             Instruction::Glance(slot) => {
                 let number = caller.send(self.step, false, Op::Get(vec![memory.slots[*slot]?]), cx);
                 caller.send(self.step, false, Op::Abandon(number), cx);
@@ -332,7 +333,7 @@ fn demand(cpu: i64, placement: Placement, function: FunctionId, cx: &Context) ->
 }
 
 fn answers(indices: &[u32], question: &Op) -> bool {
-    let Op::Wait { objects, count, timeout } = question else { return false };
+    let Op::Wait { objects, count, timeout } = question else { return indices.is_empty() };
     let is_enough = indices.len() == *count as usize || (timeout.is_some() && indices.len() < *count as usize);
     is_enough && indices.is_sorted_by(|a, b| a < b) && indices.iter().all(|index| (*index as usize) < objects.len())
 }

@@ -52,6 +52,8 @@ pub enum Instruction {
     /// Learns something that no other attempt will.
     Unseeded,
     Crash,
+    /// Waits, for a while, until fewer submissions than this are unfinished.
+    AwaitRoom(u64),
 
     /// Adds a slot.
     Put {

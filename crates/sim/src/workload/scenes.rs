@@ -99,10 +99,11 @@ pub fn crowd(library: &mut Library, size: usize, declared: bool, placement: Plac
 pub fn flurry(library: &mut Library, size: usize, declared: bool, run_time: Duration, placement: Placement) -> Scene {
     let [quick, slow] = [1, 300].map(|ms| library.add(Function::of([Compute(Duration::from_millis(ms))])));
     let star = library.add(Function { declared, ..Function::of([Compute(run_time)]) });
-    let reader = library.add(Function { declared, ..Function::of([Get(vec![0])]) });
+    let reader = library.add(Function { declared, ..Function::of([Get(vec![0]), AwaitRoom(size as u64)]) });
     let mut body = vec![Task(quick.with(&[], &[]), placement), Get(vec![0]), BeginBatch];
     body.extend((0..size).map(|_| Task(star.with(&[0], &[]), placement)));
     body.extend((0..size / 4).map(|_| Task(reader.with(&[], &[0]), placement)));
+    body.push(AwaitRoom(size as u64 / 2));
     let pending = 1 + size + size / 4;
     body.extend([Get((0..pending).collect()), Task(slow.with(&[], &[]), Placement::Spread)]);
     body.extend((0..size / 4).map(|_| Task(reader.with(&[], &[pending]), placement)));

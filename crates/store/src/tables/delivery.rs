@@ -121,6 +121,7 @@ impl Delivery<'_> {
 
     /// Ends a submission of this shard's, giving up the holds that it had on its results and on its actor.
     pub fn seal_results(&mut self, task: TaskId, results: impl IntoIterator<Item = (Marks, Value)>, from: ShardId) {
+        self.tables.unfinished = self.tables.unfinished.saturating_sub(1);
         let objects = &mut self.tables.objects;
         for (index, (marks, value)) in (0..).zip(results) {
             objects.seal(task.result(index), value, marks);

@@ -34,6 +34,8 @@ pub struct Tables {
     jobs: Map<TaskId, Job>,
     /// For each submission that cannot go yet, how many values it lacks.
     lacking: Map<TaskId, u32>,
+    /// How many of the submissions made here are still to be answered, wherever they are.
+    unfinished: u64,
     lanes: lanes::Lanes,
     /// Where the actors that left this shard went.
     forwards: Map<ActorId, ShardId>,
@@ -66,6 +68,7 @@ impl Tables {
             objects: Objects::new(shard),
             jobs: Map::default(),
             lacking: Map::default(),
+            unfinished: 0,
             lanes: lanes::Lanes::default(),
             forwards: Map::default(),
             leases: Leases::default(),
@@ -109,6 +112,10 @@ impl Tables {
 
     pub fn step(&self, id: StepId) -> Option<&Step> {
         self.jobs.get(&id.job)?.step(id.index)
+    }
+
+    pub fn unfinished(&self) -> u64 {
+        self.unfinished
     }
 
     pub fn job_count(&self) -> usize {

@@ -100,6 +100,8 @@ fn admit_copied(tables: &mut Tables, value: &Value) -> Option<BlobId> {
 fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
     create(tables, by, id, spec.creates());
+    // Nothing answers the making of an actor that has no name.
+    tables.unfinished += u64::from(spec.returns > 0 || !matches!(spec.kind, Kind::Actor(..)));
     let (caller, parent) = match by {
         By::Lease { caller, .. } => (TaskId { caller, position: u64::MAX }, None),
         By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),

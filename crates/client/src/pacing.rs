@@ -1,0 +1,88 @@
+//! What a caller's own submissions say about its pace: whether it may be far ahead of the workers, or held up by saves.
+
+use std::time::{Duration, Instant};
+
+/// About what a node keeps for each unfinished submission, beyond its arguments.
+const OVERHEAD_BYTES: u64 = 1 << 10;
+/// A caller is slowed once the unfinished submissions in its shard would come to this, were they all like its own.
+const BACKLOG_BYTES: u64 = 1 << 30;
+/// It asks about that whenever it has submitted this much more.
+const STRIDE_BYTES: u64 = 4 << 20;
+
+/// A driver is told about batches once it has waited for this many saves in a row, and for this long in all.
+const STREAK_SAVES: u32 = 200;
+const STREAK_WAIT: Duration = Duration::from_millis(250);
+
+pub const BATCH_HINT: &str = "This program spends most of its time waiting for each remote() or put() to be saved. \
+    Submit inside `with upwell.batch():`, or use remote_many(), so that they share one wait.";
+
+/// The submissions since the caller last asked for room.
+#[derive(Default)]
+pub struct Stride {
+    count: u64,
+    size_bytes: u64,
+}
+
+impl Stride {
+    /// If it is time to ask for room, returns how many unfinished submissions would be too many.
+    pub fn add(&mut self, args_bytes: usize) -> Option<u64> {
+        (self.count, self.size_bytes) = (self.count + 1, self.size_bytes + args_bytes as u64 + OVERHEAD_BYTES);
+        let Stride { count, size_bytes } = (self.size_bytes >= STRIDE_BYTES).then(|| std::mem::take(self))?;
+        Some(BACKLOG_BYTES * count / size_bytes)
+    }
+}
+
+/// The saves that have been awaited one by one, with no read between them.
+#[derive(Default)]
+pub struct Streak {
+    began: Option<Instant>,
+    saves: u32,
+    waited: Duration,
+    was_reported: bool,
+}
+
+impl Streak {
+    pub fn end(&mut self) {
+        *self = Streak { was_reported: self.was_reported, ..Streak::default() };
+    }
+
+    /// Returns true the first time that the waits have taken up most of a long streak.
+    pub fn add(&mut self, from: Instant, until: Instant) -> bool {
+        let length = until - *self.began.get_or_insert(from);
+        (self.saves, self.waited) = (self.saves.saturating_add(1), self.waited + (until - from));
+        let is_bound = self.saves >= STREAK_SAVES && self.waited >= STREAK_WAIT.max(length / 2);
+        is_bound && !std::mem::replace(&mut self.was_reported, true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many hints a thousand saves of a millisecond each bring.
+    fn hints(every_ms: u32, saves_per_read: u32) -> usize {
+        let (mut streak, start, ms) = (Streak::default(), Instant::now(), Duration::from_millis(1));
+        let save = |number: &u32| {
+            if number.is_multiple_of(saves_per_read) {
+                streak.end();
+            }
+            let from = start + ms * every_ms * *number;
+            streak.add(from, from + ms)
+        };
+        (0..1000).filter(save).count()
+    }
+
+    #[test]
+    fn only_a_driver_that_a_batch_would_help_is_told_and_only_once() {
+        assert_eq!([hints(1, 500), hints(5, 500), hints(1, 10)], [1, 0, 0]);
+    }
+
+    #[test]
+    fn larger_arguments_allow_a_shorter_backlog() {
+        let limit = |args_bytes| {
+            let mut stride = Stride::default();
+            std::iter::repeat_with(|| stride.add(args_bytes)).flatten().next()
+        };
+        assert_eq!([limit(0), limit(31 << 10)], [Some(1 << 20), Some(1 << 15)]);
+    }
+}
