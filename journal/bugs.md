@@ -48,6 +48,14 @@ in which each showed.
 | An idle node kept old segments | The rewrite that frees them was left for a next poll that never came | Collection, 1 of 20,000 |
 | A dropped copy stayed for ever once a cluster had fewer machines than copies | It was kept until the shard was at full strength | Collection, 30 of 20,000 |
 
+Two more each showed once in 94,000 seeds. Their causes were read from the traces, but the engine had changed by the time
+of the fixes, and the seeds no longer reached them. So neither fix has been seen to turn a failing run into a passing one.
+
+- **A detached actor ended while it was held.** A shard gave a lender's hold back on the strength of its own borrow, which
+  had not reached the owner yet. It now waits for the owner's answer.
+- **A replaced primary panicked** on the results of a task that only its successor had submitted. Mail now carries its
+  sender's view, and is dropped by a node whose view is older.
+
 Two that it found are still open:
 
 - **An actor that cannot be pickled can keep itself alive.** It keeps its whole log, so an argument that leads back to its

@@ -25,7 +25,9 @@ than a timer's would. A fault that destroys data waits until the cluster is whol
 
 **Cost.** `cargo run --release -p upwell-sim -- --seeds 0..20000 --threads 12` took 34 s, or about 20 ms of CPU a seed.
 
-**Can it fail?** `python3 crates/sim/plant_bugs.py` plants bugs one at a time in a copy of the engine.
+**Can it fail?** `python3 crates/sim/plant_bugs.py` plants bugs one at a time in a copy of the engine. All 18 were
+caught, 13 within 100 seeds and the last at seed 1,382. Saving on one copy was missed until a fault was added that kills a
+shard's backups and then wipes its primary.
 
 **Not simulated.** Drivers are never partitioned from nodes, a disk never fills (it only fails a sync), blobs have no real
 size, and a node pays no CPU. `Costs` is where a cost model goes.

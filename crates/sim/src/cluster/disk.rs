@@ -129,6 +129,10 @@ impl Disk {
         }
     }
 
+    pub fn files(&self, volume: Volume) -> usize {
+        self.drives[volume as usize].lasting.len()
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.drives.iter().flat_map(|drive| drive.lasting.values()).map(Vec::len).sum()
     }

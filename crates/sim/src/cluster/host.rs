@@ -2,7 +2,7 @@
 
 use upwell_node::{Config, Legacy, Limits};
 use upwell_protocol::{
-    CallerId, Charter, Command, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time,
+    CallerId, Charter, Command, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time, Volume,
 };
 
 use super::disk::{Damage, Disk};
@@ -68,7 +68,11 @@ impl Host {
         self.process.as_ref().filter(|_| self.frozen.is_none()).map(Process::status)
     }
 
-    pub fn disk_bytes(&self) -> usize {
+    pub fn log_files(&self) -> usize {
+        self.disk.files(Volume::Log)
+    }
+
+    fn disk_bytes(&self) -> usize {
         self.disk.used_bytes()
     }
 
