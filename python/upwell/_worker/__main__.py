@@ -15,6 +15,7 @@ from typing import NoReturn
 from upwell import _native
 from upwell._worker import classes, randomness
 from upwell._worker.serving import Worker
+from upwell._worker.surroundings import Surroundings
 
 _FORK = ord("F")
 _FORK_RETRY_S = 0.1
@@ -29,13 +30,14 @@ def main() -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps them.
     classes.make_ids_repeatable()
     _preload()
-    template = os.getpid()
+    # Listing the modules writes to the page of each one's name, which a worker would have to copy.
+    template, surroundings = os.getpid(), Surroundings()
     with contextlib.suppress(ConnectionResetError):
         while requests := os.read(control, 4096):
             for _ in range(requests.count(_FORK)):
                 if _fork() == 0:
                     os.close(control)
-                    _become_worker(socket, template)
+                    _become_worker(socket, template, surroundings)
 
 
 def _preload() -> None:
@@ -57,13 +59,13 @@ def _fork() -> int:
             time.sleep(_FORK_RETRY_S)
 
 
-def _become_worker(socket: str, template: int) -> NoReturn:
+def _become_worker(socket: str, template: int, surroundings: Surroundings) -> NoReturn:
     try:
         _native.die_with_parent()
         if os.getppid() == template:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             randomness.seed(os.urandom(16))
-            Worker(socket).serve(None)
+            Worker(socket, surroundings).serve(None)
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)
     finally:

@@ -25,12 +25,12 @@ class Loaded(NamedTuple):
 
 
 class Library:
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, surroundings: Surroundings) -> None:
         self._session = session
         self._by_id: dict[bytes, Loaded] = {}
         # Every process that submits a function puts its own copy.
         self._by_content: dict[bytes, Loaded] = {}
-        self._surroundings = Surroundings()
+        self._surroundings = surroundings
 
     def for_run(self, run: Run) -> Loaded:
         loaded = self._by_id.get(run.code_id)

@@ -18,6 +18,7 @@ from upwell._worker import checkpoints, gpus
 from upwell._worker.actors import HostedActor
 from upwell._worker.library import Library, Loaded
 from upwell._worker.output import Output
+from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
     from upwell._native import Failure, Incoming, Outgoing
@@ -28,10 +29,10 @@ _FAILED = dumps("failed")
 
 
 class Worker:
-    def __init__(self, socket: str) -> None:
+    def __init__(self, socket: str, surroundings: Surroundings) -> None:
         process.is_worker = True
         self._session = Session.worker(socket, self._add_thread)
-        self._library = Library(self._session)
+        self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
 
     def serve(self, idle_limit_s: float | None) -> None:
