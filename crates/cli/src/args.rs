@@ -28,6 +28,8 @@ pub enum Verb {
     Down(Folder),
     /// Have a node hand its work, its data and its roles to the others, and exit. SIGTERM does the same
     Drain(Subject),
+    /// Stop waiting for a node's shard whose copies are all gone. What depends on it fails, and there is no way back
+    DeclareLost(Subject),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
 }

@@ -33,6 +33,10 @@ pub enum Error {
         "node {0} ended before it had handed everything over; its log says why. The cluster treats that as a crash"
     )]
     DrainCutShort(NodeId),
+    #[error("node {0} has no shard that is waiting for its copies; `upwell status` shows those that are")]
+    NotWaiting(NodeId),
+    #[error("the cluster did not agree; it needs a majority of its voters, which `upwell status` lists")]
+    NoAgreement,
     #[error("cannot use {path}: {source}")]
     File { path: PathBuf, source: io::Error },
     #[error(transparent)]

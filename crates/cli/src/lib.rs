@@ -46,6 +46,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Status(args) => status::status(&args),
         Verb::Down(folder) => down(&folder.path()?),
         Verb::Drain(args) => operator::drain(&args),
+        Verb::DeclareLost(args) => operator::declare_lost(&args),
         Verb::Node(args) => node::node(*args, python),
     }
 }

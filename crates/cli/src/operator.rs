@@ -1,9 +1,10 @@
 //! Commands that change a running cluster, from any machine that has its key.
 
-use std::{collections::BTreeSet, net::SocketAddr, thread, time::Duration};
+use std::time::{Duration, Instant};
+use std::{collections::BTreeSet, net::SocketAddr, thread};
 
 use upwell_link::tls::Tls;
-use upwell_protocol::{Command, Duty, View};
+use upwell_protocol::{Command, Duty, Outage, View};
 
 use crate::args::{Subject, Target};
 use crate::cluster::Cluster;
@@ -11,6 +12,7 @@ use crate::error::Error;
 use crate::say;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 /// Beyond the address's own nodes, which may be the very ones that are leaving.
 const SPARE_CONTACTS: usize = 4;
@@ -70,5 +72,27 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
         return Err(Error::DrainCutShort(*node));
     }
     say(format_args!("Node {node} has handed everything over, and has exited."));
+    Ok(())
+}
+
+pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
+    let (mut console, shard, began) = (Console::open(target)?, node.shard(), Instant::now());
+    for round in 0.. {
+        let view = console.view()?;
+        if view.is_lost(shard) {
+            say(Outage::observed(&view, shard));
+            break;
+        } else if view.shards.get(&shard).is_none_or(|config| config.primary.is_some()) {
+            return Err(Error::NotWaiting(*node));
+        } else if began.elapsed() > AGREEMENT_TIMEOUT {
+            return Err(Error::NoAgreement);
+        }
+        if let Some(voter) = view.voters.iter().cycle().nth(round).and_then(|voter| view.living(*voter)) {
+            // If this one does not answer, the next round asks another.
+            let _ =
+                upwell_client::command(voter.peer.address, &console.tls, Command::DeclareLost(shard), ANSWER_TIMEOUT);
+        }
+        thread::sleep(POLL_PERIOD);
+    }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! When a cluster that `up` started can bear the loss of any node.
 
-use upwell_protocol::{NodeId, Peer, Status};
+use upwell_protocol::{Cause, NodeId, Outage, Peer, Status};
 
 const FULL_VOTERS: usize = 5;
 const FULL_SCHEDULERS: usize = 2;
@@ -16,6 +16,8 @@ pub enum Unready {
     ShardAway(NodeId),
     #[error("the shard of node {} has {proven} proven copies of {wanted}", .node.0)]
     FewCopies { node: NodeId, proven: usize, wanted: usize },
+    #[error("{0}")]
+    NeedsOperator(Outage),
     #[error("there is no leader")]
     NoLeader,
     #[error("there are {found} {role} of {wanted}")]
@@ -28,6 +30,12 @@ pub fn check(status: &Status, nodes: &[NodeId]) -> Result<(), Unready> {
     let is_current = |copy: &&Peer| view.living(copy.node).is_some_and(|info| info.peer == **copy);
     for &node in nodes {
         view.living(node).ok_or(Unready::NotJoined(node))?;
+        match Outage::of(view, node.shard()) {
+            // Its node still votes and keeps copies, and can do no more.
+            Some(Outage { cause: Cause::Lost, .. }) => continue,
+            Some(outage @ Outage { cause: Cause::TailUnknown, .. }) => return Err(Unready::NeedsOperator(outage)),
+            _ => {}
+        }
         view.working(node).ok_or(Unready::ShardAway(node))?;
         let proven = 1 + view.shards[&node.shard()].backups.iter().filter(is_current).count();
         let wanted = usize::from(view.charter.copies).min(nodes.len());
@@ -35,7 +43,7 @@ pub fn check(status: &Status, nodes: &[NodeId]) -> Result<(), Unready> {
             return Err(Unready::FewCopies { node, proven, wanted });
         }
     }
-    if !status.ready {
+    if !status.ready && !view.is_lost(status.node.shard()) {
         return Err(Unready::ShardAway(status.node));
     }
     status.leader.ok_or(Unready::NoLeader)?;

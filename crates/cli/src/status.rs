@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 
 use serde::Serialize;
 use upwell_link::{Address, tls::Tls};
-use upwell_protocol::{Counts, Duty, NodeId, Peer, Status, UNIT, View};
+use upwell_protocol::{Counts, Duty, NodeId, Outage, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
@@ -62,6 +62,8 @@ struct ShardRow {
     backups: Vec<String>,
     learners: Vec<String>,
     lost: bool,
+    /// Why it is not saving.
+    outage: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -111,6 +113,7 @@ impl Overview {
             let padded: Vec<_> = cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
             say(padded.join("  ").trim_end());
         }
+        self.shards.iter().flat_map(|shard| &shard.outage).for_each(|outage| say(format_args!("\n{outage}")));
         say(format_args!("\nAddress: {}", self.address));
     }
 }
@@ -200,6 +203,7 @@ impl<'a> Account<'a> {
             backups: config.backups.iter().map(name).collect(),
             learners: config.learners.iter().map(name).collect(),
             lost: config.lost,
+            outage: self.view.and_then(|view| Outage::of(view, *shard)).map(|outage| outage.to_string()),
         });
         rows.collect()
     }
@@ -208,6 +212,7 @@ impl<'a> Account<'a> {
     fn unready_state(&self, node: NodeId) -> &'static str {
         match self.view {
             Some(view) if view.living(node).is_some() && view.duty(node) != Duty::Working => "draining",
+            Some(view) if view.is_lost(node.shard()) => "lost",
             _ => "joining",
         }
     }

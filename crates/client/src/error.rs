@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use upwell_protocol::ObjectId;
+use upwell_protocol::{NodeId, ObjectId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -44,4 +44,8 @@ pub enum Ending {
     ClusterGone(Duration),
     #[error("this driver was away for longer than the cluster keeps a driver's refs")]
     LeaseExpired,
+    #[error(
+        "every copy of node {0}'s shard, which had this driver's refs, is gone for good; call shutdown() and init() to start afresh"
+    )]
+    ShardLost(NodeId),
 }

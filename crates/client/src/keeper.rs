@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 use std::{io, mem, sync::Arc, thread};
 
-use upwell_protocol::CallerId;
+use upwell_protocol::{CallerId, Outage};
 
 use crate::state::{KEEPER_TICK, Role};
 use crate::{Ending, exchange::Exchange, scout::Scout};
@@ -14,6 +14,8 @@ use crate::{Ending, exchange::Exchange, scout::Scout};
 const SUSPICION_DELAY: Duration = Duration::from_millis(500);
 /// The longer a silence lasts, the likelier it is just a long task, so the less often they are asked.
 const PROBE_INTERVAL: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
+/// An ordinary failover is over well before this.
+const WARNING_DELAY: Duration = Duration::from_secs(4);
 const WATCH_TICK: Duration = Duration::from_millis(100);
 
 /// What a driver needs to follow its shard.
@@ -101,15 +103,24 @@ impl Keeper {
     fn reconnect(&mut self) {
         let Roaming { scout, caller, timeout } = self.roaming.as_mut().expect("other sessions end with their node");
         self.silence = None;
-        let lost_at = Instant::now();
+        let (lost_at, mut told) = (Instant::now(), None);
         while self.exchange.state.lock().ending.is_none() {
             match scout.rejoin(*caller) {
                 Some(connection) if connection.welcome.caller == *caller => {
                     return self.exchange.state.lock().reconnect(connection);
                 }
                 Some(_) => self.exchange.state.lock().end(Ending::LeaseExpired),
+                None if scout.view().is_lost(caller.shard) => {
+                    self.exchange.state.lock().end(Ending::ShardLost(caller.shard.home()));
+                }
                 None if scout.answered_at().max(lost_at).elapsed() > *timeout => {
                     self.exchange.state.lock().end(Ending::ClusterGone(*timeout));
+                }
+                None if lost_at.elapsed() > WARNING_DELAY => {
+                    let outage = Outage::observed(scout.view(), caller.shard);
+                    if told.replace(outage.clone()).as_ref() != Some(&outage) {
+                        self.exchange.state.lock().warn(format!("This driver is cut off from its shard. {outage}"));
+                    }
                 }
                 None => {}
             }

@@ -72,6 +72,10 @@ impl Scout {
         Err(Error::NotReady { address: address.to_string() })
     }
 
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
     pub fn answered_at(&self) -> Instant {
         self.answered_at
     }

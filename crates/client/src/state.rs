@@ -339,6 +339,11 @@ impl State {
         self.wake_everyone();
     }
 
+    pub fn warn(&mut self, text: String) {
+        self.notices.push_back(Notice::Warning(text));
+        self.wake_satisfied();
+    }
+
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         self.connection = None;

@@ -223,6 +223,10 @@ impl Blobs {
             let at = now + FIRST_RETRY * (1 << tries.min(MAX_RETRY_DOUBLINGS));
             self.schedule(blob, Pull { at, tries: tries + 1, source: None });
             let Some(config) = view.shards.get(&blob.owner()) else { continue };
+            if config.lost {
+                self.give_up(blob, Failure::Lost, out);
+                continue;
+            }
             let kept = self.entries[&blob].kept;
             let source = match (source, config.primary) {
                 (Some(source), _) => Some(source),

@@ -7,7 +7,7 @@ use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
     BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Map, Message, Peer, PlacementMessage, SessionId,
-    ShardId, Status, Time, View, Volume, earliest,
+    ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -91,6 +91,11 @@ impl Node {
             }
 
             Input::Command(Command::Drain) => _ = self.departure.get_or_insert(Departure::new(now)),
+            Input::Command(Command::DeclareLost(shard)) => {
+                if let Some(config) = self.view.as_ref().and_then(|view| view.shards.get(&shard)) {
+                    self.coordinator.propose(now, ShardChange::Abandon { shard, version: config.version });
+                }
+            }
 
             Input::WorkerStarted(session) if self.is_leaving() => self.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session) => {
@@ -253,7 +258,7 @@ impl Node {
                 let before = self.view.replace(view.clone());
                 self.copies.handle_view(now, &view);
                 let has_moved = |shard| before.as_ref().and_then(|before| before.primary(shard)) != view.primary(shard);
-                self.blobs.hurry(now, |blob| has_moved(blob.owner()));
+                self.blobs.hurry(now, |blob| has_moved(blob.owner()) || view.is_lost(blob.owner()));
                 self.each_shard(now, Shard::handle_view);
                 return true;
             }

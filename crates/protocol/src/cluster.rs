@@ -78,7 +78,8 @@ pub struct ShardConfig {
     /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
     /// new primary may start from whatever it has, or from nothing.
     pub last_proven: Vec<NodeId>,
-    /// All of `last_proven` came back with nothing usable.
+    /// All of `last_proven` came back with nothing usable, or an operator gave up on them. This is final: other shards
+    /// fail what depended on this one, so it never has a primary again.
     pub lost: bool,
     /// Shards with the same number are kept on each other's home nodes, once the cluster is large.
     pub copyset: u32,
@@ -94,8 +95,9 @@ pub enum ShardChange {
     /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. It is `intact` if
     /// the life that was proven ended in good order, and left on disk all that it had in memory.
     Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, intact: bool },
-    /// From an operator: go on from the furthest offer so far, although saved records may be missing from it.
-    Salvage { shard: ShardId, version: u64 },
+    /// From an operator: the shard, which has no primary, is lost. Going on from a shorter log is no alternative,
+    /// since other shards have counted its letters.
+    Abandon { shard: ShardId, version: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +128,10 @@ impl View {
     pub fn working(&self, node: NodeId) -> Option<&NodeInfo> {
         let member = self.members.get(&node).filter(|member| member.alive && member.duty == Duty::Working)?;
         Some(&member.info).filter(|info| self.primary(node.shard()) == Some(info.peer))
+    }
+
+    pub fn is_lost(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|config| config.lost)
     }
 
     pub fn duty(&self, node: NodeId) -> Duty {
@@ -161,6 +167,8 @@ impl View {
 pub enum Command {
     /// Hand everything over to other nodes, and exit.
     Drain,
+    /// Stop waiting for the copies of a shard that has no primary.
+    DeclareLost(ShardId),
 }
 
 /// One node's account of the cluster.

@@ -10,7 +10,7 @@ use crate::simulation::Simulation;
 use crate::workload::{Function, Instruction::*};
 
 /// Far more than any workload needs.
-const WORK_LIMIT: Duration = Duration::from_secs(300);
+pub const WORK_LIMIT: Duration = Duration::from_secs(300);
 /// An ID is not read unless this much of its retention is certainly left.
 const RETENTION_MARGIN: Duration = Duration::from_secs(15);
 /// A silent driver's lease lasts one retention period, and what it held lasts another. The third is slack.
@@ -95,7 +95,7 @@ pub fn read(objects: &[ObjectId]) -> Function {
     Function::of(objects.iter().copied().map(Recall).chain([Get((0..objects.len()).collect())]))
 }
 
-fn kill(actors: BTreeSet<ActorId>, names: Vec<String>) -> Function {
+pub fn kill(actors: BTreeSet<ActorId>, names: Vec<String>) -> Function {
     let mut body = Vec::new();
     let mut slots = 0;
     let by_id = actors.into_iter().map(|actor| (Recall(actor), false));

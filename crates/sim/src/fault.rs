@@ -42,6 +42,8 @@ pub enum Fault {
         noticed: bool,
     },
     Join(HostId),
+    /// An operator asks every node to give up on the shard of this one.
+    DeclareLost(HostId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,6 +8,7 @@ pub mod workload;
 
 mod agenda;
 mod audit;
+mod catastrophe;
 mod client;
 mod cluster;
 mod context;
@@ -21,6 +22,7 @@ mod simulation;
 mod trace;
 
 pub use audit::{audit, finish_work};
+pub use catastrophe::run_catastrophe;
 pub use cluster::{Cut, Damage, Noise};
 pub use context::{Activity, DriverId, HostId};
 pub use fault::{Death, Fault};

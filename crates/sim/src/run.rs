@@ -33,7 +33,7 @@ pub fn run_seed(seed: u64, detail: Detail) -> Report {
     Report { seed, verdict, simulation }
 }
 
-fn catching_panics(run: impl FnOnce() -> Result<(), Violation>) -> Result<(), Violation> {
+pub(crate) fn catching_panics(run: impl FnOnce() -> Result<(), Violation>) -> Result<(), Violation> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Promise::NoPanic.broken(message.unwrap_or("no message").to_owned())

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt::Write, rc::Rc, sync::Arc};
 
-use upwell_protocol::{Duration, Peer, ShardConfig, Status, Time, View};
+use upwell_protocol::{Command, Duration, Peer, ShardConfig, ShardId, Status, Time, View};
 
 use crate::client::Driver;
 use crate::cluster::Host;
@@ -78,6 +78,19 @@ impl Simulation {
 
     pub fn statuses(&self) -> impl Iterator<Item = Status> {
         self.members().filter_map(Host::status)
+    }
+
+    /// The newest that any node has.
+    pub fn view(&self) -> Option<View> {
+        self.statuses().filter_map(|status| status.view).max_by_key(|view| view.version)
+    }
+
+    /// Ends the drivers whose shards are lost, as their clients would, and has the oracle allow for the loss.
+    pub(crate) fn accept_loss(&mut self, lost: &[ShardId]) {
+        self.cx.oracle.accept_loss(lost);
+        let orphans =
+            self.drivers.iter_mut().filter(|driver| driver.shard().is_some_and(|shard| lost.contains(&shard)));
+        orphans.for_each(|driver| driver.leave(false, &mut self.cx));
     }
 
     pub fn living_drivers(&self) -> Vec<DriverId> {
@@ -194,6 +207,10 @@ impl Simulation {
             Fault::ResetConnections(host) => self.hosts[host].reset_connections(cx),
             Fault::BreakSession(driver) => self.drivers[driver].drop_session(cx),
             Fault::KillDriver { driver, noticed } => self.drivers[driver].leave(noticed, cx),
+            Fault::DeclareLost(home) => {
+                let command = Command::DeclareLost(ShardId(home as u32));
+                self.hosts.iter_mut().for_each(|host| host.command(command, cx));
+            }
             Fault::Join(host) => {
                 self.hosts[host].absent = false;
                 self.hosts[host].boot(cx);
@@ -247,7 +264,7 @@ impl Simulation {
             outstanding.map(|spec| format!("unfinished: {:?} {:?} needs {:?}", spec.id, spec.kind, spec.needs)),
         );
         lines.extend(self.members().flat_map(Host::describe));
-        let view = self.statuses().filter_map(|status| status.view).max_by_key(|view| view.version);
+        let view = self.view();
         for (shard, config) in view.iter().flat_map(|view| &view.shards) {
             let nodes = |peers: &[Peer]| peers.iter().map(|peer| peer.node.0).collect::<Vec<_>>();
             let (primary, backups, learners) = (config.primary.as_slice(), &config.backups, &config.learners);

@@ -2,7 +2,8 @@
 
 use std::thread;
 
-use upwell_sim::{Detail, run_seed, run_seeds};
+use upwell_protocol::Failure;
+use upwell_sim::{Detail, Report, run_catastrophe, run_seed, run_seeds};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -22,4 +23,15 @@ fn a_seed_replays_exactly_whether_or_not_it_is_watched() {
         assert_eq!(hash(seed, Detail::Nothing), elsewhere, "seed {seed}");
     }
     assert_ne!(hash(0, Detail::Nothing), hash(1, Detail::Nothing));
+}
+
+#[test]
+fn once_a_shard_is_lost_nothing_hangs_and_nothing_is_wrong() {
+    let mut runs_with_losses = 0;
+    for seed in 0..300 {
+        let Report { verdict, simulation, .. } = run_catastrophe(seed, Detail::Faults);
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
+        runs_with_losses += usize::from(simulation.oracle().failures_shown().contains(&Failure::Lost));
+    }
+    assert!(runs_with_losses > 100, "only {runs_with_losses} runs depended on the lost shard");
 }

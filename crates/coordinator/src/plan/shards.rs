@@ -17,7 +17,7 @@ fn subject(change: &ShardChange) -> (ShardId, u64) {
     let (ShardChange::Prove { shard, version, .. }
     | ShardChange::Evict { shard, version, .. }
     | ShardChange::Offer { shard, version, .. }
-    | ShardChange::Salvage { shard, version }) = *change;
+    | ShardChange::Abandon { shard, version }) = *change;
     (shard, version)
 }
 
@@ -76,6 +76,9 @@ struct Reviser<'a> {
 impl Reviser<'_> {
     fn revise(&mut self, shard: ShardId, old: &ShardConfig, requests: &[&ShardChange]) -> ShardConfig {
         let mut config = old.clone();
+        if config.lost {
+            return config;
+        }
         for request in requests {
             if let ShardChange::Prove { learner, .. } = request {
                 config.backups.extend(config.learners.extract_if(.., |other| other == learner));
@@ -97,14 +100,16 @@ impl Reviser<'_> {
             }
         }
         if config.primary.is_none() {
-            let salvage = requests.iter().any(|request| matches!(request, ShardChange::Salvage { .. }));
-            self.find_primary(shard, &mut config, salvage);
+            self.find_primary(shard, &mut config);
+        }
+        if old.primary.is_none() && config.primary.is_none() {
+            config.lost |= requests.iter().any(|request| matches!(request, ShardChange::Abandon { .. }));
         }
         match config.primary {
             Some(primary) => self.arrange_copies(shard, &mut config, primary),
             None => config.learners.clear(),
         }
-        if !config.backups.is_empty() {
+        if !config.backups.is_empty() || config.lost {
             config.last_proven.clear();
         } else if let Some(primary) = config.primary.filter(|_| self.placement.copies == 1) {
             config.last_proven = vec![primary.node];
@@ -123,7 +128,7 @@ impl Reviser<'_> {
         }
     }
 
-    fn find_primary(&mut self, shard: ShardId, config: &mut ShardConfig, salvage: bool) {
+    fn find_primary(&mut self, shard: ShardId, config: &mut ShardConfig) {
         let load = |peer: &Peer| (peer.node != shard.home(), self.primaries.get(&peer.node).copied());
         config.primary = if let Some(backup) = config.backups.iter().copied().min_by_key(load) {
             config.backups.retain(|other| *other != backup);
@@ -133,15 +138,14 @@ impl Reviser<'_> {
             let home = self.view.living(shard.home());
             home.or_else(|| self.placement.candidates(shard, config).next()).map(|info| info.peer)
         } else {
-            self.furthest_offer(shard, config, salvage)
+            self.furthest_offer(shard, config)
         };
         if let Some(primary) = config.primary {
-            config.lost = false;
             *self.primaries.entry(primary.node).or_default() += 1;
         }
     }
 
-    fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig, salvage: bool) -> Option<Peer> {
+    fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig) -> Option<Peer> {
         let all_offered = self.offers.of(shard).count() == config.last_proven.len();
         let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
         let furthest = usable.max_by_key(|offer| (offer.reach, offer.from.node == shard.home()));
@@ -152,7 +156,7 @@ impl Reviser<'_> {
         // write that down.
         let has_tail = self.view.charter.durability != Durability::Memory || self.offers.of(shard).any(|o| o.intact);
         let is_complete = all_offered && has_tail;
-        furthest.filter(|_| is_complete || salvage).map(|offer| offer.from)
+        furthest.filter(|_| is_complete).map(|offer| offer.from)
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {

@@ -26,7 +26,7 @@ fn check(view: &View) {
         let copies = [proven(config), config.learners.clone()].concat();
         assert!(copies.iter().all(|copy| view.living(copy.node).is_some_and(|info| info.peer == *copy)));
         assert_eq!(copies.iter().collect::<Set<_>>().len(), copies.len());
-        assert!(config.primary.is_some() || (copies.is_empty() && !config.last_proven.is_empty()));
+        assert!(config.primary.is_some() || (copies.is_empty() && config.lost == config.last_proven.is_empty()));
     }
     assert!(view.voters.iter().chain(&view.schedulers).all(|node| view.living(*node).is_some()));
 }
@@ -39,6 +39,7 @@ fn check_succession(earlier: &View, later: &View) {
         let after = &later.shards[shard];
         assert!(after.version > before.version || after == before);
         assert!(after.epoch >= before.epoch);
+        assert!(!before.lost || after == before, "a loss is final");
         assert!(after.epoch > before.epoch || after.primary == before.primary || after.primary.is_none());
     }
 }

@@ -61,7 +61,7 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
 }
 
 #[test]
-fn a_shard_is_lost_only_while_every_disk_is_empty() {
+fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
     let mut cluster = cluster_with(CHARTER);
     kill_and_bury(&mut cluster, &[5, 6, 7]);
     for index in 5..8 {
@@ -69,9 +69,9 @@ fn a_shard_is_lost_only_while_every_disk_is_empty() {
         cluster.restart(index);
     }
     cluster.run_until(|cluster| cluster.shard(5).lost);
-    let holder = cluster.shard(5).last_proven[0].0 as usize;
-    cluster.nodes[holder].reach = Some((Epoch(1), Lsn(1)));
-    cluster.run_until(|cluster| !cluster.shard(5).lost && cluster.shard(5).primary.is_some());
+    (5..8).for_each(|index| cluster.nodes[index].reach = Some((Epoch(1), Lsn(1))));
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.shard(5).primary, None);
 }
 
 #[test]
@@ -80,8 +80,16 @@ fn a_shard_that_was_saved_only_in_memory_waits_for_an_operator() {
     (5..8).for_each(|index| cluster.restart(index));
     cluster.run_for(ms(5000));
     assert_eq!(cluster.shard(5).primary, None);
-    cluster.propose(1, ShardChange::Salvage { shard: ShardId(5), version: cluster.shard(5).version });
-    cluster.run_until(|cluster| cluster.shard(5).primary.is_some());
+    cluster.propose(1, ShardChange::Abandon { shard: ShardId(5), version: cluster.shard(5).version });
+    cluster.run_until(|cluster| cluster.shard(5).lost);
+}
+
+#[test]
+fn a_shard_that_has_a_primary_cannot_be_declared_lost() {
+    let mut cluster = cluster_with(CHARTER);
+    cluster.propose(1, ShardChange::Abandon { shard: ShardId(5), version: cluster.shard(5).version });
+    cluster.run_for(ms(1000));
+    assert!(!cluster.shard(5).lost);
 }
 
 #[test]

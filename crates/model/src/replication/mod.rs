@@ -3,7 +3,7 @@
 //! This is a model of the design, kept in step with the code by hand. It leaves out:
 //!
 //! - Raft. The coordinator is one state machine that never forgets, though it may be slow, and wrong about deaths.
-//! - Snapshots, blobs, batching, timers, the layout of the disk, `memory` durability and salvage.
+//! - Snapshots, blobs, batching, timers, the layout of the disk, `memory` durability and lost shards.
 //! - Messages between copies. An entry or a receipt passes in one step, if both ends would take it then. A lost or late
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
 //! - A follower's sync as a step of its own. It syncs when it sends a receipt.

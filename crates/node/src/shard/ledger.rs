@@ -104,6 +104,11 @@ impl Ledger {
         self.saved >= Some(lsn.max(self.inherited))
     }
 
+    /// How far somebody is waiting for the log to be saved, unless it is.
+    pub fn awaited(&self) -> Option<Lsn> {
+        Some(self.awaited).filter(|lsn| !self.is_saved(*lsn))
+    }
+
     /// The only way in which the tables change.
     pub fn commit(&mut self, cx: &mut Context, record: Record) {
         self.appended = cx.copies.append(self.shard, &record);

@@ -64,7 +64,7 @@ impl Mailer {
     pub fn handle_mail(&mut self, cx: &mut Context, ledger: &mut Ledger, mail: Mail) {
         let Mail { from, view, acknowledged, first, letters, .. } = mail;
         // A later view may have replaced this primary, and then these would answer letters that it never wrote.
-        if view > cx.view.version {
+        if view > cx.view.version || ledger.tables().post().is_closed(from) {
             return;
         }
         let channel = ledger.tables().post().channel(from);
@@ -88,7 +88,8 @@ impl Mailer {
     pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger) {
         self.busy.retain(|other| {
             let route = self.routes.get_mut(other).expect("a busy route exists");
-            let channel = ledger.tables().post().channel(*other).expect("a route has a channel");
+            // The channel to a lost shard is gone.
+            let Some(channel) = ledger.tables().post().channel(*other) else { return false };
             route.poll(cx, ledger.shard, *other, channel);
             route.retry_at.is_some() || route.acknowledge_at.is_some()
         });

@@ -10,6 +10,7 @@ mod drain;
 mod executor;
 mod keeper;
 mod ledger;
+mod lookout;
 mod mailer;
 mod placer;
 mod reads;
@@ -29,6 +30,7 @@ use self::drain::Drain;
 use self::executor::Executor;
 use self::keeper::Keeper;
 use self::ledger::{Deferred, Ledger, Waiter};
+use self::lookout::Lookout;
 use self::mailer::Mailer;
 use self::placer::Placer;
 use self::reads::Reads;
@@ -45,6 +47,7 @@ pub(crate) struct Shard {
     callers: Callers,
     executor: Executor,
     keeper: Keeper,
+    lookout: Lookout,
     mailer: Mailer,
     placer: Placer,
     reads: Reads,
@@ -123,6 +126,7 @@ impl Shard {
             callers,
             executor: Executor::new(resources.unwrap_or_default()),
             keeper: Keeper::new(first),
+            lookout: Lookout::default(),
             mailer,
             placer: Placer::default(),
             reads: Reads::default(),
@@ -175,6 +179,7 @@ impl Shard {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.collect(cx);
+        self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads);
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
         self.follow_up(cx);
         loop {
@@ -192,6 +197,7 @@ impl Shard {
         self.surveys.poll(cx, at_home.then(|| &self.executor.local.load().free));
         self.mailer.poll(cx, &self.ledger);
         self.ledger.poll(cx);
+        self.lookout.arm(cx.now, &self.ledger);
 
         let tables = self.ledger.tables();
         if tables.objects().owes() {
@@ -228,6 +234,7 @@ impl Shard {
             self.ledger.deadline(),
             self.callers.deadline(),
             self.executor.deadline(),
+            self.lookout.deadline(),
             self.mailer.deadline(),
             self.placer.deadline(&self.executor),
             self.reads.deadline(),

@@ -1,7 +1,7 @@
 //! A driver: a script that follows its shard from node to node. No partition comes between it and any of them.
 
-use upwell_protocol::session::Reply;
-use upwell_protocol::{Duration, SessionId};
+use upwell_protocol::session::{Notice, Reply};
+use upwell_protocol::{Duration, SessionId, ShardId};
 
 use super::caller::Caller;
 use super::memory::Memory;
@@ -41,6 +41,10 @@ impl Driver {
         cx.tell(Detail::Faults, format_args!("d{id} starts {script:?} at n{first}"));
         cx.after(Duration::ZERO, Event::Driver(id, DriverEvent::Redial));
         Driver { id, script, nodes, hint: Some(first), greeting: None, running: None, is_gone: false }
+    }
+
+    pub fn shard(&self) -> Option<ShardId> {
+        self.running.as_ref().map(|(caller, _)| caller.id.shard)
     }
 
     pub fn describe(&self) -> String {
@@ -107,6 +111,9 @@ impl Driver {
         let Some((caller, thread)) = &mut self.running else { return };
         if let Reply::Saved(number) = delivery.reply {
             caller.saved(number, cx);
+        }
+        if let Reply::Notice(Notice::Warning(text)) = &delivery.reply {
+            cx.tell(Detail::Faults, format_args!("d{} is warned: {text}", self.id));
         }
         if thread.hear(delivery, caller, cx) {
             self.advance(cx);

@@ -26,6 +26,7 @@ pub struct Actors {
     saved: Set<TaskId>,
     /// Someone has tried to end these.
     doomed: Set<ActorId>,
+    all_doomed: bool,
     claims: BTreeMap<ActorId, String>,
     winners: Map<String, Vec<ActorId>>,
     /// The actors that were known to have won the name when each lookup was made.
@@ -91,8 +92,17 @@ impl Actors {
         self.doomed.insert(actor);
     }
 
+    /// Nothing outside the engine can tell which actors have been through a shard that is lost.
+    pub fn doom_all(&mut self) {
+        self.all_doomed = true;
+    }
+
+    fn may_be_dead(&self, actor: ActorId) -> bool {
+        self.all_doomed || self.doomed.contains(&actor)
+    }
+
     pub fn is_doomed(&self, actor: ActorId) -> bool {
-        self.doomed.contains(&actor) || self.claims.get(&actor).is_some_and(|name| self.has_lost(actor, name))
+        self.may_be_dead(actor) || self.claims.get(&actor).is_some_and(|name| self.has_lost(actor, name))
     }
 
     /// Whether an actor may have failed to get its name.
@@ -110,7 +120,7 @@ impl Actors {
         if !winners.contains(&actor) {
             winners.push(actor);
         }
-        match winners.iter().filter(|winner| !self.doomed.contains(winner)).count() {
+        match winners.iter().filter(|winner| !self.all_doomed && !self.doomed.contains(winner)).count() {
             0 | 1 => Ok(()),
             _ => Promise::Names.broken(format!("{winners:?} all have the name {name:?}")),
         }
@@ -124,7 +134,7 @@ impl Actors {
     }
 
     pub fn may_find_nothing(&self, lookup: TaskId) -> bool {
-        self.lookups.get(&lookup).into_iter().flatten().all(|winner| self.doomed.contains(winner))
+        self.lookups.get(&lookup).into_iter().flatten().all(|winner| self.may_be_dead(*winner))
     }
 
     pub fn names(&self) -> Vec<String> {

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use upwell_protocol::session::Run;
-use upwell_protocol::{ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, Spec, TaskId, Time};
+use upwell_protocol::{
+    ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, ShardId, Spec, TaskId, Time,
+};
 
 pub use actors::Applied;
 pub use ledger::{Origin, Product, Reading};
@@ -35,6 +37,8 @@ pub struct Oracle {
     may_expire: Set<ObjectId>,
     /// A function has been caught making a false claim to be deterministic.
     has_liar: bool,
+    /// Shards whose copies are all gone. Anything may depend on one, so from then on anything may fail as lost.
+    lost: Vec<ShardId>,
     /// The host of each start of each function.
     starts: Map<usize, Vec<HostId>>,
     failures_shown: Vec<Failure>,
@@ -54,6 +58,7 @@ impl Oracle {
             written_down,
             may_expire,
             has_liar,
+            lost: Vec::new(),
             starts,
             failures_shown,
             violation,
@@ -87,6 +92,11 @@ impl Oracle {
 
     fn judge(&mut self, verdict: Result<(), Violation>) {
         self.violation = self.violation.take().or(verdict.err());
+    }
+
+    pub(crate) fn accept_loss(&mut self, lost: &[ShardId]) {
+        self.lost.extend(lost);
+        self.actors.doom_all();
     }
 
     pub(crate) fn admitted(&mut self, caller: CallerId) {
@@ -182,7 +192,9 @@ impl Oracle {
     fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
         match (failure, self.ledger.kind(object.task)) {
             (Failure::Expired, _) => self.may_expire.contains(&object),
-            (Failure::Diverged { .. }, _) => self.has_liar,
+            (Failure::Lost, _) => !self.lost.is_empty(),
+            // Declared code that reads a loss in place of a value goes on differently.
+            (Failure::Diverged { .. }, _) => self.has_liar || !self.lost.is_empty(),
             (Failure::WorkerCrashed { .. }, _) => self.crashes(object.task),
             (Failure::Unschedulable { .. }, Some(kind)) => has_hard_affinity(kind),
             (Failure::ActorDied { .. }, Some(Kind::Call(actor))) => self.actors.is_doomed(*actor),
@@ -202,8 +214,8 @@ impl Oracle {
         while let Some(reading) = readings.pop() {
             let Reading { object, outcome } = &reading;
             self.failures_shown.extend(outcome.clone().err());
-            // Neither stands in for a value, and both were judged when they were glimpsed.
-            if matches!(outcome, Err(Failure::Expired | Failure::Diverged { .. })) {
+            // None of these stands in for a value, and each was judged when it was glimpsed.
+            if matches!(outcome, Err(Failure::Expired | Failure::Diverged { .. } | Failure::Lost)) {
                 continue;
             }
             if let Some(before) = self.shown.get(object) {

@@ -122,7 +122,7 @@ impl Copies {
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
             let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
-            if !listed && at_full_strength {
+            if !listed && (at_full_strength || config.lost) {
                 copy.release_blobs(&mut self.outbox);
                 self.copies.remove(&shard);
                 self.proven.remove(&shard);

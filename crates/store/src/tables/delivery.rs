@@ -5,6 +5,7 @@ use upwell_protocol::{ActorId, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Va
 
 use super::job::Call;
 use super::lanes::completion;
+use super::loss::{self, Leg};
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
 use super::{Effect, Tables};
@@ -21,6 +22,9 @@ impl Delivery<'_> {
     pub fn send(&mut self, to: ShardId, letter: Letter) {
         if to == self.tables.shard {
             return self.open(to, letter);
+        }
+        if self.tables.post.is_closed(to) {
+            return loss::bounce(self, letter);
         }
         let mut needs = letter.needs();
         needs.sort_unstable();
@@ -64,19 +68,25 @@ impl Delivery<'_> {
         let tables = &mut *self.tables;
         match letter {
             Letter::Job(job) => {
-                let (id, is_actor) = (job.spec().id, job.actor.is_some());
+                let (id, is_actor, hops) = (job.spec().id, job.actor.is_some(), job.hops);
                 tables.objects.hold_all(job.holds());
                 assert!(tables.jobs.insert(id, *job).is_none(), "a job is in one place at a time");
                 self.effects.push(Effect::Ready(id));
                 if is_actor {
                     tables.forwards.remove(&id.actor());
                     self.send(id.owner(), Letter::Hosting(id.actor()));
+                    loss::bury_if_cut_off(self, id);
+                } else if id.owner() == tables.shard {
+                    loss::follow(self, id, Leg { from: id.owner(), to: id.owner(), hops });
                 }
             }
             Letter::Results { task, values } => {
                 let marked = values.into_iter().map(|value| (self.marks(from, &value), value)).collect::<Vec<_>>();
                 self.seal_results(task, marked, from);
             }
+            Letter::Moved { task, to, hops } => loss::follow(self, task, Leg { from, to, hops }),
+            Letter::GiveUp(task) => loss::give_up(self, task),
+            Letter::ActorLost(actor) => loss::mourn(self, actor),
             Letter::ToActor { actor, errand } => self.run_errand(actor, errand),
             Letter::Hosting(actor) => tables.objects.set_host(actor, from),
             Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
@@ -121,6 +131,9 @@ impl Delivery<'_> {
 
     /// Ends a submission of this shard's, giving up the holds that it had on its results and on its actor.
     pub fn seal_results(&mut self, task: TaskId, results: impl IntoIterator<Item = (Marks, Value)>, from: ShardId) {
+        if !loss::accept_results(self.tables, task) {
+            return;
+        }
         self.tables.unfinished = self.tables.unfinished.saturating_sub(1);
         let objects = &mut self.tables.objects;
         for (index, (marks, value)) in (0..).zip(results) {
@@ -158,7 +171,7 @@ impl Delivery<'_> {
                 return self.send(next, Letter::ToActor { actor, errand });
             }
             let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
-            return self.turn_away(errand, &death);
+            return self.turn_away(actor, errand, &death);
         };
         let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
         match (errand, state.death.clone()) {
@@ -168,7 +181,12 @@ impl Delivery<'_> {
                 self.tables.jobs.remove(&actor.task);
                 trail.into_iter().for_each(|shard| self.send(shard, Letter::Forget(actor)));
             }
-            (errand, Some(death)) => self.turn_away(errand, &death),
+            (Errand::Probe { asker, lost }, _) => {
+                if state.route().any(|shard| shard == lost) {
+                    self.send(asker, Letter::ActorLost(actor));
+                }
+            }
+            (errand, Some(death)) => self.turn_away(actor, errand, &death),
             (Errand::Call(call), None) => {
                 self.tables.objects.hold_all(call.spec.holds());
                 job.accept(call, self.lsn);
@@ -185,10 +203,12 @@ impl Delivery<'_> {
         }
     }
 
-    fn turn_away(&mut self, errand: Errand, death: &Failure) {
+    fn turn_away(&mut self, actor: ActorId, errand: Errand, death: &Failure) {
         match errand {
             Errand::Call(call) => self.fail(&call.spec, death),
             Errand::Kill { task, .. } => self.answer(task, Value::done()),
+            // The actor has ended, and the letter that freed its name may have been lost.
+            Errand::Probe { asker, .. } => self.send(asker, Letter::ActorLost(actor)),
             Errand::End => {}
         }
     }

@@ -23,6 +23,8 @@ pub struct Job {
     /// How many jobs lie between this one and a driver.
     pub depth: u16,
     pub moves: u8,
+    /// Like `moves`, but never reset, so that an owner can tell which news of the job is the latest.
+    pub(super) hops: u32,
     pub last_move: Option<MoveReason>,
     /// Worker crashes since the job last made progress.
     pub(super) crashes: u32,
@@ -100,7 +102,7 @@ impl Job {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
         let barriers = BTreeMap::new();
-        Job { steps, cut: 0, actor, barriers, depth, moves: 0, last_move: None, crashes: 0, is_suspect: false }
+        Job { steps, cut: 0, actor, barriers, depth, moves: 0, hops: 0, last_move: None, crashes: 0, is_suspect: false }
     }
 
     pub fn spec(&self) -> &Spec {
@@ -194,6 +196,7 @@ impl Job {
     }
 
     pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {
+        self.hops += 1;
         (self.moves, self.last_move) = match reason {
             MoveReason::Rescue => (0, None),
             _ => (self.moves.saturating_add(1), Some(reason)),
@@ -233,6 +236,11 @@ impl Actor {
 
     pub fn died(&self, reason: impl Into<String>) -> Failure {
         Failure::ActorDied { class: self.spec.label.clone(), reason: reason.into() }
+    }
+
+    /// The shards that letters to this actor may pass through.
+    pub(super) fn route(&self) -> impl Iterator<Item = ShardId> {
+        self.trail.iter().copied().chain([self.spec.id.owner()])
     }
 
     fn holds(&self) -> impl Iterator<Item = ObjectId> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Map, ObjectId, Spec, TaskId};
+use upwell_protocol::{ActorId, Map, ObjectId, Set, Spec, TaskId};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Lanes {
@@ -71,6 +71,13 @@ impl Lanes {
             self.lanes.remove(&caller);
         }
         Some(actor)
+    }
+
+    /// The unfinished calls that have left their lanes, each with its actor, in no particular order.
+    pub fn sent(&self) -> impl Iterator<Item = (TaskId, ActorId)> {
+        let unsent = self.lanes.values().flat_map(BTreeMap::values).flat_map(|lane| &lane.unsent);
+        let unsent: Set<_> = unsent.map(|call| call.spec.id).collect();
+        self.lane_of.iter().filter(move |(call, _)| !unsent.contains(call)).map(|(call, (_, actor))| (*call, *actor))
     }
 
     /// The last call that `caller` made to each actor, where that call is unfinished.

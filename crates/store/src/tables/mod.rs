@@ -8,6 +8,7 @@ mod delivery;
 mod job;
 mod lanes;
 mod leases;
+mod loss;
 mod objects;
 mod post;
 mod record;
@@ -43,6 +44,7 @@ pub struct Tables {
     /// Only in the registry.
     names: BTreeMap<String, (ActorId, Bytes)>,
     post: Post,
+    expectations: loss::Expectations,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -74,6 +76,7 @@ impl Tables {
             leases: Leases::default(),
             names: BTreeMap::new(),
             post: Post::default(),
+            expectations: loss::Expectations::default(),
         }
     }
 

@@ -313,6 +313,26 @@ impl Objects {
         true
     }
 
+    /// In the order of their IDs.
+    pub(super) fn lent_by(&self, lender: ShardId) -> Vec<ObjectId> {
+        let mut lent: Vec<_> = self.entries.keys().copied().filter(|id| self.source(*id) == Some(lender)).collect();
+        lent.sort_unstable();
+        lent
+    }
+
+    /// Holds the object at its owner from now on, without releasing it at its lender.
+    pub(super) fn borrow_anew(&mut self, id: ObjectId) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.lender = Some(id.owner()).filter(|owner| *owner != self.shard);
+        if entry.lender.is_some() {
+            self.borrows.entry(id).or_default().unanswered += 1;
+        }
+        self.chores.push_back(Chore::Borrow(id));
+        if let (State::Pending { asked: true, .. }, Some(lender)) = (&entry.state, entry.lender) {
+            self.chores.push_back(Chore::Want(id, lender));
+        }
+    }
+
     pub(super) fn set_host(&mut self, actor: ActorId, shard: ShardId) {
         if let Some(State::Actor { host, .. }) = self.state_mut(actor) {
             *host = shard;

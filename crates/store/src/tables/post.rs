@@ -1,6 +1,6 @@
 //! The durable ends of the channels between one shard and the others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,8 @@ use upwell_protocol::ShardId;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Post {
     channels: BTreeMap<ShardId, Channel>,
+    /// The shards that this one has recorded as lost.
+    closed: BTreeSet<ShardId>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -34,6 +36,16 @@ impl Post {
 
     pub fn channels(&self) -> impl Iterator<Item = (ShardId, &Channel)> {
         self.channels.iter().map(|(other, channel)| (*other, channel))
+    }
+
+    pub fn is_closed(&self, other: ShardId) -> bool {
+        self.closed.contains(&other)
+    }
+
+    /// Returns the letters that the other shard never acknowledged.
+    pub(super) fn close(&mut self, other: ShardId) -> VecDeque<Bytes> {
+        self.closed.insert(other);
+        self.channels.remove(&other).map(|channel| channel.outbox).unwrap_or_default()
     }
 
     /// Returns how many letters have now been written to `to`.

@@ -91,6 +91,8 @@ pub enum Record {
         by: ShardId,
         count: u64,
     },
+    /// That shard is gone for good. Nothing more comes from it, and all that depends on it fails.
+    Lost(ShardId),
     /// Gives other shards back the holds that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.
@@ -145,6 +147,16 @@ pub(super) enum Letter {
         task: TaskId,
         values: Vec<Value>,
     },
+    /// To a task's owner, from a shard that passes it on. `hops` counts the task's moves, this one included.
+    Moved {
+        task: TaskId,
+        to: ShardId,
+        hops: u32,
+    },
+    /// To a submission's owner: it went towards a lost shard, so its results may never come.
+    GiveUp(TaskId),
+    /// Answers an [`Errand::Probe`].
+    ActorLost(ActorId),
     /// Passed along the actor's trail until it finds the actor.
     ToActor {
         actor: ActorId,
@@ -189,6 +201,11 @@ pub(super) enum Errand {
     },
     /// The last handle is gone.
     End,
+    /// Answered only if the actor is, or has ever been, in the lost shard.
+    Probe {
+        asker: ShardId,
+        lost: ShardId,
+    },
 }
 
 impl Letter {

@@ -9,6 +9,7 @@ use super::Tables;
 use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, Step, StepId};
 use super::lanes::{Unsent, completion};
+use super::loss::{self, Leg};
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Letter, MoveReason, Record};
 
@@ -54,6 +55,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
 
         Record::Letter { from, envelope } => d.receive(from, &envelope),
         Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
+        Record::Lost(shard) => loss::record(d, shard),
         Record::Settle => tables.objects.settle(),
         Record::Age => tables.leases.age(&mut tables.objects),
     }
@@ -113,7 +115,7 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         Kind::Task(_) => add_job(d, spec, depth, rests_on),
         Kind::Actor(_, options) => {
             if let Some(name) = options.name.clone() {
-                d.send(d.tables.registry, Letter::Claim { actor: id.actor(), name });
+                ask_registry(d, id, Letter::Claim { actor: id.actor(), name });
             }
             add_job(d, spec, depth, rests_on);
             d.tables.objects.release_all([id.actor()]);
@@ -129,9 +131,18 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
                 d.proceed(id);
             }
         }
-        &Kind::Kill { actor, restart } => d.send_to_actor(actor, Errand::Kill { task: id, restart }),
-        Kind::Lookup(key) => d.send(d.tables.registry, Letter::Lookup { task: id, key: key.clone() }),
+        &Kind::Kill { actor, restart } => {
+            tables.expectations.expect_kill(id, actor);
+            d.send_to_actor(actor, Errand::Kill { task: id, restart });
+        }
+        Kind::Lookup(key) => ask_registry(d, id, Letter::Lookup { task: id, key: key.clone() }),
     }
+}
+
+fn ask_registry(d: &mut Delivery, id: TaskId, question: Letter) {
+    let Tables { shard, registry, expectations, .. } = &mut *d.tables;
+    expectations.expect(id, Leg { from: *shard, to: *registry, hops: 0 });
+    d.send(d.tables.registry, question);
 }
 
 fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, rests_on: Lsn) {
@@ -260,6 +271,10 @@ fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
     if job.actor.is_some() {
         tables.forwards.insert(id.actor(), to);
         tables.objects.set_host(id.actor(), to);
+    } else if id.owner() == tables.shard {
+        tables.expectations.expect(id, Leg { from: tables.shard, to, hops: job.hops });
+    } else {
+        d.send(id.owner(), Letter::Moved { task: id, to, hops: job.hops });
     }
     d.send(to, Letter::Job(Box::new(job)));
     d.tables.objects.release_all(holds);

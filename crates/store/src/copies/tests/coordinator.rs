@@ -116,7 +116,7 @@ impl Coordinator {
                 config.learners.retain(|&peer| peer != copy);
                 config.backups.retain(|&peer| peer != copy);
             }
-            ShardChange::Salvage { .. } => {}
+            ShardChange::Abandon { .. } => {}
             ShardChange::Offer { from, reach, .. } => {
                 offers.insert(from, reach);
                 let furthest = offers.iter().filter_map(|(&peer, &reach)| Some((reach?, peer))).max();

@@ -1,0 +1,84 @@
+//! Watches for shards that are not saving. It records those that are lost, and tells drivers why they wait for others.
+
+use std::collections::BTreeSet;
+
+use upwell_protocol::session::{Notice, Reply};
+use upwell_protocol::{Cause, Duration, Lsn, Outage, SessionId, Time};
+use upwell_store::tables::Record;
+
+use super::callers::Callers;
+use super::ledger::Ledger;
+use super::reads::{ReadId, Reads};
+use crate::context::Context;
+
+/// Only what two looks in a row have seen is worth a warning, so an ordinary failover causes none.
+const LOOK_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Lookout {
+    view_version: u64,
+    /// Of other shards, as the view shows them.
+    outages: Vec<Outage>,
+    look_at: Option<Time>,
+    last_look: Look,
+    told: Vec<(SessionId, Outage)>,
+}
+
+#[derive(Default)]
+struct Look {
+    outages: Vec<Outage>,
+    awaited: Option<Lsn>,
+    /// The oldest open read of each driver.
+    reads: BTreeSet<ReadId>,
+}
+
+impl Lookout {
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, callers: &Callers, reads: &Reads) {
+        if std::mem::replace(&mut self.view_version, cx.view.version) != cx.view.version {
+            self.outages = Outage::all(cx.view).filter(|outage| outage.shard != ledger.shard).collect();
+            for Outage { shard, .. } in self.outages.extract_if(.., |outage| outage.cause == Cause::Lost) {
+                if !ledger.tables().post().is_closed(shard) {
+                    ledger.commit(cx, Record::Lost(shard));
+                }
+            }
+        }
+        if self.look_at.take_if(|at| *at <= cx.now).is_some() {
+            self.look(cx, ledger, callers, reads);
+        }
+    }
+
+    /// Call once all else has acted. While nothing is amiss and nothing is being saved, no timer runs.
+    pub fn arm(&mut self, now: Time, ledger: &Ledger) {
+        if self.look_at.is_none() && (!self.outages.is_empty() || ledger.awaited().is_some()) {
+            self.look_at = Some(now + LOOK_GAP);
+        }
+    }
+
+    fn look(&mut self, cx: &mut Context, ledger: &Ledger, callers: &Callers, reads: &Reads) {
+        let look = Look { outages: self.outages.clone(), awaited: ledger.awaited(), reads: BTreeSet::new() };
+        let before = std::mem::replace(&mut self.last_look, look);
+        let own = before.awaited.filter(|lsn| !ledger.is_saved(*lsn)).map(|_| Outage::observed(cx.view, ledger.shard));
+        let lasting: Vec<_> = self.outages.iter().filter(|outage| before.outages.contains(outage)).collect();
+        self.told.retain(|(_, outage)| own.as_ref() == Some(outage) || lasting.contains(&outage));
+
+        // A driver that is yet to be welcomed is warned by its own client.
+        let drivers = callers.iter().filter(|(_, caller)| caller.driver);
+        let drivers = drivers.filter(|(_, caller)| caller.welcomed_at == Lsn(0) || ledger.is_saved(caller.welcomed_at));
+        for (session, _) in drivers {
+            let oldest = reads.of_session(session).first().copied();
+            self.last_look.reads.extend(oldest);
+            // What a read depends on may be many shards away, so any driver that is kept waiting is told.
+            let is_waiting = oldest.is_some_and(|read| before.reads.contains(&read));
+            for outage in lasting.iter().copied().filter(|_| is_waiting).chain(&own) {
+                if !self.told.contains(&(session, outage.clone())) {
+                    self.told.push((session, outage.clone()));
+                    cx.reply(session, Reply::Notice(Notice::Warning(outage.to_string())));
+                }
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.look_at
+    }
+}

@@ -1,0 +1,95 @@
+//! Why a shard is not saving, in words for whoever is waiting for it.
+
+use std::fmt;
+
+use crate::{Durability, NodeId, ShardId, View};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outage {
+    pub shard: ShardId,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The view shows nothing wrong, since it cannot change without a majority of these voters.
+    Unexplained {
+        copies: Vec<NodeId>,
+        voters: Vec<NodeId>,
+    },
+    /// The primary has no proven backup.
+    Alone,
+    /// No copy is alive, and these nodes may have the furthest log.
+    Awaits(Vec<NodeId>),
+    /// Every copy restarted, and what was saved only in their memory may be gone.
+    TailUnknown,
+    Lost,
+}
+
+impl Outage {
+    /// `None` if the view knows of nothing that would keep the shard from saving.
+    pub fn of(view: &View, shard: ShardId) -> Option<Self> {
+        let config = view.shards.get(&shard)?;
+        let absent: Vec<_> = config.last_proven.iter().copied().filter(|node| view.living(*node).is_none()).collect();
+        let cause = match config.primary {
+            Some(_) if 1 + config.backups.len() >= view.copies_to_save() => return None,
+            Some(_) => Cause::Alone,
+            None if config.lost => Cause::Lost,
+            None if !absent.is_empty() => Cause::Awaits(absent),
+            None if view.charter.durability == Durability::Memory => Cause::TailUnknown,
+            None => Cause::Awaits(config.last_proven.clone()),
+        };
+        Some(Outage { shard, cause })
+    }
+
+    pub fn all(view: &View) -> impl Iterator<Item = Self> {
+        view.shards.keys().filter_map(|shard| Outage::of(view, *shard))
+    }
+
+    /// For a shard that has been seen not to save, whatever the view says.
+    pub fn observed(view: &View, shard: ShardId) -> Self {
+        Outage::of(view, shard).unwrap_or_else(|| {
+            let proven = view.shards.get(&shard).into_iter().flat_map(|it| it.primary.iter().chain(&it.backups));
+            let (copies, voters) = (proven.map(|copy| copy.node).collect(), view.voters.clone());
+            Outage { shard, cause: Cause::Unexplained { copies, voters } }
+        })
+    }
+}
+
+impl fmt::Display for Outage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let home = self.shard.home();
+        let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        write!(f, "The shard of node {home} ")?;
+        match &self.cause {
+            Cause::Unexplained { copies, voters } => write!(
+                f,
+                "is not saving, so what depends on it waits. It needs its copies on nodes {} to answer, or else a \
+                 majority of the voters {} to replace them.",
+                list(copies),
+                list(voters)
+            ),
+            Cause::Alone => write!(
+                f,
+                "cannot save for lack of a second copy, so what depends on it waits for a node on another machine to \
+                 join and catch up."
+            ),
+            Cause::Awaits(nodes) => write!(
+                f,
+                "has no copy in reach, so what depends on it waits for nodes {} to return. If they never will, \
+                 `upwell declare-lost {home}` fails that work instead.",
+                list(nodes)
+            ),
+            Cause::TailUnknown => write!(
+                f,
+                "was saved only in memory and all of its copies died, so the tail of its log is unknown. What depends \
+                 on it waits until `upwell declare-lost {home}` fails it."
+            ),
+            Cause::Lost => write!(
+                f,
+                "is lost, and what depended on it has failed. The node can run no work under this ID: drain it if it \
+                 is running, and replace it by `upwell node --join` with an empty folder."
+            ),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+"""Shards with every copy out of reach: for a while, or for good."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import numpy
+import pytest
+
+import upwell
+from support import Counter, echo, is_running, on_node, once_exists, until
+from upwell import get, remote
+from upwell.exceptions import GetTimeoutError, ObjectLostError, SessionLost
+
+
+@pytest.fixture
+def cluster(own_cluster):
+    """With two copies on five nodes, a shard can lose both while most voters live. The driver is at the first."""
+    own_cluster.up(5, 1, "--copies", 2)
+    upwell.init(own_cluster.address)
+    return own_cluster
+
+
+def kill_copies(cluster, home):
+    shard = next(shard for shard in cluster.status()["shards"] if shard["home"] == home)
+    nodes = [cluster.node(holder) for holder in (shard["primary"], *shard["backups"])]
+    # Frozen first, so that neither has time to replace the other.
+    for which in (signal.SIGSTOP, signal.SIGKILL):
+        for node in nodes:
+            os.kill(node["pid"], which)
+    until(lambda: not any(is_running(node["pid"]) for node in nodes))
+    return nodes
+
+
+def await_warning(capfd, ref, words):
+    """Waits for `ref`, as a program would, until the words are printed."""
+    printed = []
+
+    def is_printed():
+        with pytest.raises(GetTimeoutError):
+            get(ref, timeout=7)
+        printed.append(capfd.readouterr().err)
+        return words in "".join(printed)
+
+    until(is_printed)
+    return "".join(printed)
+
+
+def work_on_third_node(cluster, gate):
+    there = on_node(cluster.nodes()[2]["id"], soft=True)
+    counter = Counter.options(name="counter", num_cpus=0, **there).remote()
+    task = once_exists.options(**there).remote(gate, "done")
+    large = remote(lambda: numpy.ones(1 << 17)).options(**there).remote()
+    upwell.wait([large])
+    assert get(counter.add.remote()) == 1
+    return counter, task, large
+
+
+def test_work_waits_for_a_shard_and_says_why_and_resumes_when_its_copies_return(cluster, tmp_path, capfd):
+    counter, task, large = work_on_third_node(cluster, tmp_path / "gate")
+    holders = kill_copies(cluster, cluster.nodes()[2]["id"])
+    call = counter.add.remote()
+    warning = await_warning(capfd, call, "has no copy in reach")
+    assert all(node["id"] in warning for node in holders)
+    assert "has no copy in reach" in cluster.command("status")
+    assert get(echo.remote("the rest carries on")) == "the rest carries on"
+
+    cluster.command("up")
+    (tmp_path / "gate").touch()
+    assert (get(call), get(task), get(large).sum()) == (2, "done", 1 << 17)
+
+
+@pytest.mark.parametrize("verdict", ["an operator's", "empty disks"])
+def test_once_a_loss_is_final_what_depends_on_it_fails_and_the_rest_carries_on(cluster, tmp_path, verdict):
+    counter, task, large = work_on_third_node(cluster, tmp_path / "gate")
+    home = cluster.nodes()[2]["id"]
+    holders = kill_copies(cluster, home)
+    call = counter.add.remote()
+    if verdict == "an operator's":
+        until(lambda: "has no copy in reach" in cluster.command("status"))
+        assert "is lost" in cluster.command("declare-lost", home)
+    else:
+        for node in holders:
+            shutil.rmtree(node["dir"])
+    cluster.command("up")
+
+    for ref in (call, task, large, counter.add.remote(), echo.remote(task)):
+        with pytest.raises(ObjectLostError):
+            get(ref)
+    assert get(Counter.options(name="counter", num_cpus=0).remote(5).add.remote()) == 6
+    assert cluster.node(home)["state"] == "lost"
+    assert "empty folder" in cluster.command("status")
+    cluster.command("drain", home)
+
+
+def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost(cluster, tmp_path, capfd):
+    task = once_exists.remote(tmp_path / "gate")
+    home = upwell.get_runtime_context().get_node_id()
+    kill_copies(cluster, home)
+    await_warning(capfd, task, "cut off from its shard")
+    cluster.command("declare-lost", home)
+    with pytest.raises(SessionLost, match="gone for good"):
+        get(task)
+    upwell.shutdown()
+    upwell.init(cluster.address)
+    assert get(echo.remote(7)) == 7
+
+
+def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd):
+    own_cluster.up(2, 1)
+    upwell.init(own_cluster.address)
+    assert get(echo.remote(0)) == 0
+    other = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    os.kill(other["pid"], signal.SIGKILL)
+    until(lambda: not is_running(other["pid"]))
+    with upwell.batch():
+        task = echo.remote(1)
+        assert other["id"] in await_warning(capfd, task, "is not saving")
+        own_cluster.command("up")
+    assert get(task) == 1
+
+
+def test_a_shard_that_was_saved_only_in_memory_says_that_its_tail_is_unknown(own_cluster):
+    own_cluster.up(5, 1, "--copies", 2, "--durability", "memory")
+    home = own_cluster.nodes()[2]["id"]
+    kill_copies(own_cluster, home)
+    done = subprocess.run(own_cluster.command_line("up"), capture_output=True, text=True)
+    assert done.returncode == 1 and "the tail of its log is unknown" in done.stderr
+    own_cluster.command("declare-lost", home)
+    own_cluster.command("up")
+
+
+def test_a_shard_that_is_being_served_cannot_be_declared_lost(shared_cluster):
+    command = shared_cluster.command_line("declare-lost", shared_cluster.nodes()[0]["id"])
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1 and "no shard that is waiting" in done.stderr
