@@ -12,7 +12,7 @@ from typing import Any
 from upwell import _options
 from upwell._embedded import EmbeddedNode
 from upwell._native import Session
-from upwell._process import Attachment, Program, process
+from upwell._process import Attachment, Program, attached, process
 
 # Ray's settings for parts that we do not have, or that change nothing about what a program computes.
 _IGNORED_KEYWORDS = frozenset(
@@ -74,6 +74,14 @@ class Driver:
         shutdown()
 
 
+class ScriptConnection(Driver):
+    """What `init()` returns to a submitted script, which keeps its worker's session."""
+
+    def __init__(self, attachment: Attachment) -> None:
+        self.attachment = attachment
+        self.address_info = {"address": "auto", "node_id": attachment.session.node_id}
+
+
 _lock = threading.RLock()
 _driver: Driver | None = None
 
@@ -118,6 +126,8 @@ def init(
             "must not be provided."
         )
     program = _program(namespace, runtime_env or {})
+    if process.is_script:
+        return _connect_script(program, namespace, runtime_env or {})
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
@@ -149,6 +159,17 @@ def shutdown() -> None:
 
 def is_initialized() -> bool:
     return process.attachment is not None
+
+
+def _connect_script(asked: Program, namespace: str | None, runtime_env: dict[str, Any]) -> ScriptConnection:
+    """Only the namespace and the runtime environment count. The cluster is the one that the script was sent to."""
+    session, program = attached()
+    if namespace or runtime_env:
+        directory = asked.directory if runtime_env.get("working_dir") else program.directory
+        # Workers tell programs apart by their tokens, and a replay must come to the same one.
+        program = Program(f"{program.token}+", namespace or program.namespace, directory, asked.env_vars)
+    process.attachment = Attachment(session, program)
+    return ScriptConnection(process.attachment)
 
 
 def _check_keywords(others: dict[str, Any]) -> None:

@@ -35,6 +35,8 @@ class Process:
     def forget(self) -> None:
         self.attachment: Attachment | None = None
         self.is_worker = False
+        self.is_script = False
+        """This worker runs a submitted script, whose `init()` finds it connected already."""
         self.actor: HostedActor | None = None
         self.gpu_ids: list[int | str] = []
 

@@ -1,11 +1,11 @@
 //! The command line, as its user writes it.
 
-use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
+use std::{collections::BTreeMap, ffi::OsString, net::SocketAddr, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 use upwell_link::Address;
-use upwell_protocol::NodeId;
+use upwell_protocol::{NodeId, ObjectId};
 
 use crate::error::{At, Error};
 use crate::machine;
@@ -26,6 +26,10 @@ pub enum Verb {
     Status(Status),
     /// End a cluster that `up` started. Its folder stays, and `up` brings it back
     Down(Folder),
+    /// Run a script as a job of the cluster, which outlives this machine, and print its ID
+    Submit(Submit),
+    /// Wait for a job to end, print its output and exit with its status
+    Wait(Wait),
     /// Have a node hand its work, its data and its roles to the others, and exit. SIGTERM does the same
     Drain(Subject),
     /// Stop waiting for a node's shard whose copies are all gone. What depends on it fails, and there is no way back
@@ -72,6 +76,26 @@ pub struct Target {
     /// The cluster at this address, in place of the one in a folder
     #[arg(long, conflicts_with = "dir")]
     pub address: Option<Address>,
+}
+
+#[derive(Args)]
+pub struct Submit {
+    #[command(flatten)]
+    pub target: Target,
+    /// Then do as `wait` does. The ID goes to standard error, and the job goes on if this command is interrupted
+    #[arg(long)]
+    pub wait: bool,
+    /// A Python file, and its arguments. Only its text is sent, so what it imports must be on every machine
+    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
+    pub script: Vec<OsString>,
+}
+
+#[derive(Args)]
+pub struct Wait {
+    /// As `submit` printed it
+    pub job: ObjectId,
+    #[command(flatten)]
+    pub target: Target,
 }
 
 #[derive(Args)]

@@ -3,6 +3,7 @@
 mod args;
 mod cluster;
 mod error;
+mod jobs;
 mod machine;
 mod node;
 mod operator;
@@ -45,6 +46,8 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Up(args) => up::up(&args, python),
         Verb::Status(args) => status::status(&args),
         Verb::Down(folder) => down(&folder.path()?),
+        Verb::Submit(args) => jobs::submit(&args, python),
+        Verb::Wait(args) => jobs::wait(&args, python),
         Verb::Drain(args) => operator::drain(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),
         Verb::Node(args) => node::node(*args, python),

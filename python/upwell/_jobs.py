@@ -1,0 +1,53 @@
+"""`upwell submit` and `upwell wait`, once the command has checked its arguments."""
+
+from __future__ import annotations
+
+import os
+import signal
+import sys
+import tokenize
+from typing import Any
+
+import upwell
+from upwell._script import Ending, Script
+from upwell.exceptions import RayError, SessionLost
+
+
+def submit(argv: list[str]) -> str:
+    """Returns the job's ID, once the job is saved."""
+    path = os.path.abspath(argv[0])
+    with tokenize.open(path) as file:
+        source = file.read()
+    # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
+    sys.path[0] = os.path.dirname(path)
+    # With a checkpoint beside its result, a script that has ended is never replayed.
+    host: Any = upwell.remote(num_cpus=0, checkpoint="every_call")(Script)
+    job: str = host.remote().run.remote(path, source, argv).hex()
+    return job
+
+
+def wait(job: str) -> int:
+    ending = upwell.get(upwell.ObjectRef.from_hex(job))
+    if not isinstance(ending, Ending):
+        raise RayError(f"{job} is the ID of a value, but not of a job")
+    for stream, data in (sys.stdout, ending.stdout), (sys.stderr, ending.stderr):
+        stream.flush()
+        stream.buffer.write(data)
+    return ending.status
+
+
+def main(verb: str, address: str, *arguments: str) -> int | str:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    try:
+        with upwell.init(address, log_to_driver=verb == "run"):
+            if verb == "wait":
+                return wait(*arguments)
+            job = submit(list(arguments))
+            print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
+            return wait(job) if verb == "run" else 0
+    except (OSError, RayError, SessionLost, SyntaxError, UnicodeDecodeError) as error:
+        return f"upwell: {error}"
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
