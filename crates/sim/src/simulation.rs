@@ -86,7 +86,7 @@ impl Simulation {
     }
 
     /// Ends the drivers whose shards are lost, as their clients would, and has the oracle allow for the loss.
-    pub(crate) fn accept_loss(&mut self, lost: &[ShardId]) {
+    pub fn accept_loss(&mut self, lost: &[ShardId]) {
         self.cx.oracle.accept_loss(lost);
         let orphans =
             self.drivers.iter_mut().filter(|driver| driver.shard().is_some_and(|shard| lost.contains(&shard)));

@@ -1,7 +1,7 @@
 //! Each hard case is staged on purpose, with several timings. The oracle judges every read on the way, so a test need
 //! only assert that the case really arose, and what is special about its end.
 
-use upwell_protocol::{Duration, Failure, NodeId, Placement};
+use upwell_protocol::{Duration, Failure, NodeId, Placement, ShardId};
 use upwell_sim::workload::scenes::{self, Rollout, Scene};
 use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Detail, Fault, HostId, Promise, Setup, Simulation, Violation, audit, finish_work};
@@ -21,14 +21,18 @@ const GO_AWAY: Placement = Placement::Node { node: NodeId(AWAY as u32), soft: tr
 type Outcome = Result<(), Violation>;
 
 fn stage(write: impl Fn(&mut Library) -> Scene, play: impl Fn(&mut Simulation, FunctionId) -> Outcome) {
+    stage_unaudited(write, |sim, star| play(sim, star).and_then(|()| audit(sim)));
+}
+
+/// For a cluster that will never be whole again.
+fn stage_unaudited(write: impl Fn(&mut Library) -> Scene, play: impl Fn(&mut Simulation, FunctionId) -> Outcome) {
     for seed in 0..TIMINGS {
         let mut library = Library::default();
         let Scene { script, star } = write(&mut library);
         let mut sim = Simulation::new(Setup::plain(seed, MACHINES), library, Detail::Faults);
         let outcome = sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).and_then(|()| {
             sim.start_driver(script, HOME);
-            play(&mut sim, star)?;
-            audit(&mut sim)
+            play(&mut sim, star)
         });
         outcome.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", sim.trace().story()));
     }
@@ -284,4 +288,51 @@ fn a_drain_waits_for_a_running_task_but_not_for_ever() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn an_actor_whose_replay_needs_a_lost_value_dies_rather_than_go_on_from_another_state() {
+    const HOST: HostId = 0;
+    let write = |library: &mut Library| {
+        let maker = library.add(Function { large: true, ..Function::default() });
+        let class = library.add(Function { checkpoints: Checkpoints::Never, ..Function::default() });
+        let star = library.add(Function { checkpoints: Checkpoints::Never, ..Function::default() });
+        let body = [
+            Task(maker.with(&[], &[]), GO_AWAY),
+            Actor(class.with(&[], &[]), Placement::Node { node: NodeId(HOST as u32), soft: true }, None),
+            Call(1, star.with(&[0], &[])),
+            Get(vec![2]),
+            Compute(8 * PAUSE),
+            Call(1, star.with(&[], &[])),
+            Get(vec![3]),
+        ];
+        Scene { script: library.add(Function::of(body)), star }
+    };
+    stage_unaudited(write, |sim, method| {
+        run_until_started(sim, method, 1)?;
+        sim.run_for(PAUSE / 4)?;
+        let (how, downtime) = (Death::Killed, PAUSE / 8);
+        sim.strike(Fault::Stop { hosts: vec![AWAY, AWAY + 1, AWAY + 2], how, damage: Some(Damage::Emptied), downtime });
+        sim.accept_loss(&[ShardId(AWAY as u32)]);
+        sim.require(Promise::Recovery, PATIENCE, |sim| {
+            sim.view().is_some_and(|view| view.is_lost(ShardId(AWAY as u32)))
+        })?;
+        sim.run_for(PAUSE / 4)?;
+        sim.strike(Fault::Stop { hosts: vec![HOST], how, damage: None, downtime });
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().failures_shown(), [Failure::Lost]);
+        Ok(())
+    });
+}
+
+#[test]
+fn work_waits_for_a_shard_that_is_out_of_reach_and_resumes_when_its_copies_return() {
+    stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
+        run_until_started(sim, step, STEPS / 2)?;
+        let hosts = vec![AWAY, AWAY + 1, AWAY + 2];
+        sim.strike(Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: 2 * PAUSE });
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
+        Ok(())
+    });
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, Body, Duration, SessionId, TaskId, Time, Value};
+use upwell_protocol::{BlobId, Body, Duration, Failure, SessionId, TaskId, Time, Value};
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::keeper::Keeper;
@@ -51,6 +51,17 @@ enum Checkpoint {
         index: u64,
         state: Value,
     },
+}
+
+/// Ends an actor whose replay of a finished step meets a loss where the first run may have had a value. It would
+/// otherwise go on from a state that contradicts its earlier replies. Returns whether it did.
+pub(super) fn end_if_replay_is_lost(cx: &mut Context, ledger: &mut Ledger, step: StepId, values: &[Value]) -> bool {
+    let is_lost = values.iter().any(|value| matches!(value.body, Body::Failure(Failure::Lost)))
+        && ledger.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
+    if is_lost {
+        ledger.commit(cx, Record::Fail { job: step.job, failure: Failure::Lost });
+    }
+    is_lost
 }
 
 impl Host {
@@ -101,6 +112,9 @@ impl Host {
         let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, declared);
         self.stalled = values.is_err();
         let (id, values) = (StepId { job: self.job, index }, values.ok()?);
+        if end_if_replay_is_lost(cx, ledger, id, &values) {
+            return None;
+        }
         self.next = Some(index + 1);
         self.in_flight.push_back(id);
         Some((id, values))

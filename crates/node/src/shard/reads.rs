@@ -7,6 +7,7 @@ use upwell_protocol::{Digest, Duration, ObjectId, SessionId, TaskId, Time, codec
 use upwell_store::tables::{Answer, Record};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::actor::end_if_replay_is_lost;
 use super::attempt::Verdict;
 use super::executor::Executor;
 use super::ledger::{Deferred, Lack, Ledger, Waiter};
@@ -140,7 +141,10 @@ impl Reads {
             Kind::Get { sealed } => {
                 match ledger.gather(cx, Waiter::Read(id), &read.objects, *sealed, read.reader.declared) {
                     Ok(values) => {
-                        cx.reply(id.session, Reply::Values { number: id.number, values });
+                        let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
+                        if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
+                            cx.reply(id.session, Reply::Values { number: id.number, values });
+                        }
                         return self.close(cx.now, ledger, executor, id);
                     }
                     Err(Lack::Value(index)) => *sealed = index,
