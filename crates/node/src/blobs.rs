@@ -38,6 +38,8 @@ struct Entry {
     askers: Vec<SocketAddr>,
     /// Nodes that have pulled the blob, which form a tree in this order.
     readers: Vec<Peer>,
+    /// The shard's other copies that have said that they do not have it.
+    lacking: Vec<Peer>,
 }
 
 struct Pull {
@@ -145,7 +147,8 @@ impl Blobs {
     pub fn handle_stored(&mut self, now: Time, blob: BlobId, durability: Durability, out: &mut Outbox) {
         self.stop_pulling(blob);
         let entry = self.entries.entry(blob).or_default();
-        entry.freed = false;
+        (entry.freed, entry.failure) = (false, None);
+        entry.lacking.clear();
         if std::mem::replace(&mut entry.present, true) {
             return;
         }
@@ -168,13 +171,29 @@ impl Blobs {
         }
     }
 
+    /// Whether no copy of the blob's shard has it, as far as its primary can ever tell.
+    pub fn is_nowhere(&self, blob: BlobId, view: &View) -> bool {
+        let (Some(entry), Some(config)) = (self.entries.get(&blob), view.shards.get(&blob.owner())) else {
+            return false;
+        };
+        // Until a copy that is down has been replaced, it may return with the bytes.
+        let is_whole =
+            config.backups.len() + 1 >= view.charter.copies.into() || view.members.values().all(|member| member.alive);
+        let all_lack_it = config.backups.iter().chain(&config.learners).all(|copy| entry.lacking.contains(copy));
+        !entry.present && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
+    }
+
+    /// A copy goes on looking for a blob that it must keep, but its readers wait no longer.
     pub fn give_up(&mut self, blob: BlobId, failure: Failure, out: &mut Outbox) {
-        let Some(entry) = self.entries.get_mut(&blob).filter(|entry| !entry.present && !entry.kept) else { return };
+        let applies = |entry: &&mut Entry| !entry.present && (!entry.kept || failure == Failure::Lost);
+        let Some(entry) = self.entries.get_mut(&blob).filter(applies) else { return };
         for asker in entry.askers.drain(..) {
             out.send(asker, Message::Blob(BlobMessage::Gone { blob, failure: failure.clone() }));
         }
         entry.failure = Some(failure);
-        self.stop_pulling(blob);
+        if !entry.kept {
+            self.stop_pulling(blob);
+        }
         self.events.push_back(BlobEvent::Settled(blob));
     }
 
@@ -188,6 +207,12 @@ impl Blobs {
                     self.schedule(blob, Pull { at: if pull.tries <= 2 { now } else { pull.at }, source, ..pull });
                 }
             }
+            BlobMessage::Lacking { blob } => {
+                if let Some(entry) = self.entries.get_mut(&blob).filter(|e| !e.present && !e.lacking.contains(&from)) {
+                    entry.lacking.push(from);
+                    self.events.push_back(BlobEvent::Missing(blob));
+                }
+            }
             BlobMessage::Gone { blob, failure } => self.give_up(blob, failure, out),
         }
     }
@@ -198,6 +223,9 @@ impl Blobs {
             self.obtain(now, blob);
         }
         let mut answer = |message| out.send(from.address, Message::Blob(message));
+        if primary == from && !self.is_present(blob) {
+            return answer(BlobMessage::Lacking { blob });
+        }
         let Some(entry) = self.entries.get_mut(&blob) else {
             return answer(BlobMessage::Refer { blob, to: primary.node });
         };

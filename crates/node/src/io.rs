@@ -56,7 +56,8 @@ pub enum Input {
         session: SessionId,
         request: Request,
     },
-    /// The session ended. `for_good` if its process is known to be gone, as a worker's always is.
+    /// The session ended. `for_good` if its process is known to have died. A worker is gone either way, but without
+    /// `for_good` the runtime ended it through no fault of its own.
     Closed {
         session: SessionId,
         for_good: bool,

@@ -88,6 +88,8 @@ pub enum BlobMessage {
     Pull { blob: BlobId, insist: bool },
     /// Pull from this node instead: it has the bytes, or soon will.
     Refer { blob: BlobId, to: NodeId },
+    /// Answers the primary of the blob's shard, when its own bytes are gone: they are not here either.
+    Lacking { blob: BlobId },
     /// The bytes can never be had again.
     Gone { blob: BlobId, failure: Failure },
 }

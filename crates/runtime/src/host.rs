@@ -26,6 +26,7 @@ pub struct Host {
     pub stop_requests: BorrowedFd<'static>,
     pub owner: Option<Process>,
     pub legacy: Legacy,
+    pub has_lived: bool,
 }
 
 impl Host {
@@ -52,7 +53,18 @@ impl Host {
         unix.set_nonblocking(true)?;
 
         let (tls, listening) = (Tls::new(&options.key), Listening { node, address, socket });
-        Ok(Host { options, listening, tls, tcp, unix, folder, stop_requests, owner, legacy: Legacy::default() })
+        Ok(Host {
+            options,
+            listening,
+            tls,
+            tcp,
+            unix,
+            folder,
+            stop_requests,
+            owner,
+            legacy: Legacy::default(),
+            has_lived: false,
+        })
     }
 }
 

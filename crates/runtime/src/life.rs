@@ -74,7 +74,7 @@ pub struct Life<C> {
 
 impl<C: Core> Life<C> {
     pub fn begin(host: &mut Host, new_core: impl FnOnce(Config, DiskImage, Time) -> C) -> Result<Self, Error> {
-        let Host { options, listening, folder, legacy, .. } = host;
+        let Host { options, listening, folder, legacy, has_lived, .. } = host;
         let poll = Poll::new()?;
         let registry = poll.registry();
         let (mailbox, mail) = Mailbox::new(registry, tokens::MAILBOX)?;
@@ -86,7 +86,11 @@ impl<C: Core> Life<C> {
         let mut template = Template::new(options.worker_command.clone(), listening.socket.clone(), mailbox.clone());
         template.poll(clock::now());
 
-        let blobs = Blobs::open(folder.as_ref(), options.store_bytes, mailbox.clone())?;
+        let mut blobs = Blobs::open(folder.as_ref(), options.store_bytes, mailbox.clone())?;
+        // Between two lives of one process the disk has had no time to rot, and a fenced node should be back soon.
+        if !mem::replace(has_lived, true) {
+            blobs.verify_all()?;
+        }
         let mut image = DiskImage { blobs: blobs.ids(), ..DiskImage::default() };
         let mut volumes = None;
         if let Some(folder) = folder {
@@ -139,7 +143,8 @@ impl<C: Core> Life<C> {
     }
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
-        let deadline = earliest([self.core.deadline(), self.peers.deadline(), self.sessions.deadline()]);
+        let deadline =
+            earliest([self.core.deadline(), self.peers.deadline(), self.sessions.deadline(), self.blobs.deadline()]);
         let busy = !self.inbox.is_empty()
             || self.peers.is_busy()
             || self.sessions.is_busy()
@@ -175,9 +180,7 @@ impl<C: Core> Life<C> {
                 Event::Failed(error) => return Err(error),
                 Event::Met(meeting) => self.meet(now, meeting),
                 Event::Room { session, blob, buffer } => self.sessions.grant(session, blob, buffer, &self.blobs),
-                Event::Loaded { session, buffer } => {
-                    self.sessions.loaded(session, buffer, &self.blobs, &mut self.inbox)
-                }
+                Event::Loaded { session, buffer } => self.sessions.loaded(session, buffer),
                 Event::TemplateEnded(how) => self.sessions.template.ended(now, &how),
             }
         }
@@ -225,6 +228,7 @@ impl<C: Core> Life<C> {
                     self.core.handle(now, Input::BlobDamaged(blob));
                 }
             }
+            News::Rotten(blob) => self.blobs.rewrite(blob, &mut self.inbox),
             News::Missing(blob) => {
                 if !self.blobs.contains(blob) {
                     log!("the blob {blob:?} is wanted, but is not here");
@@ -292,6 +296,7 @@ impl<C: Core> Life<C> {
     fn write(&mut self, now: Time) {
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
-        self.sessions.flush(now, &self.blobs);
+        self.sessions.flush(now, &self.blobs, &mut self.inbox);
+        self.blobs.scrub(now);
     }
 }

@@ -56,6 +56,8 @@ pub enum News {
     Stored(BlobId, Arc<Content>),
     Persisted(BlobId, Arc<Content>, BlobFile),
     Damaged(Arc<Content>),
+    /// A blob's file failed its check. Its bytes may still be in memory.
+    Rotten(BlobId),
     /// The node named a blob that is not here.
     Missing(BlobId),
     StatusWanted(SessionId),

@@ -130,10 +130,6 @@ impl Nemesis {
             if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
                 self.let_heal(sim)?;
             }
-            // A blob is checked only when it is read, so a copy with flipped bits can pass for a good one.
-            if kind.destroys_data(&sim.setup) && sim.members().any(Host::has_unnoticed_rot) {
-                continue;
-            }
             if self.kinds.contains(&Kind::DamageDisk) && self.rng.percent(50) {
                 sim.strike(Fault::BackUpDisks);
             }
@@ -182,6 +178,7 @@ impl Nemesis {
 
     fn let_heal(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
         sim.outlast_faults()?;
+        sim.require(Promise::Recovery, RECOVERY_LIMIT, |sim| !sim.members().any(Host::has_unnoticed_rot))?;
         loop {
             sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
             if !sim.wait_for(VOTER_CATCH_UP, |sim| !sim.is_whole())? {

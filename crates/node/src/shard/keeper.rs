@@ -103,6 +103,9 @@ impl Keeper {
         let (recipe, index, blob) = match ledger.tables().objects().custody(id) {
             Some(Custody::Lineage { recipe, index, blob }) => (recipe, *index, *blob),
             Some(Custody::Broken(failure)) => return cx.blobs.give_up(id, failure.clone(), cx.outbox),
+            Some(Custody::Copied) if cx.blobs.is_nowhere(id, cx.view) => {
+                return cx.blobs.give_up(id, Failure::Lost, cx.outbox);
+            }
             _ => return self.end_rebuild(cx, ledger, id),
         };
         if !self.rebuilds.contains_key(&id) {

@@ -5,16 +5,19 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use upwell_protocol::{BlobId, codec::FORMAT_VERSION};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::Buffer;
 use crate::disk::{self, DRAFT_SUFFIX, direct};
+use crate::log::log;
 use crate::os::{self, threads::Chores};
 
 /// The size and then the checksum.
 const HEADER_BYTES: usize = 16;
+/// How much of a file is in memory at once while it is checked.
+const CHECK_BYTES: u64 = 1 << 20;
 /// Spill files are only ever appended to, so a new one is begun before offsets outgrow the file system.
 const SPILL_FILE_BYTES: u64 = 64 << 30;
 
@@ -24,30 +27,77 @@ pub enum OnDisk {
     Spilled(Spilled),
 }
 
+/// The part of a file that holds a blob's bytes.
+struct Span {
+    file: Arc<File>,
+    offset: u64,
+    size_bytes: u64,
+    checksum: u64,
+}
+
 impl OnDisk {
     /// Reads into the memory that `room` gives for the blob's size. Fails with `InvalidData` if it is damaged.
     pub fn read(&self, room: impl FnOnce(u64) -> io::Result<Buffer>) -> io::Result<Buffer> {
-        let opened;
-        let (file, offset, size_bytes, expected) = match self {
-            OnDisk::Spilled(piece) => (&*piece.file, piece.offset, piece.size_bytes, piece.checksum),
+        let span = self.open()?;
+        let mut buffer = room(span.size_bytes)?;
+        span.file.read_exact_at(buffer.bytes_mut(), span.offset)?;
+        span.check(checksum(buffer.bytes())).map(|()| buffer)
+    }
+
+    /// Reads it all, and keeps none of it.
+    pub fn is_intact(&self) -> io::Result<bool> {
+        match self.open().and_then(|span| span.check(span.hash()?)) {
+            Err(error) if is_damage(&error) => {
+                log!("a blob on disk is damaged: {error}");
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    fn open(&self) -> io::Result<Span> {
+        match self {
+            &OnDisk::Spilled(Spilled { ref file, offset, size_bytes, checksum, .. }) => {
+                Ok(Span { file: file.clone(), offset, size_bytes, checksum })
+            }
             OnDisk::Persisted(persisted) => {
-                opened = File::open(&persisted.path)?;
+                let file = File::open(&persisted.path)?;
                 let mut header = [[0; HEADER_BYTES / 2]; 2];
-                opened.read_exact_at(header.as_flattened_mut(), 0)?;
+                file.read_exact_at(header.as_flattened_mut(), 0)?;
                 let [size_bytes, checksum] = header.map(u64::from_le_bytes);
-                if size_bytes > opened.metadata()?.len() {
+                if size_bytes > file.metadata()?.len() {
                     return Err(io::Error::new(io::ErrorKind::InvalidData, "its file is too short"));
                 }
-                (&opened, HEADER_BYTES as u64, size_bytes, checksum)
+                Ok(Span { file: file.into(), offset: HEADER_BYTES as u64, size_bytes, checksum })
             }
-        };
-        let mut buffer = room(size_bytes)?;
-        file.read_exact_at(buffer.bytes_mut(), offset)?;
-        if checksum(buffer.bytes()) != expected {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"));
         }
-        Ok(buffer)
     }
+}
+
+impl Span {
+    fn hash(&self) -> io::Result<u64> {
+        let mut hasher = Xxh3::with_seed(FORMAT_VERSION.into());
+        let mut room = vec![0; CHECK_BYTES.min(self.size_bytes) as usize];
+        for start in (0..self.size_bytes).step_by(CHECK_BYTES as usize) {
+            let piece = &mut room[..CHECK_BYTES.min(self.size_bytes - start) as usize];
+            self.file.read_exact_at(piece, self.offset + start)?;
+            hasher.update(piece);
+        }
+        // Otherwise the next check would read the page cache and not the disk.
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        Ok(hasher.digest())
+    }
+
+    fn check(&self, checksum: u64) -> io::Result<()> {
+        let wrong = || io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong");
+        (checksum == self.checksum).then_some(()).ok_or_else(wrong)
+    }
+}
+
+/// As opposed to a shortage of memory or descriptors, which says nothing about the blob.
+pub fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || error.raw_os_error() == Some(libc::EIO)
 }
 
 fn checksum(bytes: &[u8]) -> u64 {
@@ -75,7 +125,7 @@ impl BlobFile {
         Ok(BlobFile { path, janitor })
     }
 
-    /// Every blob in the folder, with its file's size. Nothing is verified until it is read.
+    /// Every blob in the folder, with its file's size.
     pub fn find(folder: &Path, janitor: &Chores) -> io::Result<Vec<(BlobId, u64, Self)>> {
         let mut found = Vec::new();
         for name in disk::list(folder)? {

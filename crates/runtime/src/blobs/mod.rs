@@ -2,20 +2,23 @@
 
 mod arena;
 mod files;
+mod scrub;
 mod store;
 
 use std::collections::hash_map::Entry;
-use std::{env, path::Path, sync::Arc};
+use std::{env, io, path::Path, sync::Arc};
 
 pub use arena::Buffer;
 pub use files::BlobFile;
 use files::OnDisk;
+use scrub::Rounds;
 pub use store::{Content, Store};
 use upwell_node::Input;
-use upwell_protocol::{BlobId, Map, SessionId};
+use upwell_protocol::{BlobId, Map, SessionId, Time};
 
 use crate::Error;
 use crate::disk::{At, Folder};
+use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, News};
 use crate::os::threads::{ChoreThread, Chores, Priority};
 
@@ -34,6 +37,7 @@ struct Persistence {
     folder: Arc<Path>,
     small: ChoreThread,
     large: ChoreThread,
+    rounds: Rounds,
 }
 
 struct Stored {
@@ -44,7 +48,7 @@ struct Stored {
 enum FileState {
     None,
     Writing,
-    Written { _kept: Arc<OnDisk> },
+    Written(Arc<OnDisk>),
 }
 
 impl Blobs {
@@ -58,12 +62,13 @@ impl Blobs {
             for (blob, size_bytes, file) in BlobFile::find(&folder, &blobs.janitor.chores).at(&folder)? {
                 let disk = Arc::new(OnDisk::Persisted(file));
                 let content = blobs.store.on_disk(size_bytes, disk.clone());
-                blobs.table.insert(blob, Stored { content, file: FileState::Written { _kept: disk } });
+                blobs.table.insert(blob, Stored { content, file: FileState::Written(disk) });
             }
             blobs.persistence = Some(Persistence {
                 folder: folder.into(),
                 small: ChoreThread::start("persist", Priority::Urgent)?,
                 large: ChoreThread::start("persist", Priority::Normal)?,
+                rounds: Rounds::default(),
             });
         }
         Ok(blobs)
@@ -83,9 +88,13 @@ impl Blobs {
         self.table.contains_key(&blob)
     }
 
+    pub fn get(&self, blob: BlobId) -> Option<Arc<Content>> {
+        self.table.get(&blob).map(|stored| stored.content.clone())
+    }
+
     /// A blob that the node believes to be here. If it is not, the node will be told.
     pub fn expect(&self, blob: BlobId, inbox: &mut Inbox) -> Option<Arc<Content>> {
-        let content = self.table.get(&blob).map(|stored| stored.content.clone());
+        let content = self.get(blob);
         if content.is_none() {
             inbox.push(News::Missing(blob));
         }
@@ -115,7 +124,7 @@ impl Blobs {
         let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
         let persistence = match (&stored.file, &self.persistence) {
             (FileState::Writing, _) => return,
-            (FileState::Written { .. }, _) | (_, None) => return inbox.push(Input::BlobPersisted(blob)),
+            (FileState::Written(_), _) | (_, None) => return inbox.push(Input::BlobPersisted(blob)),
             (FileState::None, Some(persistence)) => persistence,
         };
         stored.file = FileState::Writing;
@@ -142,8 +151,46 @@ impl Blobs {
         let Some(stored) = self.table.get_mut(&blob).filter(waiting) else { return false };
         let disk = Arc::new(OnDisk::Persisted(file));
         content.found_on(disk.clone());
-        stored.file = FileState::Written { _kept: disk };
+        stored.file = FileState::Written(disk);
         true
+    }
+
+    /// Blocks to read every file, and removes the damaged ones, so that no copy is counted as having them.
+    pub fn verify_all(&mut self) -> io::Result<()> {
+        for blob in self.ids() {
+            if let FileState::Written(disk) = &self.table[&blob].file
+                && !disk.is_intact()?
+            {
+                self.remove(blob);
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the next file checked in the background, if it is time.
+    pub fn scrub(&mut self, now: Time) {
+        let Some(Persistence { rounds, .. }) = &mut self.persistence else { return };
+        let Some(blob) = rounds.next(now, self.table.keys().copied()) else { return };
+        let Some(Stored { content, file: FileState::Written(disk) }) = self.table.get(&blob) else { return };
+        rounds.pay_for(now, content.size_bytes);
+        let (disk, mailbox) = (disk.clone(), self.mailbox.clone());
+        self.janitor.chores.add(move || match disk.is_intact() {
+            Ok(true) => {}
+            Ok(false) => mailbox.tell(News::Rotten(blob)),
+            Err(error) => log!("cannot check the file of {blob:?}: {error}"),
+        });
+    }
+
+    /// Replaces a damaged file from memory. If the bytes are not there, this ends in [`News::Damaged`].
+    pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
+        if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
+            *file = FileState::None;
+            self.persist(blob, inbox);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.persistence.as_ref()?.rounds.deadline()
     }
 
     /// Answered by [`Event::Room`].

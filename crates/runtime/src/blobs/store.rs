@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, Weak};
 use upwell_protocol::Map;
 
 use super::arena::{Arena, Buffer};
-use super::files::{OnDisk, SpillFiles};
+use super::files::{OnDisk, SpillFiles, is_damage};
 use crate::log::{Throttle, log};
 use crate::mailbox::{Event, Mailbox, News};
 use crate::os::threads::{Chores, Priority};
@@ -36,7 +36,7 @@ pub struct Store {
 pub struct Content {
     serial: u64,
     /// Only roughly right for a blob that has not been read since start-up.
-    size_bytes: u64,
+    pub size_bytes: u64,
     last_used: AtomicU64,
     places: Mutex<Places>,
     loading: Mutex<()>,
@@ -177,12 +177,6 @@ impl Store {
     pub fn is_closed(&self) -> bool {
         self.closed.load(Relaxed)
     }
-}
-
-/// As opposed to a shortage of memory or descriptors, which says nothing about the blob.
-fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || error.raw_os_error() == Some(libc::EIO)
 }
 
 impl Evictor {

@@ -29,6 +29,9 @@ use crate::tokens;
 /// Output from workers is dropped for a driver that is this far behind. Everything else is an answer, and so bounded.
 const NOTICE_BACKLOG_LIMIT_BYTES: usize = 16 << 20;
 const NOTICE_BACKLOG_LIMIT_ITEMS: usize = 64 << 10;
+/// How long replies wait for a damaged blob to be fetched again. It may be gone, or its rebuild may need the very core
+/// that the waiting worker holds. So the session then ends, at no cost in retries, and the node decides afresh.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Sessions {
@@ -37,6 +40,8 @@ pub struct Sessions {
     lines: Switchboard<Session>,
     /// Those with chunks still to send, or to be shut once all is sent.
     draining: Set<SessionId>,
+    /// When each one that waits for a damaged blob is given up.
+    stranded: Map<SessionId, Time>,
     /// An array may outlive its session, and must not change under its reader. So what a process has not given back
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
@@ -71,8 +76,8 @@ impl Sessions {
     pub fn new(listener: UnixListener, template: Template, registry: &Registry) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?;
-        let (draining, departed, complaints) = Default::default();
-        Ok(Sessions { listener, accept_at: None, lines, draining, departed, template, complaints })
+        let (draining, stranded, departed, complaints) = Default::default();
+        Ok(Sessions { listener, accept_at: None, lines, draining, stranded, departed, template, complaints })
     }
 
     pub fn accept(&mut self, now: Time, blobs: &Blobs) {
@@ -188,10 +193,7 @@ impl Sessions {
             return;
         }
         for blob in reply.values().filter_map(Value::blob) {
-            match blobs.expect(blob.id, inbox) {
-                Some(content) => line.state.outbox.push_blob(blob.id, content),
-                None => return self.end(id, &Fault::BlobLost, inbox),
-            }
+            line.state.outbox.push_blob(blob.id, blobs.expect(blob.id, inbox));
         }
         self.send(id, NodeFrame::Reply(reply), blobs);
     }
@@ -203,25 +205,24 @@ impl Sessions {
         }
     }
 
-    pub fn loaded(&mut self, id: SessionId, buffer: Option<Arc<Buffer>>, blobs: &Blobs, inbox: &mut Inbox) {
-        match (self.lines.get(id.0), buffer) {
-            (Some(line), Some(buffer)) => {
-                line.state.outbox.loaded(buffer);
-                self.pump(id, blobs);
-            }
-            _ => self.end(id, &Fault::BlobLost, inbox),
+    pub fn loaded(&mut self, id: SessionId, buffer: Option<Arc<Buffer>>) {
+        if let Some(line) = self.lines.get(id.0) {
+            line.state.outbox.loaded(buffer);
+            self.draining.insert(id);
         }
     }
 
-    fn pump(&mut self, id: SessionId, blobs: &Blobs) {
-        let Some(Line { connection, state: session, .. }) = self.lines.writer(id.0) else { return };
+    fn pump(&mut self, id: SessionId, blobs: &Blobs) -> Progress {
+        let Some(Line { connection, state: session, .. }) = self.lines.writer(id.0) else { return Progress::Empty };
         let lender = session.local.then_some(&mut session.holdings);
-        match session.outbox.pump(id, connection, lender, blobs) {
+        let progress = session.outbox.pump(id, connection, lender, blobs);
+        match progress {
             Progress::WaitingForDisk => {}
             Progress::Empty if session.role != Role::Leaving => {}
             Progress::Empty if !connection.wants_write() => connection.shut_down(Shutdown::Write),
-            Progress::Empty | Progress::WaitingForSocket => drop(self.draining.insert(id)),
+            Progress::Empty | Progress::WaitingForSocket | Progress::WaitingForRepair => drop(self.draining.insert(id)),
         }
+        progress
     }
 
     /// Ends the session without telling the node.
@@ -243,7 +244,8 @@ impl Sessions {
             log!("a client's session is ended: {fault}");
         }
         if matches!(role, Role::Driver | Role::Worker) {
-            inbox.push(Input::Closed { session: id, for_good: role == Role::Worker || (local && hung_up) });
+            let died = if role == Role::Worker { !matches!(fault, Fault::BlobLost) } else { local && hung_up };
+            inbox.push(Input::Closed { session: id, for_good: died });
         }
     }
 
@@ -257,10 +259,16 @@ impl Sessions {
         Some((session.role, session.local))
     }
 
-    pub fn flush(&mut self, now: Time, blobs: &Blobs) {
+    pub fn flush(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
         self.lines.flush();
+        let stranded = mem::take(&mut self.stranded);
         for id in mem::take(&mut self.draining) {
-            self.pump(id, blobs);
+            if self.pump(id, blobs) == Progress::WaitingForRepair {
+                match stranded.get(&id).copied().unwrap_or(now + REPAIR_PATIENCE) {
+                    until if until <= now => self.end(id, &Fault::BlobLost, inbox),
+                    until => drop(self.stranded.insert(id, until)),
+                }
+            }
         }
         self.template.poll(now);
         if self.accept_at.is_some_and(|due| due <= now) {
@@ -273,7 +281,7 @@ impl Sessions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.accept_at, self.template.deadline()])
+        earliest([self.accept_at, self.template.deadline(), self.stranded.values().min().copied()])
     }
 }
 

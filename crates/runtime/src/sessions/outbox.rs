@@ -21,7 +21,8 @@ pub struct Outbox {
 #[allow(clippy::large_enum_variant, reason = "nearly every item is a frame, and a box would cost each an allocation")]
 enum Item {
     Frame(NodeFrame),
-    Blob(BlobId, Arc<Content>),
+    /// With `None`, the bytes were damaged, and the node is fetching them again.
+    Blob(BlobId, Option<Arc<Content>>),
 }
 
 /// How far the blob at the front has got.
@@ -43,6 +44,8 @@ pub enum Progress {
     WaitingForDisk,
     /// Until the connection has written what it has.
     WaitingForSocket,
+    /// Until a damaged blob is stored again.
+    WaitingForRepair,
 }
 
 impl Outbox {
@@ -54,13 +57,15 @@ impl Outbox {
         self.items.push_back(Item::Frame(frame));
     }
 
-    pub fn push_blob(&mut self, blob: BlobId, content: Arc<Content>) {
+    pub fn push_blob(&mut self, blob: BlobId, content: Option<Arc<Content>>) {
         self.items.push_back(Item::Blob(blob, content));
     }
 
-    pub fn loaded(&mut self, buffer: Arc<Buffer>) {
-        if matches!(self.front, Front::Loading) {
-            self.front = Front::Loaded { buffer, sent_bytes: 0 };
+    pub fn loaded(&mut self, buffer: Option<Arc<Buffer>>) {
+        let (Front::Loading, Some(Item::Blob(_, content))) = (&self.front, self.items.front_mut()) else { return };
+        match buffer {
+            Some(buffer) => self.front = Front::Loaded { buffer, sent_bytes: 0 },
+            None => (self.front, *content) = (Front::Untouched, None),
         }
     }
 
@@ -82,10 +87,13 @@ impl Outbox {
                 }
             };
             if matches!(self.front, Front::Untouched) {
-                self.front = match blobs.store.resident(content) {
+                let Some(content) = content.clone().or_else(|| blobs.get(blob)) else {
+                    return Progress::WaitingForRepair;
+                };
+                self.front = match blobs.store.resident(&content) {
                     Some(buffer) => Front::Loaded { buffer, sent_bytes: 0 },
                     None => {
-                        blobs.load(session, content.clone());
+                        blobs.load(session, content);
                         Front::Loading
                     }
                 };

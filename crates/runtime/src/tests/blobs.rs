@@ -1,11 +1,15 @@
-use std::{fs, thread, time::Instant};
+use std::{fs, path::Path, thread, time::Instant};
 
 use tempfile::tempdir;
 use upwell_link::Key;
 use upwell_node::{Input, Output};
+use upwell_protocol::Time;
 use upwell_protocol::wire::{ClientFrame, NodeFrame};
 
 use super::rig::*;
+use crate::blobs::Blobs;
+use crate::disk::Folder;
+use crate::mailbox::{Event, Inbox, Mailbox, News};
 
 const MB: usize = 1_000_000;
 
@@ -84,21 +88,69 @@ fn a_persisted_blob_is_found_again_and_a_reply_outruns_its_removal() {
     }
 }
 
-#[test]
-fn a_flipped_bit_is_reported_and_never_shown() {
-    let (dir, key) = (tempdir().unwrap(), Key::generate());
-    persist(&Rig::new(dir.path(), &key), 1, 100_000);
-    let path = fs::read_dir(dir.path().join("blobs")).unwrap().next().unwrap().unwrap().path();
+fn flip_a_bit(dir: &Path) {
+    let path = fs::read_dir(dir.join("blobs")).unwrap().next().unwrap().unwrap().path();
     let mut bytes = fs::read(&path).unwrap();
     bytes[50_000] ^= 1;
     fs::write(path, bytes).unwrap();
+}
 
-    let rig = Rig::new(dir.path(), &key);
+/// A node whose one blob is on disk only, and has been damaged since start-up.
+fn rotten_rig(dir: &Path) -> Rig {
+    let key = Key::generate();
+    persist(&Rig::new(dir, &key), 1, 100_000);
+    let rig = Rig::new(dir, &key);
+    drop(rig.local_driver());
+    hear!(rig, Input::Closed { .. });
+    flip_a_bit(dir);
+    rig
+}
+
+#[test]
+fn a_reply_waits_for_a_damaged_blob_to_be_stored_again() {
+    let dir = tempdir().unwrap();
+    let rig = rotten_rig(dir.path());
+    let (mut reader, mut writer) = (rig.local_driver(), rig.local_driver());
+    rig.order([values(reader.session, &[1])]);
+    hear!(rig, Input::BlobDamaged(damaged) if damaged == blob(1));
+    rig.put(&mut writer, 1, 100_000);
+    assert!(reader.read_values() == [pattern(1, 100_000)]);
+}
+
+#[test]
+fn a_damaged_blob_that_does_not_come_back_is_never_shown_and_blames_nobody() {
+    let dir = tempdir().unwrap();
+    let rig = rotten_rig(dir.path());
     let mut driver = rig.local_driver();
     rig.order([values(driver.session, &[1])]);
     hear!(rig, Input::BlobDamaged(damaged) if damaged == blob(1));
     hear!(rig, Input::Closed { for_good: false, .. });
     assert!(driver.receive().is_none());
+}
+
+#[test]
+fn a_blob_that_was_damaged_while_the_node_was_down_is_not_found() {
+    let (dir, key) = (tempdir().unwrap(), Key::generate());
+    persist(&Rig::new(dir.path(), &key), 1, 100_000);
+    flip_a_bit(dir.path());
+    assert_eq!(Rig::new(dir.path(), &key).restart().1.blobs, []);
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_in_the_background() {
+    let dir = tempdir().unwrap();
+    persist(&Rig::new(dir.path(), &Key::generate()), 1, 3 * MB);
+    let (folder, poll) = (Folder::open(dir.path()).unwrap(), mio::Poll::new().unwrap());
+    let (mailbox, mail) = Mailbox::new(poll.registry(), mio::Token(0)).unwrap();
+    let mut blobs = Blobs::open(Some(&folder), STORE_BYTES, mailbox).unwrap();
+    blobs.verify_all().unwrap();
+    flip_a_bit(dir.path());
+
+    blobs.scrub(Time(0));
+    blobs.scrub(blobs.deadline().unwrap());
+    assert!(matches!(mail.recv_timeout(PATIENCE), Ok(Event::News(News::Rotten(rotten))) if rotten == blob(1)));
+    blobs.rewrite(blob(1), &mut Inbox::default());
+    assert!(matches!(mail.recv_timeout(PATIENCE), Ok(Event::News(News::Damaged(_)))));
 }
 
 #[test]

@@ -17,6 +17,8 @@ use crate::trace::Detail;
 
 /// A node that is overdue this often in a row, with no input, would spin a real core.
 const MAX_IDLE_POLLS: u32 = 1_000;
+/// The runtime takes minutes to come round to a file, but no run is that long.
+const LONGEST_SCRUB_MS: usize = 10_000;
 
 pub enum HostEvent {
     Packet(Packet),
@@ -71,6 +73,10 @@ pub struct Process {
 
 impl Process {
     pub fn start(life: Life, config: Config, disk: &mut Disk, cx: &mut Context) -> Self {
+        // Start-up finds the damage that is there by then. The rest stands for bits that flip just afterwards.
+        for blob in disk.rotten.extract_if(.., |_| cx.rng.percent(30)) {
+            disk.blobs.remove(&blob);
+        }
         let image = disk.mount();
         let volumes = [(Volume::Log, &image.log), (Volume::Coordinator, &image.coordinator)];
         let found = volumes.iter().flat_map(|(volume, files)| files.keys().map(|name| (*volume, name.clone())));
@@ -90,10 +96,9 @@ impl Process {
             disk_is_failing: false,
         };
         disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone()));
-        for blob in disk.rotten.clone() {
-            if cx.rng.percent(30) {
-                process.handle_rot(blob, disk, cx);
-            }
+        for &blob in &disk.rotten {
+            let scrubbed_at = cx.now() + cx.rng.span_ms(1..=LONGEST_SCRUB_MS);
+            cx.agenda.add(scrubbed_at, Event::Host(life, HostEvent::RotFound(blob)));
         }
         process.poll_by(cx.now(), cx);
         process
