@@ -119,6 +119,8 @@ impl Worker {
                     }
                 }
                 Pause::Crashed => self.crash(cx),
+                // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
+                Pause::Done if work.bundle.is_some() && cx.rng.percent(3) => self.crash(cx),
                 Pause::Done => {
                     let step = work.steps.remove(index);
                     work.pace(&step.run, cx);
