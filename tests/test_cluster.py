@@ -134,3 +134,12 @@ def test_a_dead_address_is_a_clear_error(disconnected):
         with pytest.raises(ConnectionError, match=r"127\.0\.0\.1"):
             upwell.init(f"127.0.0.1:{unused.getsockname()[1]}")
     assert not upwell.is_initialized()
+
+
+def test_a_driver_that_waits_for_each_save_is_told_about_batches(on_cluster, capsys):
+    def submit_and_look():
+        for number in range(100):
+            echo.remote(number)
+        return "upwell.batch()" in capsys.readouterr().err
+
+    until(submit_and_look)

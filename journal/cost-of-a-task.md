@@ -1,0 +1,57 @@
+# What one empty task costs
+
+All figures are from 16 cores of a shared virtual machine whose load average was 25 to 45 on 32 cores, so times are
+high and vary by a tenth between like runs. The counts do not depend on that.
+
+## The budget
+
+For a million tasks, submitted and read by one driver a thousand at a time:
+
+| Per task | | How it was counted |
+| --- | --- | --- |
+| System calls, all processes, embedded | 0.46 | `perf stat -e raw_syscalls:sys_enter` |
+| Context switches, likewise | 0.17 | `perf stat -e context-switches` |
+| Allocations in Rust: driver, node, worker | 9, 10, 14 | A counting allocator |
+| Bytes in the log, in two records | 119 | Counted as they were encoded, on three nodes |
+
+When declared tasks on 8 nodes create the tasks, with three copies on disk, `perf record` finds 22 to 24 µs of CPU for
+each: 11 to 12 in the Python processes that submit and run it, 9 to 10 in nodes' event loops, 1.3 in their disk threads
+and 0.7 in the clients' own threads. That gave 370,000 to 460,000 a second. Every such task is logged, and none runs in
+its parent's process unless the pool of workers is full.
+
+A node's loop is one thread, so at that cost 8 nodes cannot pass about 850,000 a second however many cores they have.
+Its profile is flat: a fifth in the tables, a fifth in system calls, a tenth in decoding. What is left to try is to log
+a declared parent's children as one record, and to keep them as one entry until something asks for them.
+
+## What helped
+
+- [Bundles](bundles.md), and [not moving trifles](spilling-by-expected-wait.md).
+- mimalloc. The system's allocator had been about a tenth of all samples.
+- Pickling numbers, short strings and short tuples in Rust. With mimalloc, this took the embedded loop from 126,000 to
+  178,000 a second, in single runs.
+- Sharing a spec behind an `Arc`, and encoding small numbers without `memcpy`, which had been 13% of a node's time and
+  is now 10%.
+- Finding an actor's finished call at the front of its queue. A scan of the whole queue had been 15% of the node's time.
+
+## What did not
+
+- Keeping six small vectors of the worker's on the stack: no change that could be told from noise, so it was dropped.
+- Fat link-time optimisation with one code unit: 5 to 10% less CPU, for 100 s of linking on every build. Not adopted.
+
+## Other shapes
+
+Embedded, one run each, in tasks or calls a second:
+
+| Shape | Rate |
+| --- | --- |
+| 300,000 tasks submitted at once | 122,000 |
+| Three stages of 20,000, each taking the last one's refs | 120,000 |
+| A chain, each task taking the last one's ref | 7,900 |
+| Lopsided recursion: Fibonacci of 17; a comb 500 deep | 24,000 to 31,000; 2,700 |
+| One actor, 12 callers: one call at a time; 100 at a time | 33,000; 157,000 |
+| 24,000 `sleep(0)` tasks among 8 of 3 s, all one function, until the short ones are done | 64,000 |
+| `wait` for one of 5,000 refs, until none is left | 1,700 |
+| Arguments of 100 B; 10 kB; 100 kB; 10 MB | 150,000; 53,000; 7,300; 330 |
+
+A chain and a comb pay for a wake-up or two at each link, which bundles cannot share. A `wait` sends its whole list each
+time, at about 0.25 µs a ref. A new actor costs about 1,100 page faults and 8 ms of CPU, spread over the interpreter.
