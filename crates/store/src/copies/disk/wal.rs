@@ -125,11 +125,16 @@ impl Wal {
     pub fn remove_before(&mut self, needed: Option<Address>, events: &mut Vec<Event>) {
         let first_kept = needed.unwrap_or(self.attested).min(self.attested).segment;
         let remove = |segment| Event::Disk(DiskOp::Remove { file: segment_name(segment) });
+        let earlier_events = events.len();
         if first_kept >= self.life && !self.spare_found {
             events.extend(self.found.drain(..).map(remove));
         }
         events.extend((self.oldest..first_kept).map(remove));
         self.oldest = self.oldest.max(first_kept);
+        if events.len() > earlier_events {
+            // An idle log has no next sync to make the removals last.
+            events.push(Event::Disk(DiskOp::Sync { ticket: self.end.to_bits() }));
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
