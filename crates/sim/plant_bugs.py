@@ -27,8 +27,8 @@ BUGS = {
     ),
     "show-an-unsaved-result": (
         "node/src/shard/ledger.rs",
-        "if declared { marks.reproducible } else { marks.copied }",
-        "if declared { marks.reproducible } else { Lsn(0) }",
+        "Sight::Undeclared => marks.copied",
+        "Sight::Undeclared => Lsn(0)",
     ),
     "post-an-unsaved-letter": (
         "node/src/shard/mod.rs",

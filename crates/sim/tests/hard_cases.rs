@@ -73,6 +73,19 @@ fn a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice() {
 }
 
 #[test]
+fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
+    const STEPS: usize = 200;
+    let write = |library: &mut Library| scenes::shared_simulator(library, STEPS, Duration::from_millis(2), GO_AWAY);
+    for killed_at in (50..100).step_by(7) {
+        stage(write, |sim, step| {
+            run_until_started(sim, step, killed_at)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)
+        });
+    }
+}
+
+#[test]
 fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice() {
     stage(rollout(false, false, Checkpoints::OnRequest), |sim, step| {
         run_until_started(sim, step, STEPS / 2)?;

@@ -7,7 +7,7 @@ use upwell_protocol::{BlobId, Body, Duration, Failure, SessionId, TaskId, Time, 
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::keeper::Keeper;
-use super::ledger::{Ledger, Waiter};
+use super::ledger::{Ledger, Sight, Waiter};
 use crate::context::Context;
 
 /// About the most that a replay should take.
@@ -104,12 +104,12 @@ impl Host {
         }
         self.next = Some(index);
         let step = job.step(index)?;
-        let (needs, declared, rests_on) = (step.spec.needs.clone(), step.spec.deterministic, step.rests_on);
-        if declared {
+        let (needs, sight, rests_on) = (step.spec.needs.clone(), Sight::of(&step.spec), step.rests_on);
+        if sight == Sight::Declared && ledger.tables().streak(self.job.actor()).is_none() {
             // The reply waits only for the call's place in the order, which can be saved while the call runs.
             ledger.hasten(rests_on);
         }
-        let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, declared);
+        let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, sight);
         self.stalled = values.is_err();
         let (id, values) = (StepId { job: self.job, index }, values.ok()?);
         if end_if_replay_is_lost(cx, ledger, id, &values) {

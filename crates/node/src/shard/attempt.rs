@@ -6,6 +6,7 @@ use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
 use upwell_store::tables::{Answer, By, Progress, Slot, Step, StepId};
 
 use super::ledger::Ledger;
+use super::streak::Streak;
 
 pub(super) struct Attempt {
     pub step: StepId,
@@ -21,6 +22,7 @@ pub(super) struct Attempt {
     pub blocked: u32,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
+    pub streak: Streak,
     position: usize,
 }
 
@@ -36,8 +38,8 @@ pub(super) enum Verdict {
 impl Attempt {
     pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
         let (began, replaying) = (ledger.appended(), ledger.tables().step(id).is_some_and(Step::has_run));
-        let (diverged, blocked, followers, position) = Default::default();
-        Attempt { step: id, session, started_at: now, began, replaying, diverged, blocked, followers, position }
+        let (diverged, blocked, followers, streak, position) = Default::default();
+        Attempt { step: id, session, started_at: now, began, replaying, diverged, blocked, followers, streak, position }
     }
 
     /// The recorded answer, if `question` is what was asked next last time.
@@ -52,23 +54,28 @@ impl Attempt {
             return Verdict::Known(answer);
         }
         // A finished call's effects are final, and declared code promised to have only one history.
-        let may_fork = !step.spec.deterministic || self.position >= step.history.len();
+        let may_fork = !step.spec.deterministic || self.is_past(step);
         let slot = Slot { position: self.position, question };
         self.position += 1;
         self.diverged |= step.progress != Progress::Open || !may_fork;
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
     }
 
+    /// Whether all of the history has been replayed.
+    pub fn is_past(&self, step: &Step) -> bool {
+        self.position >= step.history.len()
+    }
+
     /// Whether a later request may still be given an ID other than the one that it proposes.
     pub fn has_more_to_replay(&self, step: &Step) -> bool {
-        self.diverged || step.progress != Progress::Open || self.position < step.history.len()
+        self.diverged || step.progress != Progress::Open || !self.is_past(step)
     }
 
     /// Whether the attempt, now that it is over, did all that the history says and nothing that it forbids.
     pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
         match step.progress {
             Progress::Finished(sealed) => !self.diverged && digest == sealed,
-            _ => !self.diverged && (!step.spec.deterministic || self.position >= step.history.len()),
+            _ => !self.diverged && (!step.spec.deterministic || self.is_past(step)),
         }
     }
 }

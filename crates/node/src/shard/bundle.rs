@@ -6,7 +6,7 @@ use upwell_scheduler::Local;
 use upwell_store::tables::{Job, Progress, StepId};
 
 use super::executor::shape_of;
-use super::ledger::{Ledger, Waiter};
+use super::ledger::{Ledger, Sight, Waiter};
 use crate::context::Context;
 
 /// A bundle takes no more tasks once their arguments come to this, since they are copied while other workers wait.
@@ -44,7 +44,7 @@ pub(super) fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, fir
         let Some(job) = local.take_next(&shape, is_wanted) else { break };
         let mut run = order(ledger, StepId { job, index: 0 }, Vec::new(), Vec::new());
         // A task whose values cannot be shown yet is queued again when they can.
-        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, run.spec.deterministic) {
+        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, Sight::of(&run.spec)) {
             size_bytes += run.spec.args.len() + values.iter().map(Value::inline_bytes).sum::<usize>();
             run.values = values;
             runs.push(run);

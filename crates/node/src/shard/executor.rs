@@ -13,7 +13,8 @@ use super::actor::Host;
 use super::attempt::Attempt;
 use super::bundle;
 use super::keeper::Keeper;
-use super::ledger::{Ledger, Waiter};
+use super::ledger::{Ledger, Sight, Waiter};
+use super::streak::BOOKING_PATIENCE;
 use crate::Output;
 use crate::context::Context;
 
@@ -36,7 +37,7 @@ pub(super) struct Executor {
     hosted_by: Map<SessionId, TaskId>,
     /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
     spent: Vec<SessionId>,
-    /// When to look at each actor again, for its checkpoint's sake.
+    /// When to look at a job again, for the sake of an actor's checkpoint or a task's booking.
     alarms: BTreeSet<(Time, TaskId)>,
     is_draining: bool,
     pub started_where_made: u64,
@@ -89,15 +90,23 @@ impl Executor {
         self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)
     }
 
+    /// For the threads that a worker's steps have started: they are declared code if all those steps are.
+    pub fn sight_of(&self, ledger: &Ledger, session: SessionId) -> Sight {
+        let on_worker = self.attempts.values().filter(|attempt| attempt.session == session);
+        let specs = on_worker.filter_map(|attempt| ledger.tables().step(attempt.step)).map(|step| &*step.spec);
+        specs.min_by_key(|spec| spec.deterministic).map_or(Sight::Undeclared, Sight::of)
+    }
+
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
         self.hosted_by.get(&session).copied()
     }
 
     /// Starts all that can start.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
-        while let Some(&(_, actor)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
+        while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
             self.alarms.pop_first();
-            self.pump(cx, ledger, keeper, actor);
+            self.pump(cx, ledger, keeper, job);
+            self.watch_booking(cx, ledger, job);
         }
         let mut waiting = std::mem::take(&mut self.unstaffed).into_iter();
         while let Some(job) = waiting.next().or_else(|| self.start_next(cx.now)) {
@@ -163,8 +172,8 @@ impl Executor {
             self.pump(cx, ledger, keeper, id);
             return true;
         }
-        let (needs, declared) = (job.spec().needs.clone(), job.spec().deterministic);
-        let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, declared) else {
+        let (needs, sight) = (job.spec().needs.clone(), Sight::of(job.spec()));
+        let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, sight) else {
             self.release(id);
             return true;
         };
@@ -190,7 +199,19 @@ impl Executor {
         *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
+        self.alarms
+            .extend(ledger.tables().job(id).filter(|job| job.has_booking()).map(|_| (now + BOOKING_PATIENCE, id)));
         self.attempts.insert(id, attempt);
+    }
+
+    fn watch_booking(&mut self, cx: &mut Context, ledger: &mut Ledger, task: TaskId) {
+        let job = ledger.tables().job(task).filter(|job| job.has_booking());
+        let Some((attempt, step)) = self.attempts.get(&task).zip(job.and_then(|job| job.step(0))) else { return };
+        if attempt.is_past(step) && cx.now - attempt.streak.last_call_at >= BOOKING_PATIENCE {
+            ledger.commit(cx, Record::Unbook(task));
+        } else {
+            self.alarms.insert((cx.now + BOOKING_PATIENCE, task));
+        }
     }
 
     /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.

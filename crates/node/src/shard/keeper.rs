@@ -3,7 +3,7 @@
 use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Spec, TaskId, Value};
 use upwell_store::tables::{By, Custody, Record};
 
-use super::ledger::{Deferred, Ledger, Waiter};
+use super::ledger::{Deferred, Ledger, Sight, Waiter};
 use crate::Output;
 use crate::context::Context;
 
@@ -120,7 +120,7 @@ impl Keeper {
         let rerun = &self.rebuilds[&id];
         let (result, function) = (rerun.id.result(index), rerun.label.clone());
         ledger.unpark(result, waiter);
-        let Ok(mut values) = ledger.gather(cx, waiter, &[result], 0, false) else { return };
+        let Ok(mut values) = ledger.gather(cx, waiter, &[result], 0, Sight::Undeclared) else { return };
         match values.remove(0).body {
             Body::Blob(Blob { id: from, digest, .. }) if digest == blob.digest => {
                 if !cx.blobs.is_present(id) {

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, Duration, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, codec, earliest,
+    BlobId, Duration, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, codec, earliest,
 };
-use upwell_store::tables::{Effect, Record, Tables};
+use upwell_store::tables::{Effect, Marks, Record, Tables};
 
 use super::reads::ReadId;
 use crate::context::Context;
 
 /// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
-const LAZY_FLUSH: Duration = Duration::from_millis(5);
+const LAZY_FLUSH: Duration = Duration::from_millis(16);
 /// How often tables that are changing are looked at, to see whether they have shrunk well below their last snapshot.
 /// Left to the log's own growth, a shard that has gone quiet would keep that snapshot for ever.
 const TIDY_GAP: Duration = Duration::from_secs(5);
@@ -60,6 +60,31 @@ pub(super) enum Deferred {
     /// This many letters from that shard are saved.
     Acknowledge(ShardId, u64),
     DropBlob(BlobId),
+}
+
+/// How soon a reader may be shown a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Sight {
+    /// Once it is copied.
+    Undeclared,
+    /// Once it can be reproduced.
+    Declared,
+    /// The same, but the reply to the call in the record at `call` rests on an earlier record.
+    InStreak { call: Lsn, rests_on: Lsn },
+}
+
+impl Sight {
+    pub fn of(spec: &Spec) -> Self {
+        if spec.deterministic { Sight::Declared } else { Sight::Undeclared }
+    }
+
+    fn needs(self, marks: Marks) -> Lsn {
+        match self {
+            Sight::Undeclared => marks.copied,
+            Sight::InStreak { call, rests_on } if marks.reproducible == call => rests_on,
+            Sight::Declared | Sight::InStreak { .. } => marks.reproducible,
+        }
+    }
 }
 
 /// Why values cannot be shown yet. The waiter will be retried.
@@ -165,9 +190,9 @@ impl Ledger {
     }
 
     /// How far the log must be saved before these objects, which are sealed, are shown.
-    pub fn showable_at(&self, objects: impl Iterator<Item = ObjectId>, declared: bool) -> Lsn {
+    pub fn showable_at(&self, objects: impl Iterator<Item = ObjectId>, sight: Sight) -> Lsn {
         let marks = objects.filter_map(|id| self.tables.objects().value(id)).map(|(_, marks)| marks);
-        marks.map(|marks| if declared { marks.reproducible } else { marks.copied }).max().unwrap_or_default()
+        marks.map(|marks| sight.needs(marks)).max().unwrap_or_default()
     }
 
     /// The values, if they may be shown now. Those before `sealed` are known to be sealed.
@@ -177,7 +202,7 @@ impl Ledger {
         waiter: Waiter,
         objects: &[ObjectId],
         sealed: usize,
-        declared: bool,
+        sight: Sight,
     ) -> Result<Vec<Value>, Lack> {
         let table = self.tables.objects();
         if let Some(index) = (sealed..objects.len()).find(|index| table.is_pending(objects[*index])) {
@@ -187,7 +212,7 @@ impl Ledger {
         let value =
             |id: &ObjectId| table.value(*id).map_or_else(|| Failure::Expired.into(), |(value, _)| value.clone());
         let values = objects.iter().map(value).collect();
-        let lsn = self.showable_at(objects.iter().copied(), declared);
+        let lsn = self.showable_at(objects.iter().copied(), sight);
         self.hasten(lsn);
         let values = self.fetch(cx, waiter, values)?;
         if !self.is_saved(lsn) {

@@ -15,6 +15,7 @@ mod mailer;
 mod placer;
 mod reads;
 mod requests;
+mod streak;
 mod surveys;
 
 use bytes::Bytes;
@@ -114,6 +115,7 @@ impl Shard {
         let mut callers = Callers::new(first);
         let mailer = Mailer::recover(&mut ledger);
         ready.into_iter().for_each(|job| ledger.after(end, Deferred::Effect(Effect::Ready(job))));
+        ledger.commit(cx, Record::Resume);
         for (caller, driver) in leases {
             if driver {
                 callers.expect_back(caller, cx.now + retention(cx))

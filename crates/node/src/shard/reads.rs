@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::actor::end_if_replay_is_lost;
 use super::attempt::Verdict;
 use super::executor::Executor;
-use super::ledger::{Deferred, Lack, Ledger, Waiter};
+use super::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
 use crate::context::Context;
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
@@ -38,10 +38,10 @@ struct Read {
     kind: Kind,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Reader {
     pub task: Option<TaskId>,
-    pub declared: bool,
+    pub sight: Sight,
 }
 
 enum Kind {
@@ -139,7 +139,7 @@ impl Reads {
         let Some(read) = self.open.get_mut(&id) else { return };
         match &mut read.kind {
             Kind::Get { sealed } => {
-                match ledger.gather(cx, Waiter::Read(id), &read.objects, *sealed, read.reader.declared) {
+                match ledger.gather(cx, Waiter::Read(id), &read.objects, *sealed, read.reader.sight) {
                     Ok(values) => {
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
@@ -231,14 +231,14 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
             let ready = (0..).zip(&read.objects).filter(|(_, id)| !ledger.tables().objects().is_pending(**id));
             let (indices, objects): (Vec<u32>, Vec<ObjectId>) =
                 ready.take(*count).map(|(index, id)| (index, *id)).unzip();
-            lsn = lsn.max(ledger.showable_at(objects.into_iter(), read.reader.declared));
+            lsn = lsn.max(ledger.showable_at(objects.into_iter(), read.reader.sight));
             let verdict = attempt
                 .zip(*question)
                 .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));
             if let Some(Verdict::New(by)) = verdict {
                 ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
                 // What declared code does next is implied only if this choice is saved.
-                lsn = if read.reader.declared { ledger.appended() } else { lsn };
+                lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };
             }
             indices
         }

@@ -1,13 +1,15 @@
 //! Turns one request of a client into records and replies.
 
+use std::sync::Arc;
+
 use upwell_protocol::session::{Op, Reply, Request};
-use upwell_protocol::{CallerId, Digest, Failure, ObjectId, SessionId, TaskId};
-use upwell_store::tables::{Answer, By, Record};
+use upwell_protocol::{CallerId, Digest, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
+use upwell_store::tables::{Answer, By, Job, Record};
 
 use super::attempt::Verdict;
 use super::executor::Executor;
 use super::keeper::Keeper;
-use super::ledger::{Deferred, Ledger};
+use super::ledger::{Deferred, Ledger, Sight};
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::surveys::Surveys;
 use crate::context::Context;
@@ -40,10 +42,10 @@ impl Desk<'_> {
             self.executor.attempt(session, within).and_then(|attempt| Some((attempt.step, tables.step(attempt.step)?)));
         let asker = match step {
             Some((step, state)) => {
-                let reader = Reader { task: within, declared: state.spec.deterministic };
+                let reader = Reader { task: within, sight: Sight::of(&state.spec) };
                 Asker { id, reader, by: By::Step { step, slot: None } }
             }
-            None => Asker { id, reader: Reader::default(), by: lease },
+            None => Asker { id, reader: Reader { task: None, sight: Sight::Undeclared }, by: lease },
         };
         let is_repeat =
             driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
@@ -58,11 +60,10 @@ impl Desk<'_> {
     fn carry_out(&mut self, cx: &mut Context, asker: Asker, lease: By, op: Op) {
         let Asker { id, reader, by } = asker;
         match op {
-            Op::Submit { spec, digest } => self.make(cx, asker, spec.id, digest, |by, divergence| match divergence {
-                Some(failure) => Record::Refuse { by, spec, failure },
-                None => Record::Submit { by, spec },
-            }),
-            Op::Put { id, value, digest } => self.make(cx, asker, id, digest, |by, _| Record::Put { by, id, value }),
+            Op::Submit { spec, digest } => self.submit(cx, asker, spec, digest),
+            Op::Put { id, value, digest } => {
+                _ = self.make(cx, asker, id, digest, |by, _| Record::Put { by, id, value })
+            }
             Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
             Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
@@ -70,9 +71,16 @@ impl Desk<'_> {
 
             Op::Get(objects) => {
                 self.hold_strays(cx, by, &objects);
-                self.reads.get(cx, self.ledger, self.executor, id, reader, objects);
+                let sight = match self.executor.attempt(id.session, reader.task) {
+                    Some(_) if reader.sight == Sight::Undeclared => Sight::Undeclared,
+                    Some(attempt) => attempt.streak.read(&objects).unwrap_or_else(|| self.end_streak(cx, asker)),
+                    None if matches!(by, By::Lease { driver: true, .. }) => Sight::Undeclared,
+                    None => self.executor.sight_of(self.ledger, id.session),
+                };
+                self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout } => {
+                self.end_streak(cx, asker);
                 self.hold_strays(cx, by, &objects);
                 self.reads.wait(
                     cx,
@@ -83,7 +91,10 @@ impl Desk<'_> {
                     Wait { objects, count: count as usize, timeout },
                 );
             }
-            Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
+            Op::AwaitRoom { below } => {
+                self.end_streak(cx, asker);
+                self.reads.await_room(cx, self.ledger, self.executor, id, reader, below);
+            }
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, id),
 
@@ -113,7 +124,37 @@ impl Desk<'_> {
         }
     }
 
-    /// Records a submission or a put, unless an earlier attempt already did.
+    fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest) {
+        let (proposed, callee) = (spec.id, if let Kind::Call(actor) = spec.kind { Some(actor) } else { None });
+        let id = self.make(cx, asker, proposed, digest, |by, divergence| match divergence {
+            Some(failure) => Record::Refuse { by, spec, failure },
+            None => Record::Submit { by, spec },
+        });
+        if let Some((actor, attempt)) = callee.zip(self.executor.attempt(asker.id.session, asker.reader.task)) {
+            let (tables, lsn) = (self.ledger.tables(), self.ledger.appended());
+            let has_joined =
+                id == proposed && tables.job(attempt.step.job).is_some_and(|job| job.is_in_streak_with(actor));
+            let since = tables.streak(actor).filter(|(task, _)| has_joined && *task == attempt.step.job);
+            if attempt.streak.call(cx.now, actor, id, since.map(|(_, since)| (lsn, since))) {
+                self.ledger.hasten(lsn);
+            }
+        }
+    }
+
+    /// The step is about to wait for something that might itself be waiting for an actor that the step has booked.
+    fn end_streak(&mut self, cx: &mut Context, asker: Asker) -> Sight {
+        if let Some(attempt) = self.executor.attempt(asker.id.session, asker.reader.task) {
+            attempt.streak.end();
+            let (job, tables) = (attempt.step.job, self.ledger.tables());
+            let has_caught_up = tables.step(attempt.step).is_some_and(|step| attempt.is_past(step));
+            if has_caught_up && tables.job(job).is_some_and(Job::has_booking) {
+                self.ledger.commit(cx, Record::Unbook(job));
+            }
+        }
+        asker.reader.sight
+    }
+
+    /// Records a submission or a put, unless an earlier attempt already did. Returns its true ID.
     fn make(
         &mut self,
         cx: &mut Context,
@@ -121,10 +162,11 @@ impl Desk<'_> {
         proposed: TaskId,
         question: Digest,
         record: impl FnOnce(By, Option<Failure>) -> Record,
-    ) {
+    ) -> TaskId {
         let ReadId { session, number } = asker.id;
         let Some(attempt) = self.executor.attempt(session, asker.reader.task) else {
-            return self.ledger.commit(cx, record(asker.by, None));
+            self.ledger.commit(cx, record(asker.by, None));
+            return proposed;
         };
         let step = self.ledger.tables().step(attempt.step).expect("a reader's step exists");
         let (id, record) = match attempt.consult(step, question) {
@@ -144,5 +186,6 @@ impl Desk<'_> {
             let identity = Reply::Identity { number, id, replaying: attempt.replaying };
             self.ledger.after(saved_at, Deferred::Reply(session, identity.into()));
         }
+        id
     }
 }

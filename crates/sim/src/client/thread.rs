@@ -305,6 +305,7 @@ impl Thread {
             let reading = Reading { object: *object, outcome: delivery.outcome(*object, value, &mut cx.oracle) };
             if self.declared {
                 cx.oracle.glimpsed(&reading);
+                self.step.inspect(|step| cx.oracle.reread(*step, self.readings.len(), &reading));
                 self.readings.push(reading.clone());
             } else {
                 cx.oracle.shown(&reading);

@@ -97,6 +97,10 @@ impl Actors {
         self.all_doomed = true;
     }
 
+    pub fn any_doomed(&self) -> bool {
+        self.all_doomed || !self.doomed.is_empty()
+    }
+
     fn may_be_dead(&self, actor: ActorId) -> bool {
         self.all_doomed || self.doomed.contains(&actor)
     }

@@ -31,6 +31,8 @@ pub struct Oracle {
     actors: Actors,
     callers: Set<CallerId>,
     shown: Map<ObjectId, Outcome>,
+    /// What each declared step's first attempt got from each of its reads.
+    first_glimpses: Map<(TaskId, usize), u64>,
     /// IDs that another driver may read, and when each was written down.
     written_down: BTreeMap<ObjectId, Time>,
     /// IDs that nothing is known to hold.
@@ -55,6 +57,7 @@ impl Oracle {
             actors,
             callers,
             shown,
+            first_glimpses: Map::default(),
             written_down,
             may_expire,
             has_liar,
@@ -186,6 +189,16 @@ impl Oracle {
             Err(failure) if self.is_earned(*object, failure) => {}
             Err(Failure::Expired) => self.flag(Promise::HeldValues, format!("{object:?} expired while it was held")),
             Err(failure) => self.flag(Promise::Completion, format!("{object:?} failed for no reason: {failure:?}")),
+        }
+    }
+
+    /// A declared step's `nth` read gives the same in every attempt, saved or not, unless something that the engine
+    /// cannot replay has interfered: a false claim, a loss, or a kill that overtook a call.
+    pub(crate) fn reread(&mut self, step: TaskId, nth: usize, reading: &Reading) {
+        let Ok(datum) = &reading.outcome else { return };
+        let first = *self.first_glimpses.entry((step, nth)).or_insert(datum.number);
+        if first != datum.number && !self.library.has_liar() && !self.actors.any_doomed() {
+            self.flag(Promise::OneValue, format!("read {nth} of {step:?} gave {first}, and then {datum:?}"));
         }
     }
 

@@ -300,6 +300,15 @@ impl Generator {
     fn calls(&mut self, draft: &mut Draft) {
         let Some(actor) = self.rng.try_pick(&draft.actors()) else { return };
         let Content::Actor { methods } = draft.slots[actor].clone() else { return };
+        if self.rng.percent(30) {
+            // In step with the actor, as a rollout is.
+            for _ in 0..self.rng.within(2..=6) {
+                let (method, result) = self.rng.pick(&methods);
+                draft.add(Instruction::Call(actor, method.with(&[], &[])), [result]);
+                draft.add(Instruction::Get(vec![draft.slots.len() - 1]), []);
+            }
+            return;
+        }
         for _ in 0..self.rng.within(1..=4 - draft.depth.min(3)) {
             let (method, result) = self.rng.pick(&methods);
             let needs = self.some(&draft.values(), 1);

@@ -132,6 +132,10 @@ impl FunctionId {
 }
 
 impl Library {
+    pub fn has_liar(&self) -> bool {
+        self.functions.iter().any(Function::lies)
+    }
+
     pub fn add(&mut self, function: Function) -> FunctionId {
         self.functions.push(function);
         FunctionId(self.functions.len() - 1)

@@ -43,6 +43,18 @@ pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
     Scene { script, star: step }
 }
 
+/// A declared rollout steps a declared simulator, which the driver also steps now and then. The star is the step.
+pub fn shared_simulator(library: &mut Library, steps: usize, step_time: Duration, placement: Placement) -> Scene {
+    let declared = |body: Vec<_>| Function { declared: true, ..Function::of(body) };
+    let (simulator, step) = (library.add(declared(vec![])), library.add(declared(vec![Compute(step_time)])));
+    let turn = |reply| [Call(0, step.with(&[], &[])), Get(vec![reply])];
+    let task = library.add(declared((1..=steps).flat_map(turn).collect()));
+    let mut body = vec![Actor(simulator.with(&[], &[]), placement, None), Task(task.with(&[], &[0]), placement)];
+    let interruptions = (2..2 + steps / 20).flat_map(|reply| [Compute(step_time * 30)].into_iter().chain(turn(reply)));
+    body.extend(interruptions.chain([Get(vec![1])]));
+    Scene { script: library.add(Function::of(body)), star: step }
+}
+
 /// Each link's large result feeds the next. The driver keeps only the last, and reads it before and after a pause.
 pub fn chain(library: &mut Library, links: usize, link: Function, placement: Placement, pause: Duration) -> Scene {
     let star = library.add(link);

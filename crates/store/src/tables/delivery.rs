@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use upwell_protocol::{ActorId, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
+use super::booking;
 use super::job::Call;
 use super::lanes::completion;
 use super::loss::{self, Leg};
@@ -192,6 +193,7 @@ impl Delivery<'_> {
                 job.accept(call, self.lsn);
                 self.effects.push(Effect::Called(actor.task));
             }
+            (Errand::Unbook { task, calls }, None) => booking::unbook(self, actor, task, calls),
             (Errand::Kill { task, restart: true }, None) => {
                 self.effects.push(Effect::Stopped(actor.task));
                 self.answer(task, Value::done());
@@ -209,7 +211,7 @@ impl Delivery<'_> {
             Errand::Kill { task, .. } => self.answer(task, Value::done()),
             // The actor has ended, and the letter that freed its name may have been lost.
             Errand::Probe { asker, .. } => self.send(asker, Letter::ActorLost(actor)),
-            Errand::End => {}
+            Errand::Unbook { .. } | Errand::End => {}
         }
     }
 
@@ -235,7 +237,7 @@ impl Delivery<'_> {
         {
             let holds: Vec<_> = call.holds().collect();
             let turn = self.tables.objects.take_turn(actor);
-            self.send_to_actor(actor, Errand::Call(Call { spec: call.spec, turn }));
+            self.send_to_actor(actor, Errand::Call(Call { spec: call.spec, turn, caller }));
             self.tables.objects.release_all(holds);
         }
     }

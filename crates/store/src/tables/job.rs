@@ -9,6 +9,7 @@ use upwell_protocol::{
     ActorId, ActorOptions, Demand, Digest, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value,
 };
 
+use super::booking::{Partner, Service};
 use super::record::{MoveReason, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub struct Job {
     pub actor: Option<Box<Actor>>,
     /// For each actor that this job was calling when it moved: the end of its last call, which new calls wait for.
     pub(super) barriers: BTreeMap<ActorId, ObjectId>,
+    pub(super) partner: Option<Partner>,
     /// How many jobs lie between this one and a driver.
     pub depth: u16,
     pub moves: u8,
@@ -78,7 +80,8 @@ pub struct Actor {
     /// For each calling shard, the call that is due next.
     due: BTreeMap<ShardId, Turn>,
     /// Calls that overtook an earlier one, because the route to the actor changed.
-    early: BTreeMap<(ShardId, Turn), Arc<Spec>>,
+    early: BTreeMap<(ShardId, Turn), Call>,
+    pub(super) service: Service,
     /// The shards that forward letters to this actor.
     pub(super) trail: Vec<ShardId>,
 }
@@ -95,6 +98,8 @@ pub(super) struct Turn {
 pub(super) struct Call {
     pub spec: Arc<Spec>,
     pub turn: Turn,
+    /// The job that made it.
+    pub caller: TaskId,
 }
 
 impl Job {
@@ -102,7 +107,19 @@ impl Job {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
         let barriers = BTreeMap::new();
-        Job { steps, cut: 0, actor, barriers, depth, moves: 0, hops: 0, last_move: None, crashes: 0, is_suspect: false }
+        Job {
+            steps,
+            cut: 0,
+            actor,
+            barriers,
+            partner: None,
+            depth,
+            moves: 0,
+            hops: 0,
+            last_move: None,
+            crashes: 0,
+            is_suspect: false,
+        }
     }
 
     pub fn spec(&self) -> &Spec {
@@ -141,8 +158,9 @@ impl Job {
     }
 
     pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
-        let early = self.actor.iter().flat_map(|actor| actor.early.values());
-        self.steps.iter().map(|step| &step.spec).chain(early).map(Arc::as_ref)
+        let early = self.actor.iter().flat_map(|actor| actor.early.values()).map(|call| &call.spec);
+        let waiting = self.actor.iter().flat_map(|actor| actor.service.waiting());
+        self.steps.iter().map(|step| &step.spec).chain(early).chain(waiting).map(Arc::as_ref)
     }
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
@@ -155,22 +173,36 @@ impl Job {
     }
 
     /// Adds the call to the actor's log once its turn has come. Its order there rests on `lsn`.
-    pub(super) fn accept(&mut self, Call { spec, turn }: Call, lsn: Lsn) {
+    pub(super) fn accept(&mut self, call: Call, lsn: Lsn) {
         let actor = self.actor.as_mut().expect("calls go to actors");
-        let from = spec.id.owner();
+        let (from, turn) = (call.spec.id.owner(), call.turn);
         let due = actor.due.entry(from).or_default();
         *due = (*due).max(Turn { series: turn.series, number: 0 });
         assert!(turn >= *due, "letters arrive once, so no turn is taken twice");
         if turn > *due {
-            actor.early.insert((from, turn), spec);
+            actor.early.insert((from, turn), call);
             return;
         }
-        let mut next = Some(spec);
-        while let Some(spec) = next {
-            self.steps.push_back(Step::new(spec, lsn));
+        let mut next = Some(call);
+        while let Some(Call { spec, caller, .. }) = next {
+            self.steps.extend(actor.service.admit(caller, spec).map(|spec| Step::new(spec, lsn)));
             due.number += 1;
             next = actor.early.remove(&(from, *due));
         }
+    }
+
+    pub(super) fn append(&mut self, calls: Vec<Arc<Spec>>, lsn: Lsn) {
+        self.steps.extend(calls.into_iter().map(|spec| Step::new(spec, lsn)));
+    }
+
+    /// Whether this task's last call began or went on with a streak.
+    pub fn is_in_streak_with(&self, actor: ActorId) -> bool {
+        self.partner.is_some_and(|partner| partner.actor == actor && !partner.is_booked())
+    }
+
+    /// Whether an actor is keeping other callers waiting for this task.
+    pub fn has_booking(&self) -> bool {
+        self.partner.is_some_and(Partner::is_booked)
     }
 
     /// Replaces the steps before `index` with `state`, and returns the holds that are no longer needed.
@@ -191,12 +223,13 @@ impl Job {
         (actor.death, actor.checkpoint) = (Some(death), None);
         self.barriers.clear();
         let open = self.steps.drain(..).filter(|step| step.progress == Progress::Open).map(|step| step.spec);
-        let early = std::mem::take(&mut actor.early).into_values();
-        open.chain(early).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()
+        let early = std::mem::take(&mut actor.early).into_values().map(|call| call.spec);
+        open.chain(actor.service.end()).chain(early).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()
     }
 
     pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {
         self.hops += 1;
+        self.partner.take_if(|partner| !partner.is_booked());
         (self.moves, self.last_move) = match reason {
             MoveReason::Rescue => (0, None),
             _ => (self.moves.saturating_add(1), Some(reason)),
@@ -226,7 +259,15 @@ impl Step {
 impl Actor {
     fn new(constructor: &Spec) -> Self {
         let spec = Spec { args: Bytes::new(), needs: Vec::new(), refs: Vec::new(), ..constructor.clone() };
-        Actor { spec, checkpoint: None, death: None, due: BTreeMap::new(), early: BTreeMap::new(), trail: Vec::new() }
+        Actor {
+            spec,
+            checkpoint: None,
+            death: None,
+            due: BTreeMap::new(),
+            early: BTreeMap::new(),
+            service: Service::Anyone,
+            trail: Vec::new(),
+        }
     }
 
     pub(super) fn options(&self) -> &ActorOptions {

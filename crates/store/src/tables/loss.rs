@@ -108,7 +108,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Lookup { task, .. }
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
-        Letter::ToActor { errand: Errand::End, .. }
+        Letter::ToActor { errand: Errand::End | Errand::Unbook { .. }, .. }
         | Letter::Unname { killer: None, .. }
         | Letter::Results { .. }
         | Letter::Moved { .. }

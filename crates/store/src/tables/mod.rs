@@ -4,6 +4,7 @@
 //! rebuilds them from a snapshot and the records after it. Nothing here may act on the order of a hash map, because
 //! that order differs after a snapshot is loaded.
 
+mod booking;
 mod delivery;
 mod job;
 mod lanes;
@@ -18,6 +19,7 @@ mod transitions;
 
 use std::collections::BTreeMap;
 
+pub use booking::MAX_UNSAVED_CALLS;
 use bytes::Bytes;
 pub use job::{Actor, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
@@ -137,6 +139,14 @@ impl Tables {
         let mut ready: Vec<_> = self.jobs.keys().copied().filter(is_ready).collect();
         ready.sort_unstable();
         ready
+    }
+
+    /// The one task from which this actor's latest calls have all come, and the record of the first.
+    pub fn streak(&self, actor: ActorId) -> Option<(TaskId, Lsn)> {
+        match self.jobs.get(&actor.task)?.actor.as_ref()?.service {
+            booking::Service::Streak { task, since } => Some((task, since)),
+            _ => None,
+        }
     }
 
     /// This shard's best guess at where the actor is.

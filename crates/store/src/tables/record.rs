@@ -93,6 +93,10 @@ pub enum Record {
     },
     /// That shard is gone for good. Nothing more comes from it, and all that depends on it fails.
     Lost(ShardId),
+    /// A new primary has taken over, and the log before this may have lost its end.
+    Resume,
+    /// The task's re-run has got past all that it could have done unsaved.
+    Unbook(TaskId),
     /// Gives other shards back the holds that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.
@@ -198,6 +202,11 @@ pub(super) enum Errand {
     Kill {
         task: TaskId,
         restart: bool,
+    },
+    /// The booking ends once the actor has taken this many of the task's calls.
+    Unbook {
+        task: TaskId,
+        calls: u32,
     },
     /// The last handle is gone.
     End,

@@ -6,6 +6,7 @@ use upwell_protocol::session::Finish;
 use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::Tables;
+use super::booking;
 use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, Step, StepId};
 use super::lanes::{Unsent, completion};
@@ -55,7 +56,12 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
 
         Record::Letter { from, envelope } => d.receive(from, &envelope),
         Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
-        Record::Lost(shard) => loss::record(d, shard),
+        Record::Lost(shard) => {
+            booking::end_all(d);
+            loss::record(d, shard);
+        }
+        Record::Resume => booking::book_streaks(tables),
+        Record::Unbook(task) => booking::end(d, task),
         Record::Settle => tables.objects.settle(),
         Record::Age => tables.leases.age(&mut tables.objects),
     }
@@ -124,12 +130,14 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             // The call takes over the job's barrier, with its hold. Later calls are behind this one.
             let barrier = tables.jobs.get_mut(&caller).and_then(|job| job.barriers.remove(&actor));
             tables.objects.hold_all(spec.holds().chain([actor]));
-            let call = Unsent { spec, barrier };
+            let call = Unsent { spec: spec.clone(), barrier };
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
             tables.lanes.push(caller, actor, call);
-            if lacks_nothing {
-                d.proceed(id);
-            }
+            booking::call(d, caller, actor, &spec, |d| {
+                if lacks_nothing {
+                    d.proceed(id);
+                }
+            });
         }
         &Kind::Kill { actor, restart } => {
             tables.expectations.expect_kill(id, actor);
@@ -193,13 +201,15 @@ fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoin
     }
     d.tables.objects.release_all(blobs);
     match state {
-        _ if !is_actor => drop(remove_job(d.tables, id.job)),
+        _ if !is_actor => drop(remove_job(d, id.job)),
         Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
         None => {}
     }
 }
 
-fn remove_job(tables: &mut Tables, id: TaskId) -> Job {
+fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
+    booking::end(d, id);
+    let tables = &mut *d.tables;
     let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
     tables.objects.release_all(job.holds());
     job
@@ -243,7 +253,7 @@ fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
     if job_mut(d.tables, id).actor.is_some() {
         return d.bury(id, failure, None);
     }
-    let job = remove_job(d.tables, id);
+    let job = remove_job(d, id);
     d.fail(job.spec(), &failure);
 }
 

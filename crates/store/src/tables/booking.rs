@@ -1,0 +1,155 @@
+//! Lets a declared task step a declared actor without waiting for the log.
+//!
+//! The order in which an actor serves its callers is a choice, so a reply normally waits until that choice is saved. But
+//! once the log says that the actor is serving this task, the task's further calls follow from its own lineage, provided
+//! that nobody else gets in first after a crash. So a new primary *books* the actor for the task, and other callers wait
+//! until the task's re-run has made every call that the lost end of the log could have held.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, Lsn, Spec, TaskId};
+
+use super::delivery::Delivery;
+use super::job::Job;
+use super::record::Errand;
+use super::{Effect, Tables};
+
+/// A task is never shown a reply while this many of its calls are unsaved.
+pub const MAX_UNSAVED_CALLS: u32 = 32;
+
+/// Whose calls an actor is taking.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) enum Service {
+    #[default]
+    Anyone,
+    /// Anyone's, but since the record at `since` all have come from one task in this shard.
+    Streak {
+        task: TaskId,
+        #[serde(skip)]
+        since: Lsn,
+    },
+    /// Only this task's, until it has made `until` of them.
+    Booked { task: TaskId, calls: u32, until: u32, waiting: Vec<Arc<Spec>> },
+}
+
+/// The actor that a task called last, where that call was fit for a streak.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Partner {
+    pub actor: ActorId,
+    /// If the actor is booked, the calls that the task has made since.
+    booked_calls: Option<u32>,
+}
+
+impl Service {
+    /// The calls that enter the actor's log now that this one has come.
+    pub fn admit(&mut self, caller: TaskId, spec: Arc<Spec>) -> impl Iterator<Item = Arc<Spec>> + use<> {
+        let admitted = match self {
+            Service::Booked { task, calls, .. } if *task == caller => {
+                *calls += 1;
+                Some(spec)
+            }
+            Service::Booked { waiting, .. } => {
+                waiting.push(spec);
+                None
+            }
+            Service::Anyone | Service::Streak { .. } => Some(spec),
+        };
+        admitted.into_iter().chain(self.end_if_over())
+    }
+
+    /// Ends a streak, or a booking that has run its course. Returns the calls that were waiting.
+    pub fn end_if_over(&mut self) -> Vec<Arc<Spec>> {
+        if matches!(*self, Service::Booked { calls, until, .. } if calls < until) { Vec::new() } else { self.end() }
+    }
+
+    pub fn end(&mut self) -> Vec<Arc<Spec>> {
+        if let Service::Booked { waiting, .. } = std::mem::take(self) { waiting } else { Vec::new() }
+    }
+
+    pub fn waiting(&self) -> &[Arc<Spec>] {
+        if let Service::Booked { waiting, .. } = self { waiting } else { &[] }
+    }
+}
+
+impl Partner {
+    pub fn is_booked(self) -> bool {
+        self.booked_calls.is_some()
+    }
+}
+
+fn service(tables: &mut Tables, actor: ActorId) -> Option<&mut Service> {
+    tables.jobs.get_mut(&actor.task)?.actor.as_mut().map(|actor| &mut actor.service)
+}
+
+/// Only a task that is sure to find room to run again may keep others waiting.
+fn may_book(job: &Job) -> bool {
+    job.actor.is_none() && job.spec().deterministic && job.demand().resources.other.is_empty()
+}
+
+/// Has `deliver` send a job's call on its way, and notes what that means for a streak or a booking.
+pub(super) fn call(d: &mut Delivery, caller: TaskId, actor: ActorId, spec: &Spec, deliver: impl FnOnce(&mut Delivery)) {
+    let Some(job) = d.tables.jobs.get_mut(&caller).filter(|job| may_book(job)) else { return deliver(d) };
+    // An argument might come from one of the calls that a booking holds up.
+    let is_fit = spec.deterministic && spec.needs.is_empty();
+    match &mut job.partner {
+        Some(Partner { actor: booked, booked_calls: Some(calls) }) if is_fit && *booked == actor => {
+            *calls += 1;
+            let is_over = *calls == MAX_UNSAVED_CALLS;
+            job.partner.take_if(|_| is_over);
+            return deliver(d);
+        }
+        _ => end(d, caller),
+    }
+    let since = d.tables.streak(actor).filter(|(task, _)| *task == caller).map_or(d.lsn, |(_, since)| since);
+    deliver(d);
+    let last = d.tables.job(actor.task).and_then(|job| job.step(job.indices().end.checked_sub(1)?));
+    if is_fit && last.is_some_and(|step| step.spec.id == spec.id) {
+        let Some(service @ Service::Anyone) = service(d.tables, actor) else { return };
+        *service = Service::Streak { task: caller, since };
+        d.tables.jobs.entry(caller).and_modify(|job| job.partner = Some(Partner { actor, booked_calls: None }));
+    }
+}
+
+/// The log may have lost its end, so every streak that was under way becomes a booking.
+pub(super) fn book_streaks(tables: &mut Tables) {
+    let partners = tables.jobs.iter().filter_map(|(task, job)| Some((*task, job.partner?)));
+    let in_streak =
+        |(task, partner): &(TaskId, Partner)| tables.streak(partner.actor).is_some_and(|(it, _)| it == *task);
+    for (task, Partner { actor, .. }) in partners.filter(in_streak).collect::<Vec<_>>() {
+        *service(tables, actor).expect("it is in a streak") =
+            Service::Booked { task, calls: 0, until: MAX_UNSAVED_CALLS, waiting: Vec::new() };
+        tables.jobs.entry(task).and_modify(|job| job.partner = Some(Partner { actor, booked_calls: Some(0) }));
+    }
+}
+
+/// The task has done something that would have ended its streak, so it has repeated all that was lost.
+pub(super) fn end(d: &mut Delivery, task: TaskId) {
+    let partner = d.tables.jobs.get_mut(&task).and_then(|job| job.partner.take());
+    if let Some(Partner { actor, booked_calls: Some(calls) }) = partner {
+        d.send_to_actor(actor, Errand::Unbook { task, calls });
+    }
+}
+
+/// The letter may have overtaken the task's last calls, which is why it counts them.
+pub(super) fn unbook(d: &mut Delivery, actor: ActorId, by: TaskId, calls: u32) {
+    let Some(job) = d.tables.jobs.get_mut(&actor.task) else { return };
+    let Some(service) = job.actor.as_mut().map(|actor| &mut actor.service) else { return };
+    if let Service::Booked { task, until, .. } = service
+        && *task == by
+    {
+        *until = calls;
+        let waiting = service.end_if_over();
+        job.append(waiting, d.lsn);
+        d.effects.push(Effect::Called(actor.task));
+    }
+}
+
+/// A task that was lost for good would never end its booking, and nothing here says where a task is.
+pub(super) fn end_all(d: &mut Delivery) {
+    for (id, job) in &mut d.tables.jobs {
+        let waiting = job.actor.as_mut().map(|actor| actor.service.end()).unwrap_or_default();
+        d.effects.extend(waiting.first().map(|_| Effect::Called(*id)));
+        job.append(waiting, d.lsn);
+    }
+}
