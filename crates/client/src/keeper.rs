@@ -8,7 +8,7 @@ use std::{io, mem, sync::Arc, thread};
 use upwell_protocol::{CallerId, Outage};
 
 use crate::state::{KEEPER_TICK, Role};
-use crate::{Ending, exchange::Exchange, scout::Scout};
+use crate::{Ending, exchange::Exchange, scout::STATUS_TIMEOUT, scout::Scout};
 
 /// After this much silence, other nodes are asked whether the shard has moved. Only their word ends a connection.
 const SUSPICION_DELAY: Duration = Duration::from_millis(500);
@@ -79,6 +79,8 @@ impl Keeper {
 
             if self.has_shard_moved(signs_of_life) {
                 exchange.state.lock().disconnect("its shard has moved");
+            } else if let Some(timeout) = self.overlong_silence() {
+                exchange.state.lock().end(Ending::ClusterGone(timeout));
             } else {
                 exchange.alarm.sleep(interest, timeout);
             }
@@ -88,7 +90,9 @@ impl Keeper {
     /// `signs_of_life` is `None` if nothing is awaited, so that silence means nothing.
     fn has_shard_moved(&mut self, signs_of_life: Option<u64>) -> bool {
         let now = Instant::now();
-        self.silence.take_if(|silence| Some(silence.signs_of_life) != signs_of_life);
+        // A silence that this process slept through says nothing about the cluster.
+        let was_paused = |silence: &Silence| now > silence.next_probe + STATUS_TIMEOUT;
+        self.silence.take_if(|silence| Some(silence.signs_of_life) != signs_of_life || was_paused(silence));
         let (Some(roaming), Some(signs_of_life)) = (&mut self.roaming, signs_of_life) else { return false };
         let silence =
             self.silence.get_or_insert(Silence { signs_of_life, since: now, next_probe: now + SUSPICION_DELAY });
@@ -98,6 +102,14 @@ impl Keeper {
             roaming.scout.probe();
         }
         roaming.scout.has_moved(roaming.caller.shard)
+    }
+
+    /// The time limit, once no node has answered for that long, although the connection stands: all may be frozen.
+    fn overlong_silence(&self) -> Option<Duration> {
+        let (Roaming { scout, timeout, .. }, silence) = self.roaming.as_ref().zip(self.silence.as_ref())?;
+        // The slowest probe must have had time to be answered, however short the limit is.
+        let allowed = *timeout + PROBE_INTERVAL[1] + STATUS_TIMEOUT;
+        (scout.answered_at().max(silence.since).elapsed() > allowed).then_some(*timeout)
     }
 
     fn reconnect(&mut self) {
