@@ -11,7 +11,7 @@ use super::ledger::{Ledger, Sight, Waiter};
 use crate::context::Context;
 
 /// About the most that a replay should take.
-const REPLAY_BUDGET: Duration = Duration::from_secs(2);
+const REPLAY_BUDGET: Duration = Duration::from_millis(2500);
 /// A busier actor takes its checkpoints sooner, to bound its log.
 const MAX_STEPS_BETWEEN_CHECKPOINTS: u64 = 20_000;
 /// Checkpoints come no more often than this many times their own cost.
@@ -87,7 +87,7 @@ impl Host {
     fn plan_checkpoint(&mut self, now: Time, cost: Duration) {
         // Actors that were made together must not all pause, and fill the disks, together.
         let scatter = (self.job.position ^ self.covered ^ now.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-        let budget = REPLAY_BUDGET / 2 + REPLAY_BUDGET / 512 * scatter as u32;
+        let budget = REPLAY_BUDGET - REPLAY_BUDGET / 1024 * scatter as u32;
         let rest = cost * CHECKPOINT_COST_RATIO;
         self.window = (now + rest, now + rest.max(budget));
     }
