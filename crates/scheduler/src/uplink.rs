@@ -4,6 +4,8 @@ use upwell_protocol::{Duration, Load, NodeId, Time};
 
 /// A changing load is reported at most this often.
 const REPORT_GAP: Duration = Duration::from_millis(10);
+/// Cores fall free and are taken all the time, and without a queue here that is less pressing news.
+const CALM_REPORT_GAP: Duration = Duration::from_millis(40);
 /// An unchanged one is repeated this often, for schedulers that are new or missed it.
 const REPORT_REFRESH: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
@@ -27,7 +29,13 @@ impl Reporter {
     }
 
     pub fn deadline(&self, load: &Load) -> Time {
-        self.last.as_ref().map_or(Time(0), |(last, at)| *at + if last == load { REPORT_REFRESH } else { REPORT_GAP })
+        let Some((last, at)) = &self.last else { return Time(0) };
+        let is_calm = last.queued + load.queued == 0 && last.capacity == load.capacity;
+        *at + match is_calm {
+            _ if last == load => REPORT_REFRESH,
+            true => CALM_REPORT_GAP,
+            false => REPORT_GAP,
+        }
     }
 
     /// The schedulers to send `load` to now.
