@@ -18,6 +18,7 @@ const STALL: Duration = Duration::from_millis(3);
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
+const GUEST_CPU: i64 = 2 * UNIT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mobility {
@@ -28,6 +29,8 @@ pub enum Mobility {
     Reluctant,
     /// Leaves if it has to wait.
     Free,
+    /// The same, but so brief that it may overcommit a node whose cores are all held by actors.
+    Guest,
 }
 
 pub struct Local {
@@ -104,12 +107,13 @@ impl Local {
 
     /// The next job that can start, and what has been taken for it.
     pub fn start(&mut self, now: Time) -> Option<(TaskId, Shape)> {
-        let fits = |shape: &Shape| match shape.class {
+        let fits = |(shape, mobility): &(Shape, Mobility)| match shape.class {
+            Class::Task if *mobility == Mobility::Guest => shape.resources.cpu <= self.load.free.cpu + GUEST_CPU,
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
         };
         let mut startable =
-            self.queues.iter().filter(|((shape, _), _)| fits(shape) && self.gpus.has_room_for(shape.resources.gpus()));
+            self.queues.iter().filter(|(key, _)| fits(key) && self.gpus.has_room_for(key.0.resources.gpus()));
         let is_starved = |queue: &Queue| now - queue.shallowest_since() >= STARVATION;
         let starved = (now >= self.next_starved_turn).then(|| startable.clone().find(|(_, queue)| is_starved(queue)));
         let starved = starved.flatten();
@@ -173,11 +177,17 @@ impl Local {
         self.load.free.cpu -= taken.resources.cpu;
     }
 
+    /// Whether this is a task that lacks only CPU, and cannot have it until an actor ends.
+    pub fn shuts_out(&self, shape: &Shape) -> bool {
+        shape.class == Class::Task && shape.resources.other.is_empty() && shape.resources.cpu > self.load.capacity.cpu
+    }
+
     fn movable(&self) -> impl Iterator<Item = (&(Shape, Mobility), &Queue, Time)> {
         self.queues.iter().filter_map(|(key @ (shape, mobility), queue)| {
             let since = queue.shallowest_since();
             match mobility {
                 Mobility::Pinned => None,
+                Mobility::Guest => Some((key, queue, since + PATIENCE)),
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since + LONG_PATIENCE)),

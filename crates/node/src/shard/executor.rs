@@ -26,7 +26,7 @@ const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
 pub(super) struct Executor {
     pub local: Local,
     pool: Pool,
-    run_times: RunTimes,
+    pub run_times: RunTimes,
     /// What each started job has taken from `local`.
     taken: Map<TaskId, Shape>,
     /// Started jobs that lack only a worker.
@@ -77,8 +77,11 @@ impl Executor {
     }
 
     pub fn enqueue(&mut self, now: Time, job: &Job, mobility: Mobility) {
-        let run_time = self.run_times.expected(job.spec().code());
-        self.local.push(now, job.spec().id, shape_of(job), job.depth, mobility, run_time);
+        let (shape, code) = (shape_of(job), job.spec().code());
+        let is_shut_out = mobility == Mobility::Free && self.local.shuts_out(&shape);
+        let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
+        let mobility = if is_guest { Mobility::Guest } else { mobility };
+        self.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.expected(code));
     }
 
     pub fn add_worker(&mut self, now: Time, session: SessionId) {

@@ -202,7 +202,12 @@ impl Placer {
         };
         match ledger.tables().job(id) {
             Some(job) if stays => executor.enqueue(cx.now, job, mobility_of(job)),
-            Some(_) => ledger.commit(cx, Record::Move { job: id, to: to.shard(), reason: MoveReason::Overflow }),
+            Some(job) => {
+                if let Some(code) = job.spec().code().filter(|_| executor.local.shuts_out(shape)) {
+                    executor.run_times.note_shut_out(code);
+                }
+                ledger.commit(cx, Record::Move { job: id, to: to.shard(), reason: MoveReason::Overflow });
+            }
             None => {}
         }
         true
