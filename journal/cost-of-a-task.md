@@ -36,6 +36,8 @@ a declared parent's children as one record, and to keep them as one entry until 
 ## What did not
 
 - Keeping six small vectors of the worker's on the stack: no change that could be told from noise, so it was dropped.
+- A hash that keeps a caller's consecutive IDs side by side: about 3% of a node's time, which is too little for leaning
+  on how the standard table probes.
 - Fat link-time optimisation with one code unit: 5 to 10% less CPU, for 100 s of linking on every build. Not adopted.
 
 ## Other shapes
@@ -54,4 +56,14 @@ Embedded, one run each, in tasks or calls a second:
 | Arguments of 100 B; 10 kB; 100 kB; 10 MB | 150,000; 53,000; 7,300; 330 |
 
 A chain and a comb pay for a wake-up or two at each link, which bundles cannot share. A `wait` sends its whole list each
-time, at about 0.25 µs a ref. A new actor costs about 1,100 page faults and 8 ms of CPU, spread over the interpreter.
+time, at about 0.25 µs a ref.
+
+## Bound by something else
+
+**Starting actors.** A new actor costs about 1,100 page faults and 8 ms of CPU, spread over the interpreter, and an
+embedded node starts about 1,000 a second. On four nodes, making 200 and calling each once ran at 330 to 500 a second.
+That is 400 saves in a row, of 0.75 ms each when nothing else is going on: the answers were all there 1.5 ms after the
+last `remote()` returned.
+
+**Sending 10 MB to every node** ran at about 30 a second. The CPU goes to encryption, to copies in and out of sockets,
+and to checksums for the disk. Nothing was changed there.
