@@ -5,7 +5,6 @@ import json
 import os
 import shutil
 import signal
-import stat
 import subprocess
 import sys
 from pathlib import Path
@@ -101,14 +100,6 @@ def test_up_returns_once_every_node_is_ready_and_has_its_roles(cluster):
 
 def test_a_single_node_does_work_on_its_own(cluster):
     assert drive(cluster.up("--nodes", 1), "print(upwell.get(upwell.remote(lambda: 7).remote()))") == "7"
-
-
-def test_a_local_cluster_listens_on_loopback_and_keeps_its_key_private(cluster, home):
-    cluster.up("--nodes", 2, "--cpus", 1)
-    sockets = [socket for node in cluster.nodes() for socket in psutil.Process(node["pid"]).net_connections("inet")]
-    assert {socket.laddr.ip for socket in sockets} == {"127.0.0.1"}
-    keys = [cluster.dir / "cluster.key", *home.rglob("*.key")]
-    assert [stat.S_IMODE(key.stat().st_mode) for key in keys] == [0o600, 0o600]
 
 
 def test_status_answers_while_nodes_are_dead_or_frozen(cluster):

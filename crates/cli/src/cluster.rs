@@ -8,10 +8,11 @@
 //! run/node-K.log     what it printed
 //! ```
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -69,6 +70,8 @@ impl Cluster {
         if !is_empty(dir) {
             return Err(Error::FolderNotEmpty(dir.to_owned()));
         }
+        // The folder may be older than the cluster. This also fails if another user made it, to lie in wait.
+        fs::set_permissions(dir, Permissions::from_mode(0o700)).at(dir)?;
         let cluster = Cluster { dir: dir.to_owned(), settings, key: Key::generate() };
         cluster.key.save(&dir.join(KEY_FILE))?;
         cluster.save()?;

@@ -2,8 +2,9 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use upwell_link::{Address, KEY_FILE_VARIABLE, Key};
+use upwell_link::{Address, KEY_FILE_VARIABLE, Key, tls::Tls};
 use upwell_protocol::{Charter, Durability};
 use upwell_runtime::{Listening, Options};
 
@@ -11,6 +12,8 @@ use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
 use crate::error::Error;
 use crate::machine::{self, Share};
 use crate::{ports, say};
+
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn node(args: Node, python: &Path) -> Result<(), Error> {
     if args.embedded { embedded(&args, python) } else { standalone(&args, python) }
@@ -37,6 +40,7 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
     contacts.retain(|contact| *contact != listen && Some(*contact) != advertise);
 
     let (key, dir) = key_and_dir(args, listen.port())?;
+    check_welcome(&contacts, &key)?;
     let installed = args.join.is_none().then(|| key.install()).transpose()?;
     let charter = charter(&args.charter);
     let options = Options {
@@ -58,6 +62,13 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
             explain_joining(&listening, &key, &key_file, charter);
         }
     })?)
+}
+
+/// Contacts that are down are waited for, but if all turn this node away, waiting would not help.
+fn check_welcome(contacts: &[SocketAddr], key: &Key) -> Result<(), Error> {
+    let answers = upwell_client::survey(contacts.iter().copied(), &Tls::new(key), CONTACT_TIMEOUT);
+    let refusals = answers.iter().map(|(_, answer)| answer.err().filter(upwell_link::Error::is_mismatch));
+    refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()).map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
 fn common_options(args: &Node, key: Key, python: &Path) -> Options {

@@ -119,6 +119,13 @@ impl Connection {
         }
     }
 
+    /// After TLS has failed, it takes no more plaintext, but has an alert that tells the other side what is wrong.
+    pub fn send_alert(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            let _ = tls.write_tls(&mut &self.socket);
+        }
+    }
+
     /// What has already arrived can still be read.
     pub fn shut_down(&self, how: Shutdown) {
         let _ = net::shutdown(&self.socket, how);

@@ -177,8 +177,7 @@ impl Porter {
 
     fn turn_away(&mut self, number: u64, error: Error) {
         let Some((mut connection, Handshake { address, dialed, .. })) = self.lines.remove(number) else { return };
-        // TLS may have an alert to send, which tells the other side what is wrong.
-        let _ = connection.write();
+        connection.send_alert();
         if error.is_mismatch() {
             let way = if dialed { "to" } else { "from" };
             self.complaints.log(format_args!("a connection {way} {address} failed: {error}"));
