@@ -50,7 +50,9 @@ def _blend(error: RayTaskError) -> RayTaskError:
     cause, kind = error.cause, type(error.cause)
     both: Any = type(f"RayTaskError({kind.__name__})", (_Blended, kind), {"__module__": __name__})
     # No constructor of the user's runs, since nobody knows what arguments it wants.
-    builtin: Any = next(base for base in kind.__mro__ if base.__module__ == "builtins")
+    builtin = both
+    while builtin.__module__ != "builtins":
+        builtin = builtin.__base__  # The base whose layout it has, since no other may allocate it.
     blended: RayTaskError = builtin.__new__(both, *cause.args)
     vars(blended).update(vars(cause), **vars(error))
     BaseException.__init__(blended, *cause.args)

@@ -28,6 +28,7 @@ def main() -> None:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps them.
+    _offer_to_die_first()
     classes.make_ids_repeatable()
     _preload()
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
@@ -38,6 +39,13 @@ def main() -> None:
                 if _fork() == 0:
                     os.close(control)
                     _become_worker(socket, template, surroundings)
+
+
+def _offer_to_die_first() -> None:
+    # Workers inherit this. Otherwise the kernel may answer a greedy task by killing the node, whose store makes it look
+    # large. That costs no retry, so the task would go on to the next node, and the next.
+    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
+        score.write("1000")
 
 
 def _preload() -> None:
