@@ -339,6 +339,20 @@ fn an_actor_whose_replay_needs_a_lost_value_dies_rather_than_go_on_from_another_
 }
 
 #[test]
+fn a_node_whose_disk_is_full_or_fails_to_sync_stops_and_costs_no_step() {
+    for host in [HOME, AWAY] {
+        stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
+            run_until_started(sim, step, STEPS / 2)?;
+            sim.strike(Fault::FailDisk(host));
+            assert!(sim.run_until(PATIENCE, |sim| sim.statuses().count() < MACHINES)?, "the node never stopped");
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn work_waits_for_a_shard_that_is_out_of_reach_and_resumes_when_its_copies_return() {
     stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
         run_until_started(sim, step, STEPS / 2)?;
