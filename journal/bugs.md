@@ -28,6 +28,27 @@ The script read an embedded node's address from a pipe and then closed it, and w
 standard output. The script now relays it. Found by reading the code. Guarded by
 `test_what_c_code_and_subprocesses_write_reaches_the_script`.
 
+## One flipped bit used up a task's retry
+
+A reply named a blob whose file then failed its checksum. The runtime killed the worker and reported that as a crash, so
+a task with `max_retries=0` failed for good. See [damaged-blobs](damaged-blobs.md). Found by `make chaos`; the simulator
+could not see it, since the fault was the runtime's. Guarded by `test_a_damaged_value_costs_no_worker_and_no_retry`.
+
+## Bits that flipped on each copy in turn lost a blob, and its readers hung
+
+A file was checked only when it was read, and nothing ever concluded that no copy had it. Found by the simulator, in 3
+seeds of 20,000. Guarded by the other two tests in `tests/test_damage.py`.
+
+## Found on writing the tests for security and for the hard cases
+
+| What went wrong | Why | What found it |
+|---|---|---|
+| A peer of another version saw only "unexpected end of file" | rustls refuses even an empty write after an error, and that came before its alert was sent. The unit test used a blocking server | `tests/test_security.py` |
+| A node with the wrong key, and an address without a fingerprint, tried to join for ever | A refusal was only logged. `upwell node` now exits if every contact refuses it | The same |
+| Another user could read a local cluster's logs and settings | A folder was made private only if `up` had created it | The same |
+| `except MemoryError` missed a task's `MemoryError` | The blended class was allocated by a base that did not give it its layout | `tests/test_hard_cases.py` |
+| The kernel could kill a node for its worker's greed, which uses up no retry and so could go from node to node | Workers had the node's `oom_score_adj` | Reading the code; never seen |
+
 ## Found by the simulator's seeds
 
 `cargo test -p upwell-sim` guards all of these, though the rarest need more seeds than it runs. Rates are from the sweep
@@ -56,9 +77,7 @@ of the fixes, and the seeds no longer reached them. So neither fix has been seen
 - **A replaced primary panicked** on the results of a task that only its successor had submitted. Mail now carries its
   sender's view, and is dropped by a node whose view is older.
 
-Two that it found are still open:
+One that it found is still open, and is stated in the guarantees:
 
 - **An actor that cannot be pickled can keep itself alive.** It keeps its whole log, so an argument that leads back to its
   own handle is a cycle of holds (about 90 seeds of 4,000). The audit kills such actors before it checks collection.
-- **A blob is checked only when it is read.** Bits that flip on each of its copies in turn lose it unnoticed, and a read of
-  it then waits instead of failing (3 of 20,000). The simulator damages no disk while another has unnoticed damage.
