@@ -47,6 +47,7 @@ seeds of 20,000. Guarded by the other two tests in `tests/test_damage.py`.
 | A node with the wrong key, and an address without a fingerprint, tried to join for ever | A refusal was only logged. `upwell node` now exits if every contact refuses it | The same |
 | Another user could read a local cluster's logs and settings | A folder was made private only if `up` had created it | The same |
 | `except MemoryError` missed a task's `MemoryError` | The blended class was allocated by a base that did not give it its layout | `tests/test_hard_cases.py` |
+| Node after node panicked on a submission whose ID had been read as expired while it was on its way | The ID was taken, and the driver sent it again to each new primary. The late driver's session now ends instead | Reading the code, then `test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs` |
 | The kernel could kill a node for its worker's greed, which uses up no retry and so could go from node to node | Workers had the node's `oom_score_adj` | Reading the code; never seen |
 
 ## Found by the simulator's seeds

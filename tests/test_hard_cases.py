@@ -233,3 +233,20 @@ def test_a_node_whose_disk_is_full_stops_and_costs_no_call(victim):
     resource.prlimit(victim["pid"], resource.RLIMIT_FSIZE, (0, 0))
     assert [get(counter.add.remote()) for _ in range(STEPS)] == list(range(2, 2 + STEPS))
     until(lambda: not is_running(victim["pid"]))
+
+
+def test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs(cluster, tmp_path):
+    note, runs = remote(attempt), tmp_path / "runs"
+    first = note.remote(runs)
+    assert get(first) == 1
+    # Foreseeing the next ID stands in for a submission that was held up on its way.
+    settled = ObjectRef.from_hex(f"{int(first.hex(), 16) + (1 << 32):0{len(first.hex())}x}")
+    with pytest.raises(ObjectExpiredError):
+        get(settled)
+    pids = [node["pid"] for node in cluster.nodes()]
+    with pytest.raises(SessionLost):
+        note.remote(runs)
+    upwell.shutdown()
+    upwell.init(cluster.address)
+    assert get(note.remote(runs)) == 2
+    assert all(map(is_running, pids))

@@ -98,6 +98,17 @@ fn blobs_of(request: &Request) -> Vec<BlobId> {
     values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
 }
 
+/// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it by
+/// its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
+fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
+    let exists = match &request.op {
+        Op::Submit { spec, .. } => spec.creates().any(|id| tables.objects().contains(id)),
+        Op::Put { id, .. } => tables.objects().contains(id.result(0)),
+        _ => false,
+    };
+    exists && tables.leases().get(caller).is_none_or(|lease| request.number > lease.applied)
+}
+
 impl Shard {
     /// Takes up where the last primary left off. `first` is the first ID for callers in this epoch.
     pub fn recover(cx: &mut Context, first: CallerId, snapshot: Option<Bytes>, batches: Vec<Bytes>, end: Lsn) -> Self {
@@ -283,6 +294,10 @@ impl Shard {
         while let Some(caller) = self.callers.get(session) {
             let Shard { ledger, executor, keeper, reads, surveys, .. } = self;
             let Some(request) = caller.backlog.front_mut() else { return };
+            if caller.driver && is_too_late(ledger.tables(), caller.id, request) {
+                cx.outbox.push(Output::Close(session));
+                return self.detach(cx, session, true);
+            }
             let blobs = blobs_of(request);
             if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !ledger.tables().objects().contains(*blob)) {
                 // A driver writes the blob again when it comes back, and a worker's step is run again.
