@@ -25,7 +25,6 @@ pub struct Woken {
     pub readable: bool,
     pub writable: bool,
     pub by_signal: bool,
-    pub rung: bool,
 }
 
 /// For one sleeper at a time. A ring is remembered until that sleeper hears it.
@@ -54,12 +53,7 @@ impl Bell {
             _ = rustix::io::read(&self.0, &mut [0; 8]);
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
-        Woken {
-            readable: happened(PollFlags::IN),
-            writable: happened(PollFlags::OUT),
-            by_signal: false,
-            rung: !watched[0].revents().is_empty(),
-        }
+        Woken { readable: happened(PollFlags::IN), writable: happened(PollFlags::OUT), by_signal: false }
     }
 }
 

@@ -108,35 +108,7 @@ impl Exchange {
 fn lead(state: &mut Locked, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
-    let spin = Duration::from_micros(if state.work.is_actor_thread(thread::current().id()) {
-        upwell_protocol::knob("ASPIN", 0)
-    } else {
-        upwell_protocol::knob("SPIN", 0)
-    });
-    let pin = if state.work.is_actor_thread(thread::current().id()) { upwell_protocol::knob("PIN", 0) } else { 0 };
-    let woken = MutexGuard::unlocked(state, || {
-        let began = Instant::now();
-        while began.elapsed() < spin {
-            let woken = bell.sleep(interest.clone(), Some(Duration::ZERO));
-            if woken.readable || woken.writable || woken.by_signal || woken.rung {
-                return woken;
-            }
-            thread::yield_now();
-        }
-        if pin > 0 {
-            use rustix::thread::*;
-            let all = sched_getaffinity(None).unwrap();
-            let mut one = CpuSet::new();
-            one.set(sched_getcpu());
-            sched_setaffinity(None, &one).unwrap();
-            let woken = bell.sleep(interest.clone(), Some(Duration::from_micros(pin)));
-            sched_setaffinity(None, &all).unwrap();
-            if woken.readable || woken.writable || woken.by_signal || woken.rung {
-                return woken;
-            }
-        }
-        bell.sleep(interest, timeout)
-    });
+    let woken = MutexGuard::unlocked(state, || bell.sleep(interest, timeout));
     if woken.readable {
         state.read();
     }

@@ -30,11 +30,3 @@ pub use value::*;
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 /// A hash set whose order is the same on every run.
 pub type Set<T> = rustc_hash::FxHashSet<T>;
-
-pub fn knob(name: &'static str, default: u64) -> u64 {
-    static ALL: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
-    let all = ALL.get_or_init(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    all.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
-}

@@ -15,10 +15,6 @@ if TYPE_CHECKING:
     from upwell._worker.library import Loaded
 
 
-def resources_cpu(order):
-    return order.resources.get('CPU', 0) > 0.5
-
-
 class HostedActor:
     settings: ActorSettings
     _instance: Any
@@ -26,17 +22,6 @@ class HostedActor:
     def __init__(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> None:
         assert order.actor_id is not None
         self.id = order.actor_id
-        import os, ctypes, struct
-        if "K_CORE" in os.environ and resources_cpu(order):
-            for core in range(32):
-                try:
-                    os.close(os.open(f"/dev/shm/core{core}", os.O_CREAT | os.O_EXCL))
-                except FileExistsError:
-                    continue
-                os.sched_setaffinity(0, [core])
-                break
-        if "K_ASLICE" in os.environ:
-            ctypes.CDLL(None).syscall(314, 0, struct.pack("IIQiIQQQ", 48, int(os.environ.get("K_APOL", 0)), 0, int(os.environ.get("K_ANICE", 10)), 0, int(os.environ["K_ASLICE"]) * 1000, 0, 0), 0)
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
         self._driver = order.driver

@@ -29,7 +29,6 @@ pub(super) struct Ledger {
     /// Somebody is waiting for the log to be saved this far.
     awaited: Lsn,
     flush_at: Option<Time>,
-    saving: VecDeque<Lsn>,
     tidy_at: Option<Time>,
     /// How many entries the last snapshot has.
     snapshot_entries: usize,
@@ -108,7 +107,6 @@ impl Ledger {
             saved: None,
             awaited: end,
             flush_at: None,
-            saving: VecDeque::new(),
             tidy_at: Some(now + TIDY_GAP),
             snapshot_entries,
             gate: BTreeMap::new(),
@@ -164,7 +162,6 @@ impl Ledger {
     }
 
     pub fn handle_saved(&mut self, through: Lsn) {
-        while self.saving.pop_front_if(|lsn| *lsn <= through).is_some() {}
         self.saved = self.saved.max(Some(through));
         while let Some(entry) = self.gate.first_entry().filter(|entry| entry.key().0 <= through) {
             self.agenda.push_back(entry.remove());
@@ -240,10 +237,7 @@ impl Ledger {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        if (self.awaited > self.flushed && (self.saving.len() as u64) < upwell_protocol::knob("INFLIGHT", 1000))
-            || self.flush_at.is_some_and(|at| at <= cx.now)
-        {
-            self.saving.push_back(self.appended);
+        if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
             cx.copies.flush(cx.now, self.shard);
             if cx.copies.wants_snapshot(self.shard) {

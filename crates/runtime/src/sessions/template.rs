@@ -116,37 +116,10 @@ impl Template {
         command.args(arguments).stdin(OwnedFd::from(input)).env("UPWELL_SOCKET", &self.socket);
         command.envs(DEFAULT_ENVIRONMENT.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
         // In a group of its own, it does not hear the Ctrl-C that is meant for the node or for a script.
-        let (own, slice) = (upwell_protocol::knob("SETSID", 0), upwell_protocol::knob("SLICE", 0));
-        if own == 0 {
-            command.process_group(0);
-        }
+        command.process_group(0);
         let node = process::getpid();
         // SAFETY: between fork and exec the closure only makes system calls. It neither allocates nor locks.
-        unsafe {
-            command.pre_exec(move || {
-                if own > 0 {
-                    libc::setsid();
-                    if own > 1 {
-                        let _ = std::fs::write("/proc/self/autogroup", own.to_string());
-                    }
-                }
-                let r = serve(node);
-                if slice > 0 {
-                    let a = libc::sched_attr {
-                        size: size_of::<libc::sched_attr>() as u32,
-                        sched_policy: 0,
-                        sched_flags: 0,
-                        sched_nice: 10,
-                        sched_priority: 0,
-                        sched_runtime: slice * 1000,
-                        sched_deadline: 0,
-                        sched_period: 0,
-                    };
-                    libc::syscall(libc::SYS_sched_setattr, 0, &raw const a, 0);
-                }
-                r
-            })
-        };
+        unsafe { command.pre_exec(move || serve(node)) };
 
         let ((started, process), mailbox) = (mpsc::channel(), self.mailbox.clone());
         let thread = threads::spawn("template", Priority::Normal, move || {
