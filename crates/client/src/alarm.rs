@@ -20,11 +20,12 @@ pub struct Interest {
     pub events: PollFlags,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Woken {
     pub readable: bool,
     pub writable: bool,
     pub by_signal: bool,
+    rung: bool,
 }
 
 /// For one sleeper at a time. A ring is remembered until that sleeper hears it.
@@ -49,11 +50,24 @@ impl Bell {
         if poll(&mut watched[..1 + usize::from(interest.is_some())], timeout.as_ref()).is_err() {
             return Woken { by_signal: true, ..Woken::default() };
         }
-        if !watched[0].revents().is_empty() {
+        let rung = !watched[0].revents().is_empty();
+        if rung {
             _ = rustix::io::read(&self.0, &mut [0; 8]);
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
-        Woken { readable: happened(PollFlags::IN), writable: happened(PollFlags::OUT), by_signal: false }
+        Woken { readable: happened(PollFlags::IN), writable: happened(PollFlags::OUT), by_signal: false, rung }
+    }
+
+    /// As [`Bell::sleep`], but until `awake_until` the thread keeps its core, unless another wants it.
+    pub fn doze(&self, interest: Option<Interest>, awake_until: Option<Instant>, timeout: Option<Duration>) -> Woken {
+        while awake_until.is_some_and(|until| Instant::now() < until) {
+            let woken = self.sleep(interest.clone(), Some(Duration::ZERO));
+            if woken != Woken::default() {
+                return woken;
+            }
+            std::thread::yield_now();
+        }
+        self.sleep(interest, timeout)
     }
 }
 

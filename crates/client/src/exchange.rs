@@ -108,7 +108,8 @@ impl Exchange {
 fn lead(state: &mut Locked, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
-    let woken = MutexGuard::unlocked(state, || bell.sleep(interest, timeout));
+    let awake_until = state.work.expects_call_by();
+    let woken = MutexGuard::unlocked(state, || bell.doze(interest, awake_until, timeout));
     if woken.readable {
         state.read();
     }

@@ -26,6 +26,7 @@ mod scout;
 mod session;
 mod state;
 mod status;
+mod vigil;
 mod waiters;
 mod work;
 mod worker;

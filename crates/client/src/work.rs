@@ -6,7 +6,7 @@ use std::{sync::Arc, thread::ThreadId, time::Instant};
 use upwell_protocol::session::{BUNDLE_LIFE, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
-use crate::Delivery;
+use crate::{Delivery, vigil::Vigil};
 
 #[derive(Debug)]
 pub enum Order {
@@ -50,6 +50,7 @@ pub struct Work {
     actor_step: Option<TaskId>,
     /// The thread that took an actor's first order takes them all, which keeps them in order and one at a time.
     actor_thread: Option<ThreadId>,
+    vigil: Vigil,
     idle_threads: usize,
     /// At least this many threads have been started, and have yet to ask for an order.
     promised_threads: usize,
@@ -98,6 +99,11 @@ impl Work {
         self.actor_thread == Some(thread)
     }
 
+    /// Until when an idle actor should stay awake for its next call.
+    pub fn expects_call_by(&self) -> Option<Instant> {
+        self.vigil.until()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.steps.is_empty() && self.orders.is_empty()
     }
@@ -128,6 +134,7 @@ impl Work {
         let is_task = matches!(&order, Order::Run(run, _) if matches!(run.spec.kind, Kind::Task(_)));
         if !is_task {
             self.actor_thread = Some(thread);
+            self.vigil.handle_order(&order);
         }
         if let Order::Run(Run { spec, replaying, finished, implied, unhurried, .. }, _) = &order {
             let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
@@ -156,6 +163,7 @@ impl Work {
 
     /// Returns whether the next task of a bundle has taken its place.
     pub fn finish(&mut self, step: TaskId) -> bool {
+        self.vigil.handle_finish();
         self.steps.remove(&step);
         let bundle = self.bundle.take_if(|bundle| bundle.current == step);
         bundle.map(|Bundle { followers, ends_at, .. }| self.begin_next(followers, ends_at)).is_some()
