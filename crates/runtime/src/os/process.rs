@@ -5,13 +5,20 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
+use super::threads;
+
 /// It becomes readable when the process ends.
-pub struct Process(OwnedFd);
+pub struct Process(OwnedFd, Pid);
 
 impl Process {
     pub fn open(pid: u32) -> io::Result<Self> {
         let pid = i32::try_from(pid).ok().and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidInput)?;
-        Ok(Process(pidfd_open(pid, PidfdFlags::empty())?))
+        Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid))
+    }
+
+    /// See [`threads::set_slice`].
+    pub fn set_slice(&self, slice_ns: u64) {
+        threads::set_slice(self.1, slice_ns);
     }
 
     /// Does nothing if it has ended already.

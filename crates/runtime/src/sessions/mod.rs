@@ -17,7 +17,7 @@ use upwell_link::unix;
 use upwell_node::Input;
 use upwell_protocol::session::Reply;
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{BlobId, Duration, Map, SessionId, Set, Time, Value, earliest};
+use upwell_protocol::{BlobId, Duration, Kind, Map, SessionId, Set, Time, Value, earliest};
 
 use crate::blobs::{Blobs, Buffer};
 use crate::log::{Throttle, log};
@@ -47,6 +47,19 @@ pub struct Sessions {
     departed: Map<SessionId, (Process, Holdings)>,
     pub template: Template,
     complaints: Throttle,
+}
+
+/// The time slice that this reply calls for. Tasks are mostly brief and awaited, so they should cut in ahead of an
+/// actor that is in the middle of a long step, rather than wait for the kernel's next tick.
+fn slice_ns(role: Role, reply: &Reply) -> Option<u64> {
+    const TASK_SLICE_NS: u64 = 100_000;
+    const ACTOR_SLICE_NS: u64 = 3_000_000;
+    match reply {
+        Reply::Welcome { .. } if role == Role::Worker => Some(TASK_SLICE_NS),
+        Reply::Run(run) if matches!(run.spec.kind, Kind::Actor(..)) => Some(ACTOR_SLICE_NS),
+        Reply::Restore { .. } => Some(ACTOR_SLICE_NS),
+        _ => None,
+    }
 }
 
 #[derive(Default)]
@@ -191,6 +204,9 @@ impl Sessions {
             || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
         if far_behind && matches!(reply, Reply::Notice(_)) {
             return;
+        }
+        if let Some((process, slice_ns)) = line.state.process.as_ref().zip(slice_ns(line.state.role, &reply)) {
+            process.set_slice(slice_ns);
         }
         for blob in reply.values().filter_map(Value::blob) {
             line.state.outbox.push_blob(blob.id, blobs.expect(blob.id, inbox));
