@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Time, UNIT, Want};
 
-/// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report.
+/// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report...
 const CREDIT_LIFE: Duration = Duration::from_millis(20);
+/// ...or, for tasks, until a short one would be over: it comes and goes without ever showing.
+const TASK_CREDIT_LIFE: Duration = Duration::from_millis(4);
 /// A node that has not reported for this long has died, or reports elsewhere now.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
 /// The longest queue that credit builds on another node, in jobs for each that can run there at once.
@@ -22,12 +24,13 @@ struct Account {
     reported_at: Time,
     /// The report, plus the credit given since.
     expected: Load,
-    credited_at: Time,
+    credit_ends_at: Time,
 }
 
 impl Global {
     pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load) {
-        self.nodes.insert(node, Account { expected: load.clone(), reported: load, reported_at: now, credited_at: now });
+        self.nodes
+            .insert(node, Account { expected: load.clone(), reported: load, reported_at: now, credit_ends_at: now });
     }
 
     pub fn survey(&self) -> Vec<(NodeId, Resources)> {
@@ -46,7 +49,7 @@ impl Global {
         let needs = &want.shape.resources;
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
-            if now - account.credited_at >= CREDIT_LIFE {
+            if now >= account.credit_ends_at {
                 account.expected.clone_from(&account.reported);
             }
             // An actor has no reason to stay where it was made, but no reason to leave either.
@@ -61,7 +64,10 @@ impl Global {
             level(&mut candidates, needs, left, total(asker).map_or(0, |total| slots(total, needs)));
         }
         candidates.retain(|candidate| candidate.granted > 0);
-        candidates.iter_mut().for_each(|candidate| candidate.account.credited_at = now);
+        let ends_at = now + if want.shape.class == Class::Task { TASK_CREDIT_LIFE } else { CREDIT_LIFE };
+        for Candidate { account, .. } in &mut candidates {
+            account.credit_ends_at = account.credit_ends_at.max(ends_at);
+        }
         candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()
     }
 }
@@ -145,7 +151,7 @@ mod tests {
         let mut global = cluster(&[0, 2, 0]);
         assert_eq!(grant(&mut global, Time(0), Class::Task, 3), [(2, 2)]);
         assert_eq!(grant(&mut global, Time(1), Class::Task, 3), []);
-        assert_eq!(grant(&mut global, Time(0) + CREDIT_LIFE, Class::Task, 3), [(2, 2)]);
+        assert_eq!(grant(&mut global, Time(0) + TASK_CREDIT_LIFE, Class::Task, 3), [(2, 2)]);
     }
 
     #[test]

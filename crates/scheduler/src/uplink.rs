@@ -72,8 +72,13 @@ impl Asker {
         number == self.asked
     }
 
-    pub fn handle_answer(&mut self, now: Time, granted: bool) {
-        self.refusals = if granted { 0 } else { self.refusals.saturating_add(1) };
+    /// Credit that `was_spare`, because its job had started meanwhile, is no sign that the cluster is full.
+    pub fn handle_answer(&mut self, now: Time, was_used: bool, was_spare: bool) {
+        self.refusals = match (was_used, was_spare) {
+            (true, _) => 0,
+            (false, true) => 1,
+            (false, false) => self.refusals.saturating_add(1),
+        };
         let pause = MIN_PAUSE.saturating_mul((1 << self.refusals.min(16)) / 2);
         self.next_at = now + pause.min(MAX_PAUSE);
     }

@@ -173,6 +173,7 @@ impl Placer {
         if !self.asker.is_current(number) {
             return;
         }
+        let was_spare = self.outbound.is_empty() && grants.iter().any(|grants| !grants.is_empty());
         let mut used = false;
         for (shape, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
             for (node, count) in grants {
@@ -180,7 +181,7 @@ impl Placer {
             }
         }
         self.outbound.retain(|_, jobs| !jobs.is_empty());
-        self.asker.handle_answer(cx.now, used);
+        self.asker.handle_answer(cx.now, used, was_spare);
     }
 
     /// Spends one credit on whichever job of that shape is still waiting. Returns whether there was one.
