@@ -82,3 +82,27 @@ One that it found is still open, and is stated in the guarantees:
 
 - **An actor that cannot be pickled can keep itself alive.** It keeps its whole log, so an argument that leads back to its
   own handle is a cycle of holds (about 90 seeds of 4,000). The audit kills such actors before it checks collection.
+
+## A booking blocked a healthy actor for ever
+
+After a crash an actor waits for the re-run of the rollout that was stepping it. If actors held every surviving core,
+that re-run never started, and the driver that would have freed a core was waiting for the same actor. A task with a
+booking now runs without waiting for a core. Found by the audit, by reading the code and then on a real cluster. Guarded
+by `test_a_booked_actor_is_freed_although_actors_hold_every_surviving_core`.
+
+## A slow restore let another caller in, and a replayed call got a second reply
+
+A booking lapses when its task has been silent for ten seconds. Time that the task spent waiting for the actor itself was
+counted as silence, so an actor that took 25 s to restore served someone else first. Only the dead attempt had seen the
+first reply. Found by the audit in the same way. Guarded by `a_booking_outlasts_an_actor_that_is_slow_to_come_back`.
+
+## Removed log segments came back after a power cut
+
+Removals were made to last by the next sync, and an idle log has none. Nothing was lost but space. Found by the
+simulator's check of collection.
+
+## Backpressure ended a booking early
+
+A client asks for room after every 4 MiB that its process submits, and that was taken as a sign that a re-run had caught
+up. But the re-run is in another process, and asks at another step. Asking for room no longer ends anything. Found by the
+audit, with kills aimed at that step; it has no test of its own.

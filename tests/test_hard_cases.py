@@ -250,3 +250,25 @@ def test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs(c
     upwell.init(cluster.address)
     assert get(note.remote(runs)) == 2
     assert all(map(is_running, pids))
+
+
+def test_a_booked_actor_is_freed_although_actors_hold_every_surviving_core(cluster, victim, tmp_path):
+    @remote(deterministic=True)
+    def rollout(counter, running):
+        for step in range(3000):
+            get(counter.add.remote(1))
+            if step == 100:
+                running.touch()
+
+    survivors = [node for node in cluster.nodes() if node["id"] != victim["id"]]
+    hogs = [Counter.options(num_cpus=2, **at(node)).remote() for node in survivors]
+    get([hog.add.remote() for hog in hogs])
+    counter = Counter.options(deterministic=True, **at(victim)).remote()
+    stepping = rollout.options(**at(victim)).remote(counter, tmp_path / "running")
+    until((tmp_path / "running").exists)
+    destroy(victim)
+    assert get(counter.add.remote(0)) > 100
+    for hog in hogs:
+        upwell.kill(hog)
+    get(stepping)
+    assert get(counter.add.remote(0)) == 3000

@@ -72,17 +72,29 @@ fn a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice() {
     }
 }
 
-#[test]
-fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
-    const STEPS: usize = 200;
-    let write = |library: &mut Library| scenes::shared_simulator(library, STEPS, Duration::from_millis(2), GO_AWAY);
+fn kill_a_shared_simulator(write: impl Fn(&mut Library) -> Scene + Copy) {
     for killed_at in (50..100).step_by(7) {
         stage(write, |sim, step| {
             run_until_started(sim, step, killed_at)?;
             sim.strike(destroy(AWAY));
+            sim.run_for(PATIENCE / 2)?;
             finish_work(sim)
         });
     }
+}
+
+#[test]
+fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
+    kill_a_shared_simulator(|library| scenes::shared_simulator(library, Function::default(), GO_AWAY));
+}
+
+#[test]
+fn a_booking_outlasts_an_actor_that_is_slow_to_come_back() {
+    kill_a_shared_simulator(|library| {
+        let slow_start =
+            Function { checkpoints: Checkpoints::Never, ..Function::of([Compute(Duration::from_secs(35))]) };
+        scenes::shared_simulator(library, slow_start, GO_AWAY)
+    });
 }
 
 #[test]

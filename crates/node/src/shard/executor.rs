@@ -50,7 +50,9 @@ pub(super) fn shape_of(job: &Job) -> Shape {
         Some(_) if job.has_state() => Class::DisplacedActor,
         Some(_) => Class::Actor,
     };
-    Shape { class, resources: job.demand().resources.clone() }
+    // Whoever would free a core may be waiting for the actor that the task has booked.
+    let resources = if job.has_booking() { Resources::default() } else { job.demand().resources.clone() };
+    Shape { class, resources }
 }
 
 fn is_pinned(ledger: &Ledger, job: TaskId) -> bool {
@@ -209,8 +211,11 @@ impl Executor {
 
     fn watch_booking(&mut self, cx: &mut Context, ledger: &mut Ledger, task: TaskId) {
         let job = ledger.tables().job(task).filter(|job| job.has_booking());
-        let Some((attempt, step)) = self.attempts.get(&task).zip(job.and_then(|job| job.step(0))) else { return };
-        if attempt.is_past(step) && cx.now - attempt.streak.last_call_at >= BOOKING_PATIENCE {
+        let Some((attempt, step)) = self.attempts.get_mut(&task).zip(job.and_then(|job| job.step(0))) else { return };
+        let is_waiting = attempt.blocked > 0
+            || !attempt.is_past(step)
+            || !ledger.is_saved(attempt.streak.log_end.max(attempt.began));
+        if attempt.streak.has_stalled(is_waiting) {
             ledger.commit(cx, Record::Unbook(task));
         } else {
             self.alarms.insert((cx.now + BOOKING_PATIENCE, task));

@@ -91,10 +91,8 @@ impl Desk<'_> {
                     Wait { objects, count: count as usize, timeout },
                 );
             }
-            Op::AwaitRoom { below } => {
-                self.end_streak(cx, asker);
-                self.reads.await_room(cx, self.ledger, self.executor, id, reader, below);
-            }
+            // This ends no streak: it has a time limit, and a re-run in another process may ask at another point.
+            Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, id),
 
@@ -135,7 +133,7 @@ impl Desk<'_> {
             let has_joined =
                 id == proposed && tables.job(attempt.step.job).is_some_and(|job| job.is_in_streak_with(actor));
             let since = tables.streak(actor).filter(|(task, _)| has_joined && *task == attempt.step.job);
-            if attempt.streak.call(cx.now, actor, id, since.map(|(_, since)| (lsn, since))) {
+            if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since)) {
                 self.ledger.hasten(lsn);
             }
         }

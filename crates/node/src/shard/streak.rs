@@ -19,36 +19,47 @@ pub(super) const BOOKING_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Streak {
     last_call: Option<(ActorId, TaskId)>,
-    pub last_call_at: Time,
+    last_call_at: Time,
+    /// The end of the log at the last call.
+    pub log_end: Lsn,
+    /// At the last look the task was not waiting for the engine, and it has asked nothing since.
+    is_quiet: bool,
     /// The records of the latest calls.
     recent: VecDeque<Lsn>,
 }
 
 impl Streak {
-    /// `record` is that of the call, and of the first in the actor's own streak, if the call is new and joined one.
+    /// If the call is new and joined the actor's own streak, it is the record at `log_end`, and that began at `since`.
     /// Returns whether its reply will wait for this call to be saved.
-    pub fn call(&mut self, now: Time, actor: ActorId, call: TaskId, record: Option<(Lsn, Lsn)>) -> bool {
+    pub fn call(&mut self, now: Time, actor: ActorId, call: TaskId, log_end: Lsn, since: Option<Lsn>) -> bool {
+        (self.log_end, self.is_quiet) = (log_end, false);
         let pause = now - std::mem::replace(&mut self.last_call_at, now);
         let earlier = self.last_call.replace((actor, call)).filter(|_| pause <= MAX_PAUSE);
         let goes_on =
-            earlier.is_some_and(|(earlier, _)| earlier == actor) && record.is_some_and(|(lsn, since)| since < lsn);
+            earlier.is_some_and(|(earlier, _)| earlier == actor) && since.is_some_and(|since| since < log_end);
         if !goes_on {
             self.recent.clear();
         } else if self.recent.len() == MAX_UNSAVED_CALLS as usize {
             self.recent.pop_front();
         }
-        self.recent.extend(record.map(|(lsn, _)| lsn));
+        self.recent.extend(since.map(|_| log_end));
         self.recent.len() == 1
     }
 
     /// How soon these objects may be shown, or `None` if reading them ends the streak.
     pub fn read(&mut self, objects: &[ObjectId]) -> Option<Sight> {
+        self.is_quiet = false;
         if !self.last_call.is_some_and(|(_, call)| objects.iter().all(|id| id.task == call)) {
             self.end();
             return None;
         }
         let ends = self.recent.front().zip(self.recent.back());
         Some(ends.map_or(Sight::Declared, |(first, last)| Sight::InStreak { call: *last, rests_on: *first }))
+    }
+
+    /// Asked once in each [`BOOKING_PATIENCE`]. Time spent waiting for the engine, or for the actor, is no pause.
+    pub fn has_stalled(&mut self, is_waiting: bool) -> bool {
+        std::mem::replace(&mut self.is_quiet, !is_waiting) && !is_waiting
     }
 
     pub fn end(&mut self) {

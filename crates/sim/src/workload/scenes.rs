@@ -44,9 +44,11 @@ pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
 }
 
 /// A declared rollout steps a declared simulator, which the driver also steps now and then. The star is the step.
-pub fn shared_simulator(library: &mut Library, steps: usize, step_time: Duration, placement: Placement) -> Scene {
+pub fn shared_simulator(library: &mut Library, constructor: Function, placement: Placement) -> Scene {
+    let (steps, step_time) = (200, Duration::from_millis(2));
     let declared = |body: Vec<_>| Function { declared: true, ..Function::of(body) };
-    let (simulator, step) = (library.add(declared(vec![])), library.add(declared(vec![Compute(step_time)])));
+    let (simulator, step) =
+        (library.add(Function { declared: true, ..constructor }), library.add(declared(vec![Compute(step_time)])));
     let turn = |reply| [Call(0, step.with(&[], &[])), Get(vec![reply])];
     let task = library.add(declared((1..=steps).flat_map(turn).collect()));
     let mut body = vec![Actor(simulator.with(&[], &[]), placement, None), Task(task.with(&[], &[0]), placement)];

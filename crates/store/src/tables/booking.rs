@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Lsn, Spec, TaskId};
+use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 
 use super::delivery::Delivery;
 use super::job::Job;
@@ -82,9 +82,9 @@ fn service(tables: &mut Tables, actor: ActorId) -> Option<&mut Service> {
     tables.jobs.get_mut(&actor.task)?.actor.as_mut().map(|actor| &mut actor.service)
 }
 
-/// Only a task that is sure to find room to run again may keep others waiting.
+/// Only a task that can run again on any node may keep others waiting. It will not wait for a core to do so.
 fn may_book(job: &Job) -> bool {
-    job.actor.is_none() && job.spec().deterministic && job.demand().resources.other.is_empty()
+    job.actor.is_none() && job.spec().deterministic && Resources::cpus(1).covers(&job.demand().resources)
 }
 
 /// Has `deliver` send a job's call on its way, and notes what that means for a streak or a booking.
