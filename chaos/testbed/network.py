@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from chaos.testbed.sandbox import sh
 
-SUBNET = "10.77.0"
+SUBNET = "192.168.213"
 
 
 class Host(NamedTuple):
