@@ -1,4 +1,4 @@
-"""The record: one append-only file of JSON lines for each client, and one for the faults.
+"""The record: one append-only file of JSON lines for each client, each worker that runs a rollout, and the faults.
 
 An operation is two lines with the same `op`. The first `is` "invoke", and is written before anything is sent. The
 second `is` "ok", "fail" (a definite answer that is an error) or "unknown". Other lines are notes, with no `op`.
@@ -21,6 +21,7 @@ class Writer:
     def __init__(self, folder: Path, name: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._file = os.open(folder / f"{name}{SUFFIX}", os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o644)
+        self.folder = folder.absolute()
         self._numbers = itertools.count()
         self._open_since: dict[int, float] = {}
 

@@ -14,7 +14,7 @@ class Run:
     """The record of a small run in which all went well. Tests change it before it is written."""
 
     def __init__(self):
-        self.ops, self.faults, self.log = [], [], ""
+        self.ops, self.faults, self.shown, self.log = [], [], [], ""
         self.entries, self.chain = [], ""
         self.task("put", "put", digest("put"))
         self.task("draw", "unseeded", "1234")
@@ -32,8 +32,10 @@ class Run:
             self.read(f"call{step}", self.apply("driver", step, "a"))
         seeded = digest("walk", "")
         first = self.apply("walk", 0, seeded)
-        self.apply("walk", 1, "abandoned")
+        abandoned = self.apply("walk", 1, "abandoned")
         replies = [first, self.apply("walk", 1, "kept")]
+        for step, action, reply in [(0, seeded, first), (1, "abandoned", abandoned), (0, seeded, first)]:
+            self.shown.append({"is": "shown", "rollout": "walk", "step": step, "action": action, "reply": list(reply)})
         self.submit("walk", "rollout", ledger="shared", size=0, steps=2, seeded_steps=1, races=False)
         self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "kept"], "replies": replies})
         self.submit("history", "history", ledger="shared")
@@ -71,7 +73,8 @@ class Run:
         lines = []
         for op, (asked, answer) in enumerate(self.ops):
             lines += [{"op": op, "is": "invoke", **asked}, *([{"op": op, **answer}] if answer else [])]
-        for name, notes in {"client": lines if killed else [*lines, {"is": "end"}], "faults": self.faults}.items():
+        records = {"client": lines if killed else [*lines, {"is": "end"}], "faults": self.faults, "worker": self.shown}
+        for name, notes in records.items():
             (folder / f"{name}.jsonl").write_text("".join(json.dumps({"t": 5, **note}) + "\n" for note in notes))
         (folder / "node.log").write_text(self.log)
         return {violation.rule for violation in check(History.load(folder), folder)}
@@ -93,6 +96,8 @@ DOCTORED = {
     "a task was given the wrong arguments": lambda run: run.answer("sum")["value"]["inputs"].reverse(),
     "an error that the code did not cause": lambda run: run.fail("put", "ObjectLostError"),
     "another call's reply": lambda run: run.answer("call0").update(run.answer("call1")),
+    "an attempt was shown another call's reply": lambda run: run.shown[1].update(action="kept"),
+    "two attempts were shown different replies": lambda run: run.shown[0]["reply"].__setitem__(1, "0000"),
     "two calls in one place": lambda run: run.answer("call1")["value"].__setitem__(0, 0),
     "the state forgot what a reply showed": lambda run: run.entries.__setitem__(0, "driver 0 a 8"),
     "a call applied twice": lambda run: run.apply("driver", 2, "a"),
@@ -131,6 +136,12 @@ def test_the_last_call_of_a_killed_driver_may_or_may_not_be_applied(applied, tmp
     if applied:
         run.apply("driver", 3, "a")
     assert run.broken_rules(tmp_path, killed=True) == set()
+
+
+def test_a_reply_that_only_a_dead_attempt_saw_must_be_in_the_history(tmp_path):
+    run = Run()
+    run.shown[1]["reply"][1] = "0000"
+    assert run.broken_rules(tmp_path) == {"the state forgot what a reply showed"}
 
 
 def test_only_a_killed_worker_excuses_a_used_retry(tmp_path):

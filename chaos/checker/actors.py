@@ -25,6 +25,10 @@ def check(history: History) -> Iterator[Violation]:
             for value in history.values(op.asked["name"])[:1]:
                 yield from _replies_answer_the_questions(op, value)
                 replies += [value] if op.asked["kind"] == "call" else value["replies"]
+        for op in ops["rollout"]:
+            shown = history.shown.get(op.asked["name"], [])
+            yield from _attempts_were_shown_the_same(op, shown)
+            replies += [note["reply"] for note in shown]
         yield from _replies_agree(ledger, replies)
         finals = [entries for op in ops["history"] for entries in history.values(op.asked["name"])]
         # A private ledger's driver may have been killed before it asked.
@@ -48,6 +52,18 @@ def _replies_answer_the_questions(op: Op, value) -> Iterator[Violation]:
         questions = [f"{spec['name']} {step} {action}" for step, action in enumerate(actions)]
     if [entry.rsplit(" ", 1)[0] for _, _, entry in replies] != questions or len(replies) != spec.get("steps", 1):
         yield Violation("P3", "another call's reply", f"{spec} got {value}")
+
+
+def _attempts_were_shown_the_same(op: Op, shown: list[dict]) -> Iterator[Violation]:
+    """Until its first unseeded step, every attempt makes the same calls, and so reads the same results."""
+    first = {}
+    for note in shown:
+        step = note["step"]
+        if note["reply"][2].rsplit(" ", 1)[0] != f"{op.asked['name']} {step} {note['action']}":
+            yield Violation("P3", "an attempt was shown another call's reply", f"{op.asked}: {note}")
+        elif step < op.asked["seeded_steps"] and first.setdefault(step, note)["reply"] != note["reply"]:
+            yield Violation("P2", "two attempts were shown different replies", f"{op.asked}: {first[step]}, and {note}")
+            return
 
 
 def _replies_agree(ledger: str, replies: list) -> Iterator[Violation]:

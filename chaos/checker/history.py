@@ -39,6 +39,8 @@ class History:
     # Only those that were answered, with a value or with an error.
     reads: dict[str, list[Op]] = field(default_factory=lambda: defaultdict(list))
     notes: dict[str, list[dict]] = field(default_factory=dict)
+    # For each rollout, the replies that any of its attempts was shown, whether or not that attempt lived.
+    shown: dict[str, list[dict]] = field(default_factory=lambda: defaultdict(list))
 
     @staticmethod
     def load(folder: Path) -> "History":
@@ -50,7 +52,9 @@ class History:
     def _add(self, client: str, lines) -> None:
         notes, invoked = self.notes.setdefault(client, []), {}
         for line in lines:
-            if "op" not in line:
+            if line["is"] == "shown":
+                self.shown[line["rollout"]].append(line)
+            elif "op" not in line:
                 notes.append(line)
             elif line["is"] == "invoke":
                 op = invoked[line["op"]] = Op(client, line)

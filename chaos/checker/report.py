@@ -36,8 +36,15 @@ def _figures(history: History) -> dict[str, Counter]:
         "Submissions": Counter(op.asked["kind"] for op in history.submissions.values()),
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
+        "Rollouts that were run again": Counter(_rerun_rollouts(history)),
         "Rollouts that forked": Counter(unseeded=len(set(_forked_rollouts(history)))),
     }
+
+
+def _rerun_rollouts(history: History):
+    for name, shown in history.shown.items():
+        if len({note["attempt"] for note in shown}) > 1:
+            yield "declared" if history.submissions[name].asked["deterministic"] else "undeclared"
 
 
 def _forked_rollouts(history: History):

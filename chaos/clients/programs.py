@@ -1,13 +1,16 @@
 """The tasks and actors. Every value says what it was made from, so that a wrong one shows wherever it ends up."""
 
+import functools
 import hashlib
 import os
 import random
 import time
+from pathlib import Path
 
 import numpy as np
 
 import upwell
+from chaos import record
 
 # The faults kill workers as often as they like, which must not be taken for a bug in the code that they ran.
 task = upwell.remote(max_retries=-1)
@@ -77,10 +80,18 @@ def tree(name, size, depth):
     return _combine(name, size, upwell.get(children), children=dict(zip(names, children, strict=True)))
 
 
+@functools.cache
+def _diary(folder: Path) -> record.Writer:
+    return record.Writer(folder, f"worker-{noise()}")
+
+
 @task
-def rollout(name, size, ledger, steps, seeded_steps, races):
-    """Steps a ledger as if it were a simulator. With `races`, an action depends on which child finishes first."""
-    actions, replies, chain = [], [], ""
+def rollout(name, size, ledger, folder, steps, seeded_steps, races):
+    """Steps a ledger as if it were a simulator. With `races`, an action depends on which child finishes first.
+
+    Each attempt writes down the replies that it is shown, since one that dies could tell nobody through the engine.
+    """
+    actions, replies, chain, attempt = [], [], "", noise()
     for step in range(steps):
         if step >= seeded_steps:
             action = noise()
@@ -91,6 +102,7 @@ def rollout(name, size, ledger, steps, seeded_steps, races):
         else:
             action = digest(name, chain)
         reply = upwell.get(ledger.apply.remote(name, step, action))
+        _diary(folder).note("shown", rollout=name, attempt=attempt, step=step, action=action, reply=reply)
         actions.append(action)
         replies.append(reply)
         chain = reply[1]

@@ -24,6 +24,9 @@ KEPT_REFS = 40
 # A published value stays to the end of the run, so these bound what an hour leaves on the disks.
 PUBLISH_GAP_S = 1
 PUBLISH_BYTES_PER_S = 3_000
+# Either side of the 32 calls that a rollout may be ahead of the log.
+LOCK_STEPS = (20, 120)
+INTERRUPTION_GAP_S = (0.05, 0.5)
 
 
 def open_shared_ledger(recorder: Recorder, name: str):
@@ -59,6 +62,7 @@ class Workload:
             self.errors: 0.3,
             self.private_actor: 1.5,
             self.shared_actor: 1.5,
+            self.lock_step: 1,
             self.names: 0.3,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
@@ -128,6 +132,22 @@ class Workload:
         name = self.random.choice(list(SHARED_LEDGERS))
         self._use_ledger(name, open_shared_ledger(self.recorder, name))
 
+    def lock_step(self) -> None:
+        """A declared rollout has a declared actor almost to itself, and so is shown replies to calls not yet saved.
+
+        The driver's calls come now and then, so that some are on their way when the actor's machine fails.
+        """
+        name, send = next(self._names), Ledger.options(deterministic=True, scheduling_strategy="SPREAD").remote
+        ledger = self.recorder.do("create", send, actor=name)
+        steps = self.random.randint(*LOCK_STEPS)
+        rollout = self._submit_rollout(name, ledger, {"deterministic": True}, steps, steps, races=False)
+        calls = []
+        while not upwell.wait([rollout.ref], timeout=self.random.uniform(*INTERRUPTION_GAP_S))[0]:
+            calls += self._calls(name, ledger, at_most=1)
+        for named in [rollout, *calls]:
+            self.recorder.read(named)
+        read_history(self.recorder, next(self._names), name, ledger)
+
     def names(self) -> None:
         name, do = next(self._names), self.recorder.do
         create = Ledger.options(name=name).remote
@@ -150,7 +170,7 @@ class Workload:
             if self.recorder.read(named):
                 self._keep(named, may_be_input=True)
 
-    def _calls(self, ledger_name: str, callee) -> list[Named]:
+    def _calls(self, ledger_name: str, callee, at_most: int = 12) -> list[Named]:
         caller = next(self._names)
 
         def call(step):
@@ -160,16 +180,23 @@ class Workload:
                 f"{caller}#{step}", "call", lambda: send(*spec.values()), ledger=ledger_name, **spec
             )
 
-        return self._maybe_batched(lambda: [call(step) for step in range(self.random.randint(1, 12))])
+        return self._maybe_batched(lambda: [call(step) for step in range(self.random.randint(1, at_most))])
 
     def _rollout(self, ledger_name: str, ledger) -> Named:
-        name, size, options, steps = next(self._names), self._size(), self._options(), self.random.randint(4, 24)
+        options, steps = self._options(), self.random.randint(4, 24)
         seeded_steps = steps if options["deterministic"] else self.random.choice([0, steps // 2, steps])
-        plan = {"steps": steps, "seeded_steps": seeded_steps, "races": self.random.random() < 0.25}
-        send = programs.rollout.options(**options).remote
-        return self.recorder.submit(
-            name, "rollout", lambda: send(name, size, ledger, **plan), ledger=ledger_name, size=size, **plan, **options
+        return self._submit_rollout(ledger_name, ledger, options, steps, seeded_steps, self.random.random() < 0.25)
+
+    def _submit_rollout(
+        self, ledger_name: str, ledger, options: dict, steps: int, seeded_steps: int, races: bool
+    ) -> Named:
+        name, size, folder = next(self._names), self._size(), self.recorder.writer.folder
+        plan = {"steps": steps, "seeded_steps": seeded_steps, "races": races}
+        send, spec = (
+            programs.rollout.options(**options).remote,
+            {"ledger": ledger_name, "size": size, **plan, **options},
         )
+        return self.recorder.submit(name, "rollout", lambda: send(name, size, ledger, folder, **plan), **spec)
 
     def _seeded(self, *inputs: Named, dropped: bool = False, **options) -> Named:
         name, size, pause_s, options = next(self._names), self._size(), self._pause_s(), self._options() | options
