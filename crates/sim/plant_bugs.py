@@ -73,6 +73,7 @@ BUGS = {
     "let-calls-overtake": ("store/src/tables/job.rs", "if turn > *due {", "if false {"),
     "drop-the-barrier": ("store/src/tables/transitions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
+    "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),
     "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
 }
 

@@ -23,8 +23,10 @@ const HOLDING_TIME: Duration = Duration::from_millis(500);
 const HOLDING_JUMPS: u32 = JUMPS_PER_PERIOD + 2;
 const COLLECTION_LIMIT: Duration = Duration::from_secs(20);
 /// What a disk may hold once its logs have nothing to say. A log is cut only when it is worth it, so this is not zero.
-/// It is counted in files, since one long frame can make a small segment many times its nominal size.
-const MAX_IDLE_SEGMENTS: usize = 12;
+const MAX_IDLE_LOG_FILES: usize = 12;
+/// The same in bytes, as a number of segments, since few files may still be large. It covers the coordinator's too.
+/// One long frame can make a small segment many times its nominal size, so that much is excused.
+const MAX_IDLE_SEGMENTS: usize = 16;
 
 /// All work ends, its results can be read by ID, and then everything is collected.
 pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
@@ -109,9 +111,12 @@ pub fn kill(actors: BTreeSet<ActorId>, names: Vec<String>) -> Function {
 }
 
 fn is_collected(sim: &Simulation) -> bool {
+    let max_idle_bytes = MAX_IDLE_SEGMENTS * sim.setup.limits.segment_bytes;
     sim.members().all(|host| {
         let is_empty = |Counts { jobs, objects, blobs, letters, .. }| jobs + objects + blobs + letters == 0;
-        let is_small = host.blob_count() == 0 && host.log_files() <= MAX_IDLE_SEGMENTS;
+        let is_small = host.blob_count() == 0
+            && host.log_files() <= MAX_IDLE_LOG_FILES
+            && host.disk_bytes_less_overshoot() <= max_idle_bytes;
         is_small && host.status().is_some_and(|status| status.ready && is_empty(status.counts))
     })
 }

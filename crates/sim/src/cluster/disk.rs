@@ -24,6 +24,7 @@ type Folder = BTreeMap<String, Vec<u8>>;
 struct Drive {
     lasting: Folder,
     unsynced: VecDeque<DiskOp>,
+    last_append_bytes: BTreeMap<String, usize>,
 }
 
 #[derive(Clone, Default)]
@@ -77,7 +78,11 @@ impl Drive {
 
 impl Disk {
     pub fn write(&mut self, volume: Volume, op: DiskOp) {
-        self.drives[volume as usize].unsynced.push_back(op);
+        let drive = &mut self.drives[volume as usize];
+        if let DiskOp::Append { file, bytes } = &op {
+            drive.last_append_bytes.insert(file.clone(), bytes.len());
+        }
+        drive.unsynced.push_back(op);
     }
 
     /// Completes the oldest sync that was asked for.
@@ -131,6 +136,13 @@ impl Disk {
 
     pub fn files(&self, volume: Volume) -> usize {
         self.drives[volume as usize].lasting.len()
+    }
+
+    /// How far log files were taken beyond `segment_bytes` by their last frames, which cannot be split.
+    pub fn overshoot_bytes(&self, segment_bytes: usize) -> usize {
+        let Drive { lasting, last_append_bytes, .. } = &self.drives[Volume::Log as usize];
+        let last_frame = |file| last_append_bytes.get(file).copied().unwrap_or_default();
+        lasting.iter().map(|(file, bytes)| bytes.len().saturating_sub(segment_bytes).min(last_frame(file))).sum()
     }
 
     pub fn used_bytes(&self) -> usize {

@@ -72,6 +72,10 @@ impl Host {
         self.disk.files(Volume::Log)
     }
 
+    pub fn disk_bytes_less_overshoot(&self) -> usize {
+        self.disk_bytes() - self.disk.overshoot_bytes(self.limits.segment_bytes)
+    }
+
     fn disk_bytes(&self) -> usize {
         self.disk.used_bytes()
     }
