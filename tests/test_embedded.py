@@ -72,7 +72,10 @@ def test_workers_get_the_drivers_path_and_the_programs_environment(tmp_path, mon
     assert get(remote(lambda: get(look.remote())).remote()) == (42, "salt", "1", str(tmp_path))
 
 
-def test_ctrl_c_interrupts_a_get_and_spares_the_cluster(tmp_path):
+def test_ctrl_c_interrupts_a_get_and_spares_the_cluster(tmp_path, request):
+    # A shell starts background jobs with this signal ignored, and Python then leaves it so.
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, inherited))
     ref = once_exists.remote(tmp_path / "go", "done")
     with pytest.raises(KeyboardInterrupt):
         threading.Timer(0.05, signal.pthread_kill, (threading.get_ident(), signal.SIGINT)).start()
