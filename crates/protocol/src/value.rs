@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BlobId, ObjectId};
 
 /// Anything larger travels as a [`Blob`], outside the log.
-pub const INLINE_LIMIT_BYTES: usize = 128 << 10;
+pub const INLINE_LIMIT_BYTES: usize = 32 << 10;
 
 /// A hash of what some data means: equal values have equal digests, even if their pickles differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
