@@ -13,6 +13,11 @@ a few hundred bytes share those machines, and have 5 ms in all.
 **Chosen:** the last. A blob is an object of the shard where it was made, so holds collect it like any other, and a result
 that goes to another shard is only a pointer.
 
+**Where large begins.** The main job's 100 KB fragments are 2% of its tasks, so their copying was suspected of setting its
+p99. With the limit raised from 32 to 128 KB (`c4f753f`, removed in the next commit), three alternating runs on a noisy
+host gave a median utilisation of 49.0% against 49.4% undeclared, and 64.3% against 62.6% declared, with task p99s near
+10 ms throughout. That is no difference, so the limit stays.
+
 **Blobs are not named by content.** That would make recomputation trivial, but equal values need not have equal pickles.
 A blob has an ID of its own, and a digest of what it means.
 

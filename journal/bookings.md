@@ -8,11 +8,12 @@ nothing special happens after a crash. It is in the baseline, and lasted until `
 which nobody waits for is free. Every step forced one, each is three syncs and half a dozen wake-ups, and with simulators
 on 90% of the cores there were none to spare.
 
-**Second: delay that save by half a typical step**, so that steps share it. Built as an experiment and not kept.
+**Second: delay that save by half a typical step**, so that steps share it. Built as an experiment, which is not in the
+history.
 
 **Third: show the reply at once, and after a crash let nobody else in until the rollout has caught up.** Chosen.
 
-29 simulators on 32 cores and four nodes, single runs of 3 s, with brief tasks kept at home in all of them:
+29 simulators on 32 cores and four nodes, single runs of 3 s, on different occasions, with brief tasks kept at home:
 
 | | Utilisation | Mean overhead, ms | Disk threads, % of a core |
 |---|---|---|---|

@@ -15,8 +15,8 @@ engine has a mean overhead of 0.23 ms on that machine; Upwell had 1.4 to 2.4.
 Three spare cores allow 700 µs a step, so the machine is full, and simulators wait in run queues. No function of ours has
 more than 2% of our samples. A wake-up costs some 50 µs on these virtual machines, and finds cold caches.
 
-**Tried**, on 32 cores in runs of 3 s, whose noise is about one point of utilisation. The switches for the last six are in
-`0a8453e`, and the next commit removes them; pinning the rest was tried in an earlier form of that commit.
+**Tried**, on 32 cores in runs of 3 s, whose noise is about one point of utilisation. The switches for all but the first two
+are in `0a8453e`, and the next commit removes them. Pinning all else was tried in an earlier form of that commit.
 
 | Change | Utilisation, without → with | Kept |
 |---|---|---|
@@ -33,7 +33,7 @@ more than 2% of our samples. A wake-up costs some 50 µs on these virtual machin
 The guess was that the kernel's placement was the trouble, and that pinning would cure it. Pinning does end the
 simulators' waits, but the same work then queues for the other cores. There is simply too much of it.
 
-A rollout's helper threads used to read as undeclared code, which forced a save for every reward that the main job times.
+A rollout's own threads used to read as undeclared code, which forced a save for every reward that the main job times.
 They now read as declared while their worker runs nothing else.
 
 **Unused credit.** With skewed load the p99 was 9 and 18 ms in two runs. Credit that came after its task had started
