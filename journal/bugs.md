@@ -106,3 +106,9 @@ simulator's check of collection.
 A client asks for room after every 4 MiB that its process submits, and that was taken as a sign that a re-run had caught
 up. But the re-run is in another process, and asks at another step. Asking for room no longer ends anything. Found by the
 audit, with kills aimed at that step; it has no test of its own.
+
+## A submission could still run after its ID had been read as expired
+
+The answer was forgotten once its reader dropped the ref, so a submission that arrived later still ran. The answer is now
+kept for the retention period. Found by reading the code. Guarded by
+`test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs`.

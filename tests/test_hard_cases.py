@@ -1,6 +1,7 @@
 """The cases that the promises were made for, with real nodes killed. The simulator has the same, with more timings."""
 
 import ctypes
+import gc
 import os
 import re
 import resource
@@ -235,7 +236,8 @@ def test_a_node_whose_disk_is_full_stops_and_costs_no_call(victim):
     until(lambda: not is_running(victim["pid"]))
 
 
-def test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs(cluster, tmp_path):
+@pytest.mark.parametrize("still_held", [True, False])
+def test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs(cluster, tmp_path, still_held):
     note, runs = remote(attempt), tmp_path / "runs"
     first = note.remote(runs)
     assert get(first) == 1
@@ -243,6 +245,9 @@ def test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs(c
     settled = ObjectRef.from_hex(f"{int(first.hex(), 16) + (1 << 32):0{len(first.hex())}x}")
     with pytest.raises(ObjectExpiredError):
         get(settled)
+    if not still_held:
+        del settled
+        gc.collect()
     pids = [node["pid"] for node in cluster.nodes()]
     with pytest.raises(SessionLost):
         note.remote(runs)

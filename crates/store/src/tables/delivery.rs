@@ -123,6 +123,10 @@ impl Delivery<'_> {
     /// A borrow from this same shard is only ever of an object that it no longer has.
     fn lend(&mut self, id: ObjectId, to: ShardId) {
         if to == self.tables.shard {
+            if self.tables.objects.is_pending(id) {
+                // Its submission may still be on its way, and must find this answer even if the reader has let go.
+                self.tables.leases.retain(id, &mut self.tables.objects);
+            }
             self.tables.objects.seal(id, Failure::Expired.into(), Marks::at(self.lsn));
         } else {
             self.tables.objects.hold(id);
