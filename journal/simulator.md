@@ -32,5 +32,5 @@ shard's backups and then wipes its primary.
 **Not simulated.** Drivers are never partitioned from nodes, a disk never fills (it only fails a sync), blobs have no real
 size, and a node pays no CPU. `Costs` is where a cost model goes.
 
-**The long sweep.** On `f6da955`, seeds 0 to 99,999 all passed, and `crates/sim/plant_bugs.py` caught all 19 of its bugs, the
+**The long sweep.** Seeds 0 to 99,999 all passed on `f6da955`, and again on `50d9d07`. On `4de9522`, `crates/sim/plant_bugs.py` caught all 19 of its bugs, the
 last at seed 1,784.
