@@ -196,15 +196,21 @@ impl Node {
     fn handle_placement(&mut self, now: Time, from: Peer, message: PlacementMessage) {
         let Some(view) = &self.view else { return };
         let mut answer = |message| self.outbox.send(from.address, Message::Placement(message));
+        let total = |node| view.working(node).map(|info| &info.resources);
         match message {
             PlacementMessage::Report(load) => self.global.handle_report(now, from.node, load),
             PlacementMessage::Overflow { ticket, wants } => {
-                let total = |node| view.working(node).map(|info| &info.resources);
                 let grants = wants.iter().map(|want| self.global.grant(now, from.node, want, total)).collect();
                 answer(PlacementMessage::Credit { ticket, grants });
             }
             PlacementMessage::Survey { ticket } => {
                 answer(PlacementMessage::Surveyed { ticket, free: self.global.survey() })
+            }
+            PlacementMessage::Gauge(shard) => {
+                answer(PlacementMessage::Gauged { shard, free_percent: self.global.free_percent(total) })
+            }
+            PlacementMessage::Gauged { shard, free_percent } => {
+                self.with_shard(now, shard, |shard, cx| shard.handle_gauge(cx, free_percent));
             }
             PlacementMessage::Credit { ticket, grants } => {
                 let Ticket { shard, number } = ticket.into();

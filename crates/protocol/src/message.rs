@@ -49,6 +49,12 @@ pub enum PlacementMessage {
         ticket: u64,
         free: Vec<(NodeId, Resources)>,
     },
+    /// From a shard that is recomputing lost values: how busy is the cluster?
+    Gauge(ShardId),
+    Gauged {
+        shard: ShardId,
+        free_percent: u8,
+    },
 }
 
 /// All that a global scheduler knows about a node.

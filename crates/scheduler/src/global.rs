@@ -37,6 +37,14 @@ impl Global {
         self.nodes.iter().map(|(node, account)| (*node, account.reported.free.clone())).collect()
     }
 
+    /// How much of the CPU of the nodes that report here is free, less what their queues are about to take.
+    pub fn free_percent<'a>(&self, total: impl Fn(NodeId) -> Option<&'a Resources>) -> u8 {
+        let working = self.nodes.iter().filter_map(|(node, account)| Some((&account.reported, total(*node)?.cpu)));
+        let spare = |load: &Load| (load.free.cpu - i64::from(load.queued) * UNIT).max(0);
+        let (free, all) = working.fold((0, 0), |(free, all), (load, cpu)| (free + spare(load), all + cpu));
+        (100 * free).checked_div(all).unwrap_or(0).min(100) as u8
+    }
+
     /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not working.
     pub fn grant<'a>(
         &mut self,

@@ -8,10 +8,12 @@ mod global;
 mod gpus;
 mod local;
 mod pool;
+mod recovery;
 mod uplink;
 
 pub use bundles::RunTimes;
 pub use global::Global;
 pub use local::{Local, Mobility};
 pub use pool::Pool;
-pub use uplink::{Asker, Reporter};
+pub use recovery::{LaneLimits, RecoveryLane};
+pub use uplink::{Asker, Reporter, own_scheduler};

@@ -17,6 +17,10 @@ fn scheduler(pool: &[NodeId], node: NodeId, nth: usize) -> Option<NodeId> {
     Some(pool[(node.0 as usize + nth).checked_rem(pool.len())?])
 }
 
+pub fn own_scheduler(pool: &[NodeId], node: NodeId) -> Option<NodeId> {
+    scheduler(pool, node, 0)
+}
+
 #[derive(Default)]
 pub struct Reporter {
     last: Option<(Load, Time)>,

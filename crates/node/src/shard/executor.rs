@@ -14,14 +14,10 @@ use super::attempt::Attempt;
 use super::bundle;
 use super::keeper::Keeper;
 use super::ledger::{Ledger, Sight, Waiter};
+use super::reruns::{REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
 use super::streak::BOOKING_PATIENCE;
 use crate::Output;
 use crate::context::Context;
-
-/// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
-const REBUILD_BUDGET: Duration = Duration::from_millis(250);
-/// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
-const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
 
 pub(super) struct Executor {
     pub local: Local,
@@ -321,9 +317,7 @@ impl Executor {
         let Some(step) = step else { return };
         for value in results {
             let Body::Blob(blob) = &mut value.body else { continue };
-            let inputs = step.spec.holds().filter_map(|id| tables.objects().value(id)?.0.blob());
-            let inputs_us: u64 = inputs.map(|input| u64::from(input.rebuild_us)).sum();
-            let cost = now - attempt.started_at + REBUILD_OVERHEAD + Duration::from_micros(inputs_us);
+            let cost = now - attempt.started_at + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
             if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id) {
                 blob.rebuild_us = cost.as_micros() as u32;
             }

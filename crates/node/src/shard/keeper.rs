@@ -1,30 +1,23 @@
 //! Sees to it that a shard's blobs can be had again: by copying them before they are named, or by rebuilding them.
 
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Spec, TaskId, Value};
-use upwell_store::tables::{By, Custody, Record};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Value};
+use upwell_store::tables::{Custody, Record};
 
 use super::ledger::{Deferred, Ledger, Sight, Waiter};
+use super::reruns::Reruns;
 use crate::Output;
 use crate::context::Context;
 
 pub(super) struct Keeper {
     /// Blobs on their way to the shard's copies that no record names yet, and whether they have arrived.
     copying: Map<BlobId, bool>,
-    /// The re-runs that are under way.
-    rebuilds: Map<BlobId, Spec>,
-    /// The last ID under which the shard itself submitted a re-run.
-    last_id: TaskId,
+    pub reruns: Reruns,
     pub rebuilt: u64,
 }
 
 impl Keeper {
     pub fn new(caller: CallerId) -> Self {
-        Keeper {
-            copying: Map::default(),
-            rebuilds: Map::default(),
-            last_id: TaskId { caller, position: 0 },
-            rebuilt: 0,
-        }
+        Keeper { copying: Map::default(), reruns: Reruns::new(caller), rebuilt: 0 }
     }
 
     /// Returns whether a record may name this value now. Either way, [`Keeper::let_go`] must follow in the end.
@@ -52,7 +45,7 @@ impl Keeper {
 
     /// Copies a blob that has only lineage, if its bytes are here. Call it until it returns true.
     pub fn preserve(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) -> bool {
-        if self.rebuilds.contains_key(&blob) {
+        if self.reruns.covers(blob) {
             // That ends in a copy anyway.
             return true;
         }
@@ -96,6 +89,12 @@ impl Keeper {
         cx.blobs.free(blob);
     }
 
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        while let Some(blobs) = self.reruns.poll(cx, ledger) {
+            blobs.into_iter().for_each(|blob| self.rebuild(cx, ledger, blob));
+        }
+    }
+
     /// Takes the next step towards having a lost blob's bytes again. The re-run is an ordinary task, so if its own
     /// arguments are lost too, fetching them starts their rebuilds in turn.
     pub fn rebuild(&mut self, cx: &mut Context, ledger: &mut Ledger, id: BlobId) {
@@ -108,16 +107,10 @@ impl Keeper {
             }
             _ => return self.end_rebuild(cx, ledger, id),
         };
-        if !self.rebuilds.contains_key(&id) {
-            if cx.blobs.is_present(id) {
-                return;
-            }
-            self.last_id.position += 1;
-            let spec = Spec { id: self.last_id, ..(**recipe).clone() };
-            self.rebuilds.insert(id, spec.clone());
-            ledger.commit(cx, Record::Submit { by: self.by(), spec: spec.into() });
+        if cx.blobs.is_present(id) && !self.reruns.covers(id) {
+            return;
         }
-        let rerun = &self.rebuilds[&id];
+        let Some(rerun) = self.reruns.demand(cx.now, id, recipe.id) else { return };
         let (result, function) = (rerun.id.result(index), rerun.label.clone());
         ledger.unpark(result, waiter);
         let Ok(mut values) = ledger.gather(cx, waiter, &[result], 0, Sight::Undeclared) else { return };
@@ -142,13 +135,8 @@ impl Keeper {
     }
 
     fn end_rebuild(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) {
-        if let Some(rerun) = self.rebuilds.remove(&blob) {
-            ledger.commit(cx, Record::Release { by: self.by(), objects: rerun.results().collect() });
+        if self.reruns.end(cx, ledger, blob) {
             self.let_go(ledger, blob);
         }
-    }
-
-    fn by(&self) -> By {
-        By::Lease { caller: self.last_id.caller, number: 0, driver: false }
     }
 }

@@ -15,6 +15,7 @@ mod mailer;
 mod placer;
 mod reads;
 mod requests;
+mod reruns;
 mod streak;
 mod surveys;
 
@@ -197,6 +198,7 @@ impl Shard {
         self.follow_up(cx);
         loop {
             self.poll_drain(cx);
+            self.keeper.poll(cx, &mut self.ledger);
             self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
             while let Some(worker) = self.executor.poll_retirement(cx.now) {
                 self.close(cx, worker);
@@ -247,6 +249,7 @@ impl Shard {
             self.ledger.deadline(),
             self.callers.deadline(),
             self.executor.deadline(),
+            self.keeper.reruns.deadline(),
             self.lookout.deadline(),
             self.mailer.deadline(),
             self.placer.deadline(&self.executor),
@@ -371,6 +374,10 @@ impl Shard {
 
     pub fn handle_surveyed(&mut self, number: u32, free: Vec<(NodeId, Resources)>) {
         self.surveys.handle_answer(number, free);
+    }
+
+    pub fn handle_gauge(&mut self, cx: &mut Context, free_percent: u8) {
+        self.keeper.reruns.handle_gauge(cx, self.ledger.shard, free_percent);
     }
 
     pub fn handle_blob_copied(&mut self, blob: BlobId) {

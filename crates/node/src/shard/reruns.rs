@@ -1,0 +1,120 @@
+//! The tasks that a shard runs again, because someone wants a lost result that has only lineage.
+
+use std::sync::Arc;
+
+use upwell_protocol::{BlobId, CallerId, Duration, Map, Message, PlacementMessage, ShardId, Spec, TaskId, Time};
+use upwell_scheduler::{LaneLimits, RecoveryLane, own_scheduler};
+use upwell_store::tables::{By, Custody, Objects, Record};
+
+use super::ledger::Ledger;
+use crate::context::Context;
+
+/// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
+pub(super) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
+/// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
+pub(super) const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
+
+pub(super) struct Reruns {
+    /// By the task that first made the blobs. Its lost results share one re-run.
+    open: Map<TaskId, Rerun>,
+    makers: Map<BlobId, TaskId>,
+    lane: RecoveryLane,
+    /// The last ID under which the shard itself submitted a re-run.
+    last_id: TaskId,
+}
+
+#[derive(Default)]
+struct Rerun {
+    /// `None` while it waits in the lane.
+    spec: Option<Arc<Spec>>,
+    blobs: Vec<BlobId>,
+}
+
+/// What recomputing a task's large inputs would cost.
+pub(super) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
+    let inputs = spec.holds().filter_map(|id| objects.value(id)?.0.blob());
+    Duration::from_micros(inputs.map(|input| u64::from(input.rebuild_us)).sum())
+}
+
+fn limits(cx: &Context, shard: ShardId) -> LaneLimits {
+    let lost_node = cx.view.members.get(&shard.home()).map_or(0, |member| member.info.resources.cpu);
+    let living = cx.view.members.values().filter(|member| member.alive);
+    LaneLimits::new(lost_node, living.map(|member| member.info.resources.cpu).sum())
+}
+
+impl Reruns {
+    pub fn new(caller: CallerId) -> Self {
+        let (open, makers, lane) = Default::default();
+        Reruns { open, makers, lane, last_id: TaskId { caller, position: 0 } }
+    }
+
+    pub fn covers(&self, blob: BlobId) -> bool {
+        self.makers.contains_key(&blob)
+    }
+
+    /// Asks for `maker` to be run again for this blob's sake. Returns the re-run, once it has been submitted.
+    pub fn demand(&mut self, now: Time, blob: BlobId, maker: TaskId) -> Option<Arc<Spec>> {
+        let rerun = self.open.entry(maker).or_insert_with(|| {
+            self.lane.push(now, maker);
+            Rerun::default()
+        });
+        if self.makers.insert(blob, maker).is_none() {
+            rerun.blobs.push(blob);
+        }
+        rerun.spec.clone()
+    }
+
+    /// Submits the next re-run that the lane has room for. Returns the blobs that were waiting for it.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<Vec<BlobId>> {
+        let Some(maker) = self.lane.admit(cx.now) else {
+            if self.lane.poll_gauge(cx.now)
+                && let Some(scheduler) = own_scheduler(&cx.view.schedulers, cx.me())
+            {
+                cx.send(scheduler, Message::Placement(PlacementMessage::Gauge(ledger.shard)));
+            }
+            return None;
+        };
+        let Some(rerun) = self.open.get_mut(&maker).filter(|rerun| rerun.spec.is_none()) else {
+            return Some(Vec::new());
+        };
+        let objects = ledger.tables().objects();
+        let lineage = rerun.blobs.iter().find_map(|id| match objects.custody(*id)? {
+            Custody::Lineage { recipe, blob, .. } => Some((recipe, Duration::from_micros(blob.rebuild_us.into()))),
+            _ => None,
+        });
+        if let Some((recipe, whole_cost)) = lineage {
+            let cost = whole_cost.saturating_sub(cost_of_inputs(objects, recipe)).max(REBUILD_OVERHEAD);
+            self.lane.charge(cx.now, cost, limits(cx, ledger.shard));
+            self.last_id.position += 1;
+            let spec = Arc::new(Spec { id: self.last_id, ..(**recipe).clone() });
+            rerun.spec = Some(spec.clone());
+            ledger.commit(cx, Record::Submit { by: by(self.last_id.caller), spec });
+        }
+        Some(rerun.blobs.clone())
+    }
+
+    pub fn handle_gauge(&mut self, cx: &Context, shard: ShardId, free_percent: u8) {
+        self.lane.handle_gauge(cx.now, free_percent, limits(cx, shard));
+    }
+
+    /// The blob has no more use for its re-run. Returns whether it had one.
+    pub fn end(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) -> bool {
+        let Some(maker) = self.makers.remove(&blob) else { return false };
+        let rerun = self.open.get_mut(&maker).expect("a re-run stays open while a blob needs it");
+        rerun.blobs.retain(|other| *other != blob);
+        if rerun.blobs.is_empty()
+            && let Some(spec) = self.open.remove(&maker).and_then(|rerun| rerun.spec)
+        {
+            ledger.commit(cx, Record::Release { by: by(self.last_id.caller), objects: spec.results().collect() });
+        }
+        true
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.lane.deadline()
+    }
+}
+
+fn by(caller: CallerId) -> By {
+    By::Lease { caller, number: 0, driver: false }
+}
