@@ -1,0 +1,75 @@
+"""What is recomputed when a node dies with the only bytes of large declared results."""
+
+import os
+import signal
+from collections import Counter
+
+import pytest
+
+import upwell
+from support import on_node
+from upwell import get, remote
+
+LARGE_BYTES = 40_000
+
+
+@remote(deterministic=True)
+def link(runs, number, previous=b""):
+    with open(runs, "a") as file:
+        print(number, file=file)
+    return (previous[:1] + number.to_bytes(4)).ljust(LARGE_BYTES)
+
+
+@remote(deterministic=True, num_returns=3)
+def triplets(runs):
+    with open(runs, "a") as file:
+        print(0, file=file)
+    return tuple(bytes([byte]) * LARGE_BYTES for byte in range(3))
+
+
+@pytest.fixture
+def victim(own_cluster):
+    own_cluster.up(4, 2)
+    here = upwell.init(own_cluster.address)["node_id"]
+    return next(node for node in own_cluster.nodes() if node["id"] != here)
+
+
+def lose(victim, refs, runs):
+    """Kills the node once it has made the values, and forgets that they were ever computed."""
+    upwell.wait(refs, num_returns=len(refs), fetch_local=False)
+    os.kill(victim["pid"], signal.SIGKILL)
+    runs.write_text("")
+
+
+def times_run(runs):
+    return Counter(map(int, runs.read_text().split()))
+
+
+def test_only_the_end_of_a_deep_chain_is_recomputed_and_each_link_once(victim, tmp_path):
+    runs, there = tmp_path / "runs", link.options(**on_node(victim["id"], soft=True))
+    with upwell.batch():
+        tip = there.remote(runs, 0)
+        for number in range(1, 500):
+            tip = there.remote(runs, number, tip)
+    lose(victim, [tip], runs)
+    assert get(tip) == (b"\0" + (499).to_bytes(4)).ljust(LARGE_BYTES)
+    assert len(times_run(runs)) <= 63
+    assert set(times_run(runs).values()) <= {1}
+
+
+def test_values_that_nobody_reads_are_not_recomputed(victim, tmp_path):
+    runs, there = tmp_path / "runs", link.options(**on_node(victim["id"], soft=True))
+    with upwell.batch():
+        refs = [there.remote(runs, number) for number in range(200)]
+    lose(victim, refs, runs)
+    assert [int.from_bytes(value[:4]) for value in get(refs[::2])] == list(range(0, 200, 2))
+    assert times_run(runs)
+    assert times_run(runs) <= Counter(range(0, 200, 2))
+
+
+def test_the_lost_results_of_one_task_share_a_rerun(victim, tmp_path):
+    runs = tmp_path / "runs"
+    refs = triplets.options(**on_node(victim["id"], soft=True)).remote(runs)
+    lose(victim, refs, runs)
+    assert [value[0] for value in get(refs)] == [0, 1, 2]
+    assert times_run(runs) <= Counter([0])
