@@ -1,5 +1,6 @@
 """The few places where running on Upwell differs from running on Ray."""
 
+import contextlib
 import importlib
 from typing import Any
 
@@ -25,6 +26,10 @@ class Engine:
         """The same task or actor class, placed on `node` for as long as that lives."""
         strategies = importlib.import_module(f"{self.name}.util.scheduling_strategies")
         return remote.options(scheduling_strategy=strategies.NodeAffinitySchedulingStrategy(node, soft=True))
+
+    def batch(self) -> contextlib.AbstractContextManager:
+        """Submissions inside share one wait for the log. Ray has no log to wait for."""
+        return self.api.batch() if self.name == "upwell" else contextlib.nullcontext()
 
     def living_nodes(self) -> dict[str, float]:
         """The CPUs of each, by its ID."""

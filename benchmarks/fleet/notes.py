@@ -1,0 +1,47 @@
+"""The side channel by which timings and counts leave, so that no result depends on a clock or on placement.
+
+Tasks append to files on their own machine. After the run one task on each node sums its files up, so the driver gets a
+few kilobytes from each, however many calls there were.
+"""
+
+import contextlib
+import functools
+import importlib
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+
+class Notes(NamedTuple):
+    engine: str
+    folder: str
+
+    @property
+    def node(self) -> str:
+        """The ID of the node that this code is running on."""
+        return _node(self.engine)
+
+    def append(self, topic: str, rows: np.ndarray) -> None:
+        Path(self.folder).mkdir(mode=0o700, exist_ok=True)
+        file = os.open(self._path(topic), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        os.write(file, rows.tobytes())
+        os.close(file)
+
+    def take(self, topic: str, dtype: np.dtype) -> np.ndarray:
+        """All that was appended on this node. Nothing is left behind."""
+        path = self._path(topic)
+        rows = np.fromfile(path, dtype) if path.exists() else np.empty(0, dtype)
+        path.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):  # other nodes of this machine may still have files there
+            path.parent.rmdir()
+        return rows
+
+    def _path(self, topic: str) -> Path:
+        return Path(self.folder, f"{self.node}.{topic}")
+
+
+@functools.cache
+def _node(engine: str) -> str:
+    return importlib.import_module(engine).get_runtime_context().get_node_id()

@@ -1,0 +1,83 @@
+"""What the operating system says of each node, and what the bare network does meanwhile."""
+
+import socket
+import time
+
+import numpy as np
+import psutil
+
+from . import histogram
+
+ECHO_PORT = 7599
+PING_GAP_S = 0.01
+PING_TIMEOUT_S = 1.0
+
+
+def _sleep_until(at_s: float) -> None:
+    time.sleep(max(0, at_s - time.time()))
+
+
+def _node_process() -> psutil.Process:
+    return next(parent for parent in psutil.Process().parents() if "upwell._worker" not in parent.cmdline())
+
+
+def costs(start_s: float, end_s: float) -> dict[str, float]:
+    """The node's own process, workers aside. Traffic and `machine_busy` are the whole machine's, loopback aside."""
+    node = _node_process()
+
+    def counters() -> np.ndarray:
+        cards = [card for name, card in psutil.net_io_counters(pernic=True).items() if name != "lo"]
+        times = psutil.cpu_times()
+        busy_s = (sum(times) - times.idle - times.iowait) / psutil.cpu_count()
+        traffic = [sum(card.packets_sent for card in cards), sum(card.bytes_sent for card in cards)]
+        return np.array([time.time(), sum(node.cpu_times()[:2]), busy_s, *traffic])
+
+    _sleep_until(start_s)
+    before = counters()
+    _sleep_until(end_s)
+    took_s, *used = counters() - before
+    rates = zip(("cores", "machine_busy", "packets_per_s", "bytes_per_s"), used, strict=True)
+    memory = node.memory_info()
+    return {name: float(amount / took_s) for name, amount in rates} | {
+        "memory_mb": (memory.rss - memory.shared) / 1e6,
+        "connections": len(node.net_connections("tcp")),
+    }
+
+
+def spread(all_costs: list[dict[str, float]]) -> dict[str, dict[str, float]]:
+    columns = {name: [costs[name] for costs in all_costs] for name in all_costs[0]}
+    return {
+        name: {"median": round(float(np.median(column)), 3), "most": round(max(column), 3)}
+        for name, column in columns.items()
+    }
+
+
+def echo(host: str, end_s: float) -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        server.bind((host, ECHO_PORT))
+        server.settimeout(PING_TIMEOUT_S)
+        while time.time() < end_s + PING_TIMEOUT_S:
+            try:
+                server.sendto(*server.recvfrom(64))
+            except TimeoutError:
+                continue
+
+
+def ping(host: str, start_s: float, end_s: float) -> np.ndarray:
+    """A histogram of round trips between two Python processes. A lost packet counts as the timeout."""
+    trips_ms = []
+    _sleep_until(start_s)
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        client.settimeout(PING_TIMEOUT_S)
+        while time.time() < end_s:
+            message, sent_s = len(trips_ms).to_bytes(8, "little"), time.monotonic()
+            client.sendto(message, (host, ECHO_PORT))
+            try:
+                while client.recv(64) != message:
+                    pass
+            except TimeoutError:
+                pass
+            trips_ms.append((time.monotonic() - sent_s) * 1e3)
+            time.sleep(PING_GAP_S)
+    return histogram.of(np.array(trips_ms))
