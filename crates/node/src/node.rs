@@ -153,7 +153,8 @@ impl Node {
     }
 
     pub fn status(&self) -> Status {
-        let mut counts = Counts { blobs: self.blobs.count() as u64, ..Counts::default() };
+        let mut counts =
+            Counts { blobs: self.blobs.count() as u64, overflows_heard: self.global.heard, ..Counts::default() };
         self.shards.values().for_each(|shard| shard.count(&mut counts));
         let node = self.outbox.me.node;
         let ready = self.departure.is_none() && self.shards.get(&node.shard()).is_some_and(Shard::is_saving);

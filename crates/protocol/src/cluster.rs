@@ -194,4 +194,21 @@ pub struct Counts {
     pub tasks_started_where_made: u64,
     pub tasks_started_for_others: u64,
     pub blobs_rebuilt: u64,
+    /// By the shards that it leads, in all of their lives.
+    pub letters_written: u64,
+    /// Requests for credit that it has answered as a global scheduler.
+    pub overflows_heard: u64,
+    /// The runtime fills this in.
+    pub traffic: Traffic,
+}
+
+/// What has passed between one node and the others in this life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    pub message_bytes_sent: u64,
+    pub blobs_sent: u64,
+    pub connections_made: u64,
+    pub connections_open: u64,
 }

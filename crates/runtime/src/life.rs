@@ -8,7 +8,7 @@ use mio::{Events, Poll};
 use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
-    Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Volume, earliest,
+    Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
 };
 
 use crate::blobs::Blobs;
@@ -236,7 +236,9 @@ impl<C: Core> Life<C> {
                 }
             }
             News::StatusWanted(session) => {
-                let frame = NodeFrame::Status { status: Box::new(self.core.status()), socket: self.socket.clone() };
+                let mut status = Box::new(self.core.status());
+                status.counts.traffic = Traffic { blobs_sent: self.transfers.blobs_sent(), ..self.peers.traffic() };
+                let frame = NodeFrame::Status { status, socket: self.socket.clone() };
                 self.sessions.send(session, frame, &self.blobs);
                 self.sessions.close(session);
             }

@@ -17,6 +17,8 @@ const MAX_BACKLOG_PER_SLOT: u64 = 32;
 #[derive(Default)]
 pub struct Global {
     nodes: BTreeMap<NodeId, Account>,
+    /// How many wants it has answered.
+    pub heard: u64,
 }
 
 struct Account {
@@ -53,6 +55,7 @@ impl Global {
         want: &Want,
         total: impl Fn(NodeId) -> Option<&'a Resources>,
     ) -> Vec<(NodeId, u32)> {
+        self.heard += 1;
         self.nodes.retain(|node, account| total(*node).is_some() && now - account.reported_at < REPORT_LIFE);
         let needs = &want.shape.resources;
         let mut candidates = Vec::new();

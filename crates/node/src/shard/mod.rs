@@ -419,6 +419,7 @@ impl Shard {
         counts.jobs += tables.job_count() as u64;
         counts.objects += tables.objects().count() as u64;
         counts.letters += tables.post().channels().map(|(_, channel)| channel.outbox.len() as u64).sum::<u64>();
+        counts.letters_written += tables.post().channels().map(|(_, channel)| channel.written()).sum::<u64>();
         counts.workers += self.callers.iter().filter(|(_, caller)| !caller.driver).count() as u64;
         counts.tasks_started_where_made += self.executor.started_where_made;
         counts.tasks_started_for_others += self.executor.started_for_others;

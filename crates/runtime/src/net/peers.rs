@@ -6,7 +6,7 @@ use std::{io, mem};
 use mio::{Registry, Token, event::Event};
 use upwell_link::{Error, frame};
 use upwell_node::Input;
-use upwell_protocol::{Duration, Map, Message, Peer, Time};
+use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
 use super::{Connection, Door, Switchboard};
 use crate::log::log;
@@ -37,6 +37,7 @@ pub struct Peers {
     /// The addresses that have no route, and have been wanted lately.
     attempts: Map<SocketAddr, Attempt>,
     sweep_at: Time,
+    traffic: Traffic,
 }
 
 struct Link {
@@ -64,15 +65,24 @@ impl Attempt {
 impl Peers {
     pub fn new(me: SocketAddr, door: Door, registry: &Registry, base: Token) -> io::Result<Self> {
         let links = Switchboard::new(registry, base)?;
-        Ok(Peers { me, door, links, routes: Map::default(), attempts: Map::default(), sweep_at: Time::default() })
+        let (routes, attempts, sweep_at, traffic) = Default::default();
+        Ok(Peers { me, door, links, routes, attempts, sweep_at, traffic })
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { connections_open: self.links.iter().len() as u64, ..self.traffic }
     }
 
     pub fn send(&mut self, now: Time, to: SocketAddr, message: &Message, inbox: &mut Inbox) {
+        self.traffic.messages_sent += 1;
         if let Some(&number) = self.routes.get(&to) {
             let link = self.links.writer(number).expect("a route has a link");
             link.state.used = Some(now);
-            if link.connection.backlog_bytes() < BACKLOG_LIMIT_BYTES {
-                return link.connection.queue(message);
+            let backlog_bytes = link.connection.backlog_bytes();
+            if backlog_bytes < BACKLOG_LIMIT_BYTES {
+                link.connection.queue(message);
+                self.traffic.message_bytes_sent += (link.connection.backlog_bytes() - backlog_bytes) as u64;
+                return;
             }
             log!("{to} is not keeping up, so its connection is dropped");
             self.hang_up(now, number, inbox);
@@ -98,6 +108,7 @@ impl Peers {
             Ok(number) => number,
             Err(error) => return self.missed(now, address, &Error::Io(error), inbox),
         };
+        self.traffic.connections_made += 1;
         // The newer link wins, since the other side would not have dialed if the older one worked. But if the two
         // crossed, both sides choose the one that the lower address dialed.
         let rival = self.routes.get(&address).and_then(|rival| self.links.get(*rival));
@@ -108,6 +119,7 @@ impl Peers {
         if let Some(attempt) = self.attempts.remove(&address).filter(|attempt| !attempt.frames.is_empty()) {
             let link = self.links.writer(number).expect("it was just added");
             link.connection.queue_encoded(&attempt.frames);
+            self.traffic.message_bytes_sent += attempt.frames.len() as u64;
             link.state.used = Some(now);
         }
     }
@@ -148,6 +160,7 @@ impl Peers {
         let Some(link) = self.links.get(number) else { return Ok(()) };
         while let Some(message) = link.connection.next_frame()? {
             link.state.used = Some(now);
+            self.traffic.messages_received += 1;
             inbox.push(Input::Message { from: link.state.peer, message });
         }
         Ok(())

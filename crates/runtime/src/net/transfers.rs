@@ -6,6 +6,7 @@
 use std::collections::{VecDeque, hash_map::Entry};
 use std::io::{self, BufReader, Read, Write};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, Weak};
 
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
@@ -35,6 +36,7 @@ pub struct Transfers {
     mailbox: Mailbox,
     lanes: Map<(SocketAddr, Priority), Arc<Lane>>,
     receivers: Vec<Weak<Socket>>,
+    sent: Arc<AtomicU64>,
 }
 
 /// The blobs of one size class that are bound for one node.
@@ -54,7 +56,11 @@ struct Queue {
 
 impl Transfers {
     pub fn new(tls: Tls, store: Arc<Store>, mailbox: Mailbox) -> Self {
-        Transfers { tls, store, mailbox, lanes: Map::default(), receivers: Vec::new() }
+        Transfers { tls, store, mailbox, lanes: Map::default(), receivers: Vec::new(), sent: Arc::default() }
+    }
+
+    pub fn blobs_sent(&self) -> u64 {
+        self.sent.load(Ordering::Relaxed)
     }
 
     pub fn send(&mut self, to: SocketAddr, blob: BlobId, content: Arc<Content>) {
@@ -68,7 +74,8 @@ impl Transfers {
         };
         let lane = Arc::<Lane>::default();
         lane.push(blob, &content);
-        let sender = Sender { to, tls: self.tls.clone(), store: self.store.clone(), lane: lane.clone(), stream: None };
+        let (tls, store, sent) = (self.tls.clone(), self.store.clone(), self.sent.clone());
+        let sender = Sender { to, tls, store, sent, lane: lane.clone(), stream: None };
         match threads::spawn("send", priority, move || sender.run()) {
             Ok(_) => drop(entry.insert(lane)),
             Err(error) => log!("cannot start sending blobs to {to}: {error}"),
@@ -134,6 +141,7 @@ struct Sender {
     to: SocketAddr,
     tls: Tls,
     store: Arc<Store>,
+    sent: Arc<AtomicU64>,
     lane: Arc<Lane>,
     stream: Option<tls::Stream>,
 }
@@ -162,6 +170,7 @@ impl Sender {
         stream.write_all(body)?;
         // Once the last byte is out the blob may be removed there and wanted anew, which is no duplicate.
         self.lane.queue.lock().unwrap().pending.remove(&blob);
+        self.sent.fetch_add(1, Ordering::Relaxed);
         stream.write_all(last)?;
         stream.flush()?;
         self.stream = Some(stream);
