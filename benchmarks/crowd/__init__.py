@@ -1,0 +1,1 @@
+"""What a node costs in a crowd of real ones."""
