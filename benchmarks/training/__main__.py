@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--simulators", type=int, help="their number, in place of --share")
     add("--seed", type=int, default=random.randrange(10**6))
     add("--seconds", type=float, default=30, help="how long to measure, after warming up (default: 30)")
+    add("--start-at", type=float, default=0, metavar="UNIX_TIME", help="begin measuring no sooner than this")
     add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
 
     add = parser.add_argument_group("a fault, half way").add_mutually_exclusive_group().add_argument
@@ -111,7 +112,7 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
         fault = functools.partial(run_command, args.fault, progress)
 
     progress.say(f"training with {simulators} simulators for {args.seconds:g} s, seed {args.seed}")
-    outcome = Driver(engine, args.declared, args.seed, simulators, progress).run(args.seconds, fault)
+    outcome = Driver(engine, args.declared, args.seed, simulators, progress).run(args.seconds, fault, args.start_at)
     engine.api.shutdown()
     if args.record:
         args.record.write_bytes(pickle.dumps(outcome.record))

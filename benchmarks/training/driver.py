@@ -85,7 +85,8 @@ class Driver:
         nodes = list(self._nodes)
         homes = list(itertools.islice(itertools.cycle(nodes), simulators))
         cpus = reserved_cpus(simulators, self._nodes)
-        self._simulators = [start(work.Simulator, home, cpus, setup, index) for index, home in enumerate(homes)]
+        with engine.batch():
+            self._simulators = [start(work.Simulator, home, cpus, setup, index) for index, home in enumerate(homes)]
         self._services = work.Services(
             learner=start(work.Learner, nodes[-1], 0, setup),
             shards=[start(model.ReplayShard, nodes[index], 0, seed, index) for index in range(self._record.shards)],
@@ -93,17 +94,19 @@ class Driver:
         weights = self._get(self._services.learner.weights.remote())
         rollout = work.remotes(engine.name, declared).rollout
         # The simulator of each rollout that is awaited. Only the first of a chain is told where to run.
-        self._pending = {
-            engine.near(home, rollout).remote(simulator, setup, self._services, index, 0, weights, 0, 0): index
-            for index, (simulator, home) in enumerate(zip(self._simulators, homes, strict=True))
-        }
+        with engine.batch():
+            self._pending = {
+                engine.near(home, rollout).remote(simulator, setup, self._services, index, 0, weights, 0, 0): index
+                for index, (simulator, home) in enumerate(zip(self._simulators, homes, strict=True))
+            }
 
-    def run(self, seconds: float, fault: Callable[[], float] | None) -> Outcome:
-        """`fault` strikes half way, and returns when it did."""
+    def run(self, seconds: float, fault: Callable[[], float] | None, start_at_s: float = 0) -> Outcome:
+        """`fault` strikes half way, and returns when it did. `start_at_s` is on the wall clock."""
         record = self._record
         updates = Periodic(self._update, UPDATE_PERIOD_S, record.failures)
         fetches = Periodic(self._collector.fetch, FETCH_PERIOD_S, record.failures)
         self._follow("warming up", PATIENCE_S, until=self._is_warm)
+        self._follow("waiting for the start", start_at_s - time.time())
         start_s = time.monotonic()
         self._follow("running", seconds / 2)
         fault_s = fault() if fault else None

@@ -57,12 +57,16 @@ def split_call_id(call):
     )
 
 
+def _node_id(engine: str) -> str:
+    return importlib.import_module(engine).get_runtime_context().get_node_id()
+
+
 class Writer:
     def __init__(self, engine: str, folder: str):
         Path(folder).mkdir(mode=0o700, exist_ok=True)
         # Unbuffered, so that a killed worker's samples survive it. Small appends are atomic.
         self._file = os.open(Path(folder, "samples"), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-        self._node = zlib.crc32(importlib.import_module(engine).get_runtime_context().get_node_id().encode())
+        self._node = zlib.crc32(_node_id(engine).encode())
 
     def returned(self, call: int, due_s: float, nominal_ms: float) -> float:
         """Notes that the caller has the call's result now, and returns the time."""
@@ -80,21 +84,23 @@ writer = functools.cache(Writer)
 
 
 class Excerpt(NamedTuple):
+    node: str
     machine: str
     now_s: float
     samples: bytes
 
 
-def read(folder: str, name: str, offsets: dict[str, int]) -> Excerpt:
-    """This machine's samples from its offset on. A machine that has no name yet takes `name`."""
+def read(engine: str, folder: str, offset: int) -> Excerpt:
+    """This machine's samples from `offset` on. A machine is named after the first of its nodes to be asked."""
+    node = _node_id(engine)
     Path(folder).mkdir(mode=0o700, exist_ok=True)
     with contextlib.suppress(FileExistsError):
-        os.symlink(name, Path(folder, "machine"))
+        os.symlink(node, Path(folder, "machine"))
     machine = os.readlink(Path(folder, "machine"))
     with open(Path(folder, "samples"), "a+b") as file:
-        file.seek(offsets.get(machine, 0))
+        file.seek(offset)
         data = file.read()
-    return Excerpt(machine, time.monotonic(), data[: len(data) - len(data) % SAMPLE.itemsize])
+    return Excerpt(node, machine, time.monotonic(), data[: len(data) - len(data) % SAMPLE.itemsize])
 
 
 def remove(folder: str) -> None:
