@@ -9,7 +9,7 @@ export PATH := $(VIRTUAL_ENV)/bin:$(PATH):$(HOME)/.cargo/bin
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 # Python is installed in place, so only Rust needs building. Folders are listed so that a deleted file counts.
-SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates -path crates/sim -prune -o -print)
+SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build test lint test-rust test-python chaos demo rust-tools

@@ -152,6 +152,10 @@ impl Node {
         earliest(parts.into_iter().chain(self.shards.values().map(Shard::deadline)))
     }
 
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
     pub fn status(&self) -> Status {
         let mut counts =
             Counts { blobs: self.blobs.count() as u64, overflows_heard: self.global.heard, ..Counts::default() };

@@ -193,6 +193,8 @@ pub struct Counts {
     pub workers: u64,
     pub tasks_started_where_made: u64,
     pub tasks_started_for_others: u64,
+    /// The most that any of those tasks had been passed on, since it was made or lost its machine.
+    pub most_moves: u8,
     pub blobs_rebuilt: u64,
     /// By the shards that it leads, in all of their lives.
     pub letters_written: u64,

@@ -14,6 +14,12 @@ pub struct Agenda<E> {
     vacant: Vec<usize>,
 }
 
+impl<E> Default for Agenda<E> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<E> Agenda<E> {
     pub fn new() -> Self {
         Agenda { now: Time(0), added: 0, order: BinaryHeap::new(), slots: Vec::new(), vacant: Vec::new() }

@@ -21,12 +21,14 @@ mod setup;
 mod simulation;
 mod trace;
 
+pub use agenda::Agenda;
 pub use audit::{audit, finish_work};
 pub use catastrophe::run_catastrophe;
-pub use cluster::{Cut, Damage, Noise};
+pub use cluster::{Cut, Damage, Noise, address_of, host_at};
 pub use context::{Activity, DriverId, HostId};
 pub use fault::{Death, Fault};
 pub use oracle::{Oracle, Promise, Violation};
+pub use rng::{Rng, mix};
 pub use run::{Report, run_seed, run_seeds};
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;

@@ -38,6 +38,7 @@ pub(super) struct Executor {
     is_draining: bool,
     pub started_where_made: u64,
     pub started_for_others: u64,
+    pub most_moves: u8,
 }
 
 pub(super) fn shape_of(job: &Job) -> Shape {
@@ -71,6 +72,7 @@ impl Executor {
             is_draining: false,
             started_where_made: 0,
             started_for_others: 0,
+            most_moves: 0,
         }
     }
 
@@ -200,8 +202,10 @@ impl Executor {
         *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
-        self.alarms
-            .extend(ledger.tables().job(id).filter(|job| job.has_booking()).map(|_| (now + BOOKING_PATIENCE, id)));
+        if let Some(job) = ledger.tables().job(id) {
+            self.alarms.extend(job.has_booking().then_some((now + BOOKING_PATIENCE, id)));
+            self.most_moves = self.most_moves.max(job.moves);
+        }
         self.attempts.insert(id, attempt);
     }
 

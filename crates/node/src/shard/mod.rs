@@ -423,6 +423,7 @@ impl Shard {
         counts.workers += self.callers.iter().filter(|(_, caller)| !caller.driver).count() as u64;
         counts.tasks_started_where_made += self.executor.started_where_made;
         counts.tasks_started_for_others += self.executor.started_for_others;
+        counts.most_moves = counts.most_moves.max(self.executor.most_moves);
         counts.blobs_rebuilt += self.keeper.rebuilt;
     }
 }

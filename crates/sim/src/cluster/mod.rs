@@ -8,5 +8,5 @@ mod process;
 
 pub use disk::Damage;
 pub use host::Host;
-pub use network::{Cut, Network, Noise, Packet, host_at};
+pub use network::{Cut, Network, Noise, Packet, address_of, host_at};
 pub use process::HostEvent;

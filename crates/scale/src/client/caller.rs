@@ -1,0 +1,117 @@
+//! What the threads of one process share: its names, its request numbers, its clock and its socket.
+
+use upwell_protocol::session::{Op, Request};
+use upwell_protocol::{
+    ActorOptions, Blob, Body, CallerId, Demand, Digest, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId, Resources,
+    SessionId, Spec, TaskId, Time, Value, codec,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Content, Datum, Order, Upload};
+use crate::costs::micros;
+use crate::machine::{Context, Event};
+use crate::meter::Count;
+use crate::programs::{Function, Role};
+
+const MAX_RETRIES: u32 = 3;
+/// About what a few small arguments come to when they are pickled.
+const ARGUMENT_BYTES: usize = 48;
+
+pub struct Caller {
+    pub id: CallerId,
+    pub session: SessionId,
+    /// How far the process has got. It runs ahead of the machine's clock while it has no need to wait.
+    pub clock: Time,
+    position: u64,
+    number: u64,
+    code: Map<&'static str, ObjectId>,
+    unsent: Vec<Upload>,
+}
+
+pub fn digest_of(bytes: &[u8]) -> Digest {
+    Digest(xxh3_128(bytes).to_le_bytes())
+}
+
+impl Caller {
+    pub fn new(id: CallerId, session: SessionId) -> Self {
+        let (clock, position, number, code, unsent) = Default::default();
+        Caller { id, session, clock, position, number, code, unsent }
+    }
+
+    pub fn spend(&mut self, us: f64) {
+        self.clock = self.clock + micros(us);
+    }
+
+    pub fn name(&mut self) -> TaskId {
+        self.position += 1;
+        TaskId { caller: self.id, position: self.position - 1 }
+    }
+
+    /// Returns the request's number.
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
+        self.spend(cx.shape.costs.python_us);
+        cx.meter.add(Count::Submissions, matches!(op, Op::Submit { .. }).into());
+        self.number += 1;
+        self.unsent.push(Upload::Request(Request { number: self.number, within, confirm, op }));
+        self.number
+    }
+
+    pub fn write(&mut self, cx: &mut Context) {
+        if !self.unsent.is_empty() {
+            cx.agenda.add(self.clock, Event::FromClient(self.session, std::mem::take(&mut self.unsent)));
+        }
+    }
+
+    /// The value must be named by the next request.
+    pub fn pack(&mut self, Datum { word, size_bytes, refs }: Datum, cx: &Context) -> Value {
+        let mut bytes = word.to_le_bytes().to_vec();
+        if size_bytes <= INLINE_LIMIT_BYTES as u64 {
+            bytes.resize(bytes.len().max(size_bytes as usize), 0);
+            return Value { body: Body::Inline(bytes.into()), refs };
+        }
+        self.spend(cx.shape.costs.handling_us(size_bytes));
+        let blob = Blob { id: self.name().blob(), size_bytes, digest: digest_of(&bytes), rebuild_us: 0 };
+        self.unsent.push(Upload::Blob(blob.id, Content { word, size_bytes }));
+        Value { body: Body::Blob(blob), refs }
+    }
+
+    /// Each process puts a function's code the first time that it submits it.
+    fn code(&mut self, function: &Function, cx: &mut Context) -> ObjectId {
+        if let Some(object) = self.code.get(function.label()) {
+            return *object;
+        }
+        let (id, value) = (self.name(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
+        self.send(None, false, Op::Put { id, value, digest: Digest::default() }, cx);
+        self.code.insert(function.label(), id.result(0));
+        id.result(0)
+    }
+
+    pub fn spec(&mut self, order: Order, driver: CallerId, cx: &mut Context) -> Spec {
+        let Order { function, callee, placement, mut needs, refs } = order;
+        if callee.is_none() {
+            needs.insert(0, self.code(&function, cx));
+        }
+        let id = self.name();
+        let demand = |cores| Demand { resources: Resources::cpus(cores), placement, max_retries: MAX_RETRIES };
+        let (kind, returns) = match (callee, function.role()) {
+            (Some(actor), _) => (Kind::Call(actor), 1),
+            (None, Role::Task { cores }) => (Kind::Task(demand(cores)), 1),
+            (None, Role::Actor { name }) => {
+                // A named actor starts only once its claim is settled.
+                needs.extend(name.map(|_| id.result(0)));
+                let name = name.map(|key| Name { key: key.into(), handle: Default::default() });
+                let (returns, options) = (u32::from(name.is_some()), ActorOptions { name, ..ActorOptions::default() });
+                (Kind::Actor(demand(1), Box::new(options)), returns)
+            }
+        };
+        let mut args = codec::encode(&function);
+        args.resize(args.len().max(ARGUMENT_BYTES), 0);
+        let (label, deterministic) = (function.label().into(), function.is_declared(&cx.shape.work));
+        Spec { id, driver, kind, label, args: args.into(), needs, refs, returns, deterministic }
+    }
+
+    pub fn lookup(&mut self, name: String, driver: CallerId) -> Spec {
+        let (label, args, needs, refs, deterministic) = Default::default();
+        Spec { id: self.name(), driver, kind: Kind::Lookup(name), label, args, needs, refs, returns: 1, deterministic }
+    }
+}

@@ -1,0 +1,171 @@
+//! One run of one program: turns what it wants into requests, and replies into what it was waiting for.
+
+use std::task::{self, Poll, Waker};
+
+use upwell_protocol::session::{Op, Reply, Run};
+use upwell_protocol::{CallerId, Duration, Map, Spec, TaskId, Time};
+
+use super::caller::{Caller, digest_of};
+use super::port::{Made, Port, Want, Watch};
+use super::{Datum, Delivery, unpack};
+use crate::machine::{Context, Event};
+use crate::programs::{Function, Inputs, Program};
+
+/// A pause this short only moves the process's clock on. Tasks that are brief enough to be bundled never take longer.
+const MOMENT: Duration = Duration::from_micros(200);
+
+#[derive(PartialEq)]
+enum Awaited {
+    Nothing,
+    Alarm,
+    Saved(u64),
+    Identity(u64),
+    Answer(u64),
+    Watches,
+}
+
+pub struct Thread {
+    pub number: u32,
+    /// `None` for a driver's script.
+    pub run: Option<Run>,
+    pub began: Time,
+    driver: CallerId,
+    program: Program,
+    port: Port,
+    awaited: Awaited,
+    /// By the number of each one's request.
+    watches: Map<u64, Watch>,
+    is_batching: bool,
+}
+
+impl Thread {
+    pub fn new(number: u32, function: Function, inputs: Inputs, run: Option<Run>, caller: &Caller) -> Self {
+        let port = Port::default();
+        Thread {
+            number,
+            began: caller.clock,
+            driver: run.as_ref().map_or(caller.id, |run| run.spec.driver),
+            run,
+            program: function.start(port.clone(), inputs),
+            port,
+            awaited: Awaited::Nothing,
+            watches: Map::default(),
+            is_batching: false,
+        }
+    }
+
+    pub fn step(&self) -> Option<TaskId> {
+        self.run.as_ref().map(|run| run.spec.id)
+    }
+
+    pub fn can_run(&self) -> bool {
+        self.awaited == Awaited::Nothing
+    }
+
+    /// Runs until the program must wait, or returns its result.
+    pub fn advance(&mut self, caller: &mut Caller, cx: &mut Context) -> Option<Datum> {
+        while self.can_run() {
+            self.port.exchange().now = caller.clock;
+            if let Poll::Ready(result) = self.program.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
+                return Some(result);
+            }
+            let want = self.port.exchange().want.take().expect("a program stops only at its port");
+            self.awaited = self.serve(want, caller, cx);
+        }
+        None
+    }
+
+    fn serve(&mut self, want: Want, caller: &mut Caller, cx: &mut Context) -> Awaited {
+        let step = self.step();
+        match want {
+            Want::Submit(order) => return self.submit(caller.spec(order, self.driver, cx), caller, cx),
+            Want::Lookup(name) => return self.submit(caller.lookup(name, self.driver), caller, cx),
+            Want::Put(datum) => {
+                let (id, digest) = (caller.name(), digest_of(&datum.word.to_le_bytes()));
+                let value = caller.pack(datum, cx);
+                return self.propose(id, Op::Put { id, value, digest }, caller, cx);
+            }
+            Want::Get(objects) => return Awaited::Answer(caller.send(step, false, Op::Get(objects), cx)),
+            Want::Wait(object) => {
+                let wait = Op::Wait { objects: vec![object], count: 1, timeout: None };
+                return Awaited::Answer(caller.send(step, false, wait, cx));
+            }
+            Want::Watch(watch) => {
+                self.watches.insert(caller.send(None, false, Op::Get(vec![watch.object]), cx), watch);
+            }
+            Want::Join if self.watches.is_empty() => {}
+            Want::Join => return Awaited::Watches,
+            Want::Tell(op) => _ = caller.send(step, false, op, cx),
+            Want::BeginBatch => self.is_batching = true,
+            Want::EndBatch => {
+                self.is_batching = false;
+                if self.must_confirm() {
+                    return Awaited::Saved(caller.send(step, true, Op::Flush, cx));
+                }
+            }
+            Want::SleepUntil(time) if time <= caller.clock + MOMENT => caller.clock = caller.clock.max(time),
+            Want::SleepUntil(time) => {
+                cx.agenda.add(time, Event::Wake(caller.session, self.number));
+                return Awaited::Alarm;
+            }
+            Want::Note(note) => cx.meter.note(caller.clock, note),
+        }
+        Awaited::Nothing
+    }
+
+    fn must_confirm(&self) -> bool {
+        !self.is_batching && !self.run.as_ref().is_some_and(|run| run.implied)
+    }
+
+    fn submit(&mut self, spec: Spec, caller: &mut Caller, cx: &mut Context) -> Awaited {
+        let (id, digest) = (spec.id, digest_of(&spec.args));
+        self.propose(id, Op::Submit { spec: spec.into(), digest }, caller, cx)
+    }
+
+    fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller, cx: &mut Context) -> Awaited {
+        let is_replaying = self.run.as_ref().is_some_and(|run| run.replaying);
+        let confirm = !is_replaying && self.must_confirm();
+        let number = caller.send(self.step(), confirm, op, cx);
+        self.port.exchange().made = Made { id: Some(id), is_new: true };
+        match (is_replaying, confirm) {
+            (true, _) => Awaited::Identity(number),
+            (false, true) => Awaited::Saved(number),
+            (false, false) => Awaited::Nothing,
+        }
+    }
+
+    pub fn wake(&mut self) {
+        self.awaited = Awaited::Nothing;
+    }
+
+    pub fn hear(&mut self, now: Time, Delivery { reply, loans }: &Delivery, cx: &mut Context) {
+        match (&self.awaited, reply) {
+            (Awaited::Saved(awaited), Reply::Saved(number)) if awaited <= number => {
+                self.run.iter_mut().for_each(|run| run.implied = run.spec.deterministic);
+            }
+            (Awaited::Identity(awaited), Reply::Identity { number, id, replaying }) if awaited == number => {
+                self.run.iter_mut().for_each(|run| run.replaying = *replaying);
+                let made = &mut self.port.exchange().made;
+                *made = Made { id: Some(*id), is_new: made.id == Some(*id) };
+            }
+            (Awaited::Answer(awaited), Reply::Values { number, values }) if awaited == number => {
+                let values = values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong));
+                self.port.exchange().values = values.collect();
+            }
+            (Awaited::Answer(awaited), Reply::Ready { number, .. }) if awaited == number => {}
+            (_, Reply::Values { number, values }) => {
+                let Some(Watch { object, expected, note }) = self.watches.remove(number) else { return };
+                let found = unpack(&values[0], loans, &mut cx.meter.wrong).word;
+                if found != expected {
+                    cx.meter.wrong.push(format!("{object:?} was {found:x}, and not {expected:x}"));
+                }
+                note.into_iter().for_each(|note| cx.meter.note(now, note));
+                if self.awaited != Awaited::Watches || !self.watches.is_empty() {
+                    return;
+                }
+            }
+            _ => return,
+        }
+        self.wake();
+    }
+}

@@ -1,0 +1,170 @@
+//! Moves all machines forward together.
+//!
+//! Nothing that a machine does can reach another in less than the network's latency. So for that long each can run by
+//! itself, on any thread, and the run is the same however many threads there are.
+
+use std::sync::{Arc, Mutex};
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use upwell_protocol::{Duration, NodeId, Time, View};
+
+use crate::client::Datum;
+use crate::machine::{Machine, Packet};
+use crate::meter::{Meter, Period, Spread};
+use crate::programs::Function;
+use crate::shape::{Shape, node_on};
+
+/// How often a scenario that is waiting for something looks whether it has happened.
+const GLANCE: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(600);
+/// Fewer machines than this are not worth another thread.
+const MACHINES_PER_THREAD: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("at {at:?}, on machine {machine}: {what}")]
+    Wrong { at: Time, machine: usize, what: String },
+    #[error("{0} had not happened after {PATIENCE:?}")]
+    Stuck(&'static str),
+}
+
+/// For each machine, the packets that were sent to it in one window.
+pub type Mailboxes = Vec<Mutex<Vec<Packet>>>;
+
+pub struct Cluster {
+    shape: Shape,
+    machines: Vec<Machine>,
+    /// The last window's, and this one's.
+    mail: [Mailboxes; 2],
+    threads: ThreadPool,
+    now: Time,
+    read_at: Time,
+    open_scripts: usize,
+}
+
+impl Cluster {
+    /// Starts every machine, and waits until each shard has all of its copies.
+    pub fn start(shape: Shape) -> Result<Self, Failure> {
+        let threads = ThreadPoolBuilder::new().num_threads(shape.threads).build().expect("threads can be started");
+        let (machines, mail, now, read_at, open_scripts) = Default::default();
+        let mut cluster = Cluster { shape, machines, mail, threads, now, read_at, open_scripts };
+        (0..shape.nodes).for_each(|_| cluster.add_machine());
+        cluster.run_until("the cluster's start", Cluster::is_settled)?;
+        Ok(cluster)
+    }
+
+    pub fn add_machine(&mut self) {
+        self.machines.push(Machine::new(self.machines.len(), self.shape, self.now));
+        self.mail.iter_mut().for_each(|mailboxes| mailboxes.push(Mutex::default()));
+    }
+
+    /// The machine falls silent for good.
+    pub fn kill(&mut self, machine: usize) {
+        self.machines[machine].power_off();
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn living(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| machine.is_on())
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.living().next()?.view()
+    }
+
+    pub fn machines_of(&self, nodes: &[NodeId]) -> Vec<usize> {
+        (0..self.machines.len()).filter(|machine| nodes.contains(&node_on(*machine))).collect()
+    }
+
+    /// Whether all agree on who is alive, and every shard is where it belongs with all of its copies.
+    pub fn is_settled(&self) -> bool {
+        let Some(view) = self.view() else { return false };
+        let living = self.living().count();
+        let backups = usize::from(self.shape.copies).min(living) - 1;
+        self.living().all(|machine| machine.view().is_some_and(|own| own.version == view.version))
+            && view.members.values().filter(|member| member.alive).count() == living
+            && self.living().all(|machine| view.working(node_on(machine.index)).is_some())
+            && view.shards.values().all(|shard| shard.learners.is_empty() && shard.backups.len() >= backups)
+    }
+
+    pub fn run_for(&mut self, length: Duration) -> Result<(), Failure> {
+        let Cluster { machines, mail, now, .. } = self;
+        let (end, window) = (*now + length, self.shape.costs.latency());
+        self.threads.install(|| {
+            while *now < end {
+                *now = end.min(*now + window);
+                mail.swap(0, 1);
+                let [arrived, sent] = mail;
+                let each = machines.par_iter_mut().zip(arrived).with_min_len(MACHINES_PER_THREAD);
+                each.for_each(|(machine, arrived)| {
+                    machine.run_until(*now, arrived.get_mut().expect("no machine has panicked"), sent)
+                });
+            }
+        });
+        let mut complaints = machines.iter().filter_map(|machine| Some((machine.index, machine.meter.wrong.first()?)));
+        complaints.next().map_or(Ok(()), |(machine, what)| Err(Failure::Wrong { at: end, machine, what: what.clone() }))
+    }
+
+    pub fn run_until(&mut self, what: &'static str, has_happened: impl Fn(&Self) -> bool) -> Result<(), Failure> {
+        let began = self.now;
+        while !has_happened(self) {
+            self.keep_patience(began, what)?;
+            self.run_for(GLANCE)?;
+        }
+        Ok(())
+    }
+
+    pub fn keep_patience(&self, since: Time, awaited: &'static str) -> Result<(), Failure> {
+        if self.now - since < PATIENCE { Ok(()) } else { Err(Failure::Stuck(awaited)) }
+    }
+
+    /// Starts a driver. It stays connected after its script has ended, so it goes on holding what it made.
+    pub fn launch(&mut self, machine: usize, script: Function) {
+        self.open_scripts += 1;
+        self.machines[machine].launch(script);
+    }
+
+    pub fn have_scripts_ended(&self) -> bool {
+        self.machines.iter().map(|machine| machine.meter.endings.len()).sum::<usize>() == self.open_scripts
+    }
+
+    /// When each script ended and what it returned, in the order of their machines.
+    pub fn finish_scripts(&mut self) -> Result<Vec<(Time, Datum)>, Failure> {
+        self.run_until("the end of every script", Cluster::have_scripts_ended)?;
+        self.open_scripts = 0;
+        Ok(self.meters().flat_map(|meter| meter.endings.drain(..)).collect())
+    }
+
+    /// Of the dead too.
+    pub fn meters(&mut self) -> impl Iterator<Item = &mut Meter> {
+        self.machines.iter_mut().map(|machine| &mut machine.meter)
+    }
+
+    /// What has happened since the last reading.
+    pub fn read(&mut self) -> Period {
+        let length = self.now - std::mem::replace(&mut self.read_at, self.now);
+        let living = self.machines.iter_mut().filter(|machine| machine.is_on());
+        Period::read(length, living.map(|machine| (machine.index, &mut machine.meter)))
+    }
+
+    /// What happens in the time to come.
+    pub fn observe(&mut self, length: Duration) -> Result<Period, Failure> {
+        self.read();
+        self.run_for(length)?;
+        Ok(self.read())
+    }
+
+    pub fn spread(&self, figure: impl Fn(&Machine) -> usize) -> Spread {
+        Spread::of(self.living().map(|machine| (machine.index, figure(machine) as f64)))
+    }
+
+    /// The bytes of heap that each node has. Blobs are not on it.
+    pub fn weigh(mut self) -> Spread {
+        let living = self.machines.iter_mut().filter(|machine| machine.is_on());
+        Spread::of(living.map(|machine| (machine.index, machine.power_off() as f64)))
+    }
+}

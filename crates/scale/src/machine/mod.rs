@@ -1,0 +1,132 @@
+//! One machine: a node's process, its clients, and its own clock and queue of events.
+
+mod disk;
+mod network;
+mod runtime;
+
+use std::sync::Arc;
+
+use upwell_node::{Config, Legacy, Limits};
+use upwell_protocol::{
+    BlobId, Counts, Duration, Incarnation, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
+};
+use upwell_sim::{Agenda, Rng, address_of, mix};
+
+pub use self::network::Packet;
+use self::runtime::Runtime;
+use crate::client::{Content, Delivery, Upload};
+use crate::cluster::Mailboxes;
+use crate::heap;
+use crate::meter::{Count, Meter};
+use crate::programs::Function;
+use crate::shape::{Shape, node_on};
+
+/// Every node is told the addresses of the first few.
+const CONTACTS: usize = 3;
+/// Machines are switched on at random within this time, so that their timers do not tick together.
+const START_WINDOW: Duration = Duration::from_millis(250);
+
+pub enum Event {
+    Packet(Packet),
+    Synced(Volume, u64),
+    BlobArrived(BlobId, Content),
+    BlobWritten(BlobId),
+    WorkerUp,
+    FromClient(SessionId, Vec<Upload>),
+    ToClient(SessionId, Vec<Delivery>),
+    /// The thread with this number has slept or computed for long enough.
+    Wake(SessionId, u32),
+}
+
+/// What a machine lends to its node's runtime and to its clients.
+pub struct Context<'a> {
+    pub shape: &'a Shape,
+    pub agenda: &'a mut Agenda<Event>,
+    pub meter: &'a mut Meter,
+}
+
+pub struct Machine {
+    pub index: usize,
+    pub meter: Meter,
+    shape: Shape,
+    agenda: Agenda<Event>,
+    /// `None` once the machine is off.
+    runtime: Option<Runtime>,
+    rng: Rng,
+}
+
+impl Machine {
+    pub fn new(index: usize, shape: Shape, now: Time) -> Self {
+        let rng = Rng::new(mix(shape.seed, index as u64), "machine");
+        let mut machine = Machine { index, meter: Meter::new(), shape, agenda: Agenda::new(), runtime: None, rng };
+        machine.boot(now, index == 0);
+        machine
+    }
+
+    fn boot(&mut self, now: Time, founds: bool) {
+        let (index, shape) = (self.index, &self.shape);
+        let peer = Peer { node: node_on(index), incarnation: Incarnation(self.rng.word()), address: address_of(index) };
+        let (machine, rack) = (format!("machine-{index}"), Some(format!("rack-{}", index / shape.rack_size)));
+        let config = Config {
+            info: NodeInfo { peer, machine, rack, resources: Resources::cpus(shape.cores) },
+            found: founds.then(|| shape.charter()),
+            contacts: (0..CONTACTS.min(shape.nodes)).map(address_of).collect(),
+            seed: self.rng.word(),
+            limits: Limits::default(),
+            legacy: Legacy::default(),
+        };
+        let delay = Duration::from_micros(self.rng.word() % START_WINDOW.as_micros() as u64);
+        self.agenda = Agenda::new();
+        self.runtime = Some(Runtime::new(config, now + delay));
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.runtime.is_some()
+    }
+
+    /// Returns the bytes of heap that the node had.
+    pub fn power_off(&mut self) -> usize {
+        self.agenda = Agenda::new();
+        self.runtime.take().map(Runtime::into_node).map_or(0, heap::weigh)
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.runtime.as_ref()?.node().view()
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.runtime.as_ref().map(|runtime| runtime.node().status().counts).unwrap_or_default()
+    }
+
+    pub fn open_connections(&self) -> usize {
+        self.runtime.as_ref().map_or(0, |runtime| runtime.link.open_connections(self.agenda.now()))
+    }
+
+    pub fn launch(&mut self, script: Function) {
+        let cx = &mut Context { shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
+        self.runtime.as_mut().expect("a driver is started on a living machine").admit_driver(script, cx);
+    }
+
+    /// Does all that is due before `end`.
+    pub fn run_until(&mut self, end: Time, arrived: &mut Vec<Packet>, mailboxes: &Mailboxes) {
+        let Some(runtime) = &mut self.runtime else { return arrived.clear() };
+        // Senders ran in any order, but each posted its own packets in order.
+        arrived.sort_by_key(|packet| packet.from.node);
+        arrived.drain(..).for_each(|packet| self.agenda.add(packet.arrives_at, Event::Packet(packet)));
+
+        let cx = &mut Context { shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
+        let last = Time(end.0 - 1);
+        while !runtime.has_ended {
+            match cx.agenda.next(runtime.next_turn().min(last)) {
+                Some(event) => runtime.handle(event, cx),
+                None if runtime.next_turn() <= last => runtime.take_turn(cx),
+                None => break,
+            }
+        }
+        runtime.link.post(mailboxes);
+        if runtime.has_ended {
+            self.meter.add(Count::Restarts, 1);
+            self.boot(end, false);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! A real [`Node`] on one thread, which can be kept busy.
+//!
+//! As in the real runtime, a turn takes all the inputs that are waiting, and writes once to each connection. It lasts as
+//! long as its costs add up to, and its outputs take effect at its end. So a busy node answers later, in larger batches.
+
+use std::time::Instant;
+
+use upwell_node::{Config, Input, Node, Output};
+use upwell_protocol::session::Reply;
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Map, Message, Peer, SessionId, Time, Value};
+
+use super::disk::Disk;
+use super::network::{self, Cargo, Link, Packet};
+use super::{Context, Event};
+use crate::client::{Content, Delivery, Process, Upload};
+use crate::costs::micros;
+use crate::meter::Count;
+use crate::programs::Function;
+
+const NEVER: Time = Time(u64::MAX);
+/// This many workers can be at different stages of starting.
+const FORKS_AT_ONCE: f64 = 8.0;
+
+pub struct Runtime {
+    node: Node,
+    me: Peer,
+    pub link: Link,
+    pub has_ended: bool,
+    disk: Disk,
+    blobs: Map<BlobId, Content>,
+    clients: Map<SessionId, Process>,
+    sessions: u64,
+    forked_at: Time,
+
+    inbox: Vec<Input>,
+    /// What reading the inbox will cost.
+    owed_us: f64,
+    outputs: Vec<Output>,
+    replies: Vec<(SessionId, Vec<Delivery>)>,
+    busy_until: Time,
+    next_turn: Time,
+}
+
+impl Runtime {
+    pub fn new(config: Config, starts_at: Time) -> Self {
+        let (link, has_ended, disk, blobs, clients, sessions, forked_at) = Default::default();
+        let (inbox, owed_us, outputs, replies) = Default::default();
+        Runtime {
+            me: config.info.peer,
+            node: Node::new(config, DiskImage::default(), starts_at),
+            link,
+            has_ended,
+            disk,
+            blobs,
+            clients,
+            sessions,
+            forked_at,
+            inbox,
+            owed_us,
+            outputs,
+            replies,
+            busy_until: starts_at,
+            next_turn: starts_at,
+        }
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
+    pub fn into_node(self) -> Node {
+        self.node
+    }
+
+    pub fn next_turn(&self) -> Time {
+        self.next_turn
+    }
+
+    pub fn admit_driver(&mut self, script: Function, cx: &mut Context) {
+        let session = self.connect(Some(script));
+        self.input(Input::DriverArrived { session, resume: None }, cx);
+    }
+
+    fn connect(&mut self, script: Option<Function>) -> SessionId {
+        self.sessions += 1;
+        let session = SessionId(self.sessions);
+        self.clients.insert(session, Process::new(session, script));
+        session
+    }
+
+    pub fn handle(&mut self, event: Event, cx: &mut Context) {
+        match event {
+            Event::Packet(packet) => self.receive(packet, cx),
+            Event::Synced(volume, ticket) => self.input(Input::Synced { volume, ticket }, cx),
+            Event::BlobArrived(blob, content) => self.store(blob, content, cx),
+            Event::BlobWritten(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobPersisted(blob), cx),
+            Event::WorkerUp => {
+                let session = self.connect(None);
+                self.input(Input::WorkerStarted(session), cx);
+            }
+            Event::FromClient(session, uploads) if self.clients.contains_key(&session) => {
+                self.owed_us += cx.shape.costs.syscall_us;
+                for upload in uploads {
+                    match upload {
+                        Upload::Blob(blob, content) => self.store(blob, content, cx),
+                        Upload::Request(request) => self.input(Input::Request { session, request }, cx),
+                    }
+                }
+            }
+            Event::ToClient(session, deliveries) => {
+                self.clients.get_mut(&session).map(|client| client.hear(deliveries, cx)).unwrap_or_default()
+            }
+            Event::Wake(session, thread) => {
+                self.clients.get_mut(&session).map(|client| client.wake(thread, cx)).unwrap_or_default()
+            }
+            Event::BlobWritten(_) | Event::FromClient(..) => {}
+        }
+    }
+
+    fn receive(&mut self, Packet { from, cargo, .. }: Packet, cx: &mut Context) {
+        let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
+        match cargo {
+            Cargo::Blob(blob, content) => {
+                cx.meter.add(Count::BlobBytesReceived, content.size_bytes);
+                cx.agenda
+                    .add(self.link.receive_blob(now, content.size_bytes, costs), Event::BlobArrived(blob, content));
+            }
+            Cargo::Messages(messages) => {
+                self.link.hear_from(now, from);
+                self.owed_us += costs.packet_us;
+                cx.meter.add(Count::Packets, 1);
+                for (message, size_bytes) in messages {
+                    self.owed_us += network::count(&message, size_bytes, costs, cx.meter);
+                    if matches!(message, Message::Mail(_)) {
+                        self.owed_us += costs.letters_kilobyte_us * size_bytes as f64 / 1e3;
+                    }
+                    self.input(Input::Message { from, message }, cx);
+                }
+            }
+        }
+    }
+
+    fn store(&mut self, blob: BlobId, content: Content, cx: &mut Context) {
+        self.blobs.insert(blob, content);
+        self.input(Input::BlobStored(blob), cx);
+    }
+
+    fn input(&mut self, input: Input, cx: &mut Context) {
+        self.inbox.push(input);
+        self.owed_us += cx.shape.costs.input_us;
+        self.next_turn = self.busy_until.max(cx.agenda.now());
+    }
+
+    pub fn take_turn(&mut self, cx: &mut Context) {
+        let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
+        let mut cost_us = std::mem::take(&mut self.owed_us) + if now > self.busy_until { costs.wake_us } else { 0.0 };
+        let host_us = self.think(now);
+
+        let mut outputs = std::mem::take(&mut self.outputs);
+        let mut lasting = Vec::new();
+        for output in outputs.drain(..) {
+            cost_us += match output {
+                Output::Send { to, message } => self.link.queue(to, message, cx.shape.share_memory, costs, cx.meter),
+                Output::Reply { session, reply } => self.queue_reply(session, reply, cx),
+                output => {
+                    let cost_us = match &output {
+                        Output::Disk(_, DiskOp::Append { bytes, .. }) => costs.handling_us(bytes.len() as u64),
+                        _ => costs.syscall_us,
+                    };
+                    lasting.push(output);
+                    cost_us
+                }
+            };
+        }
+        self.outputs = outputs;
+
+        let cost_us = if costs.charge_host_time { cost_us.max(host_us) } else { cost_us };
+        self.busy_until = now + micros(cost_us.max(1.0));
+        cx.meter.add(Count::Turns, 1);
+        cx.meter.tally[Count::NodeCpuUs] += cost_us;
+        cx.meter.tally[Count::HostCpuUs] += host_us;
+
+        self.link.flush(self.busy_until, self.me, costs);
+        lasting.into_iter().for_each(|output| self.perform(self.busy_until, output, cx));
+        for (session, deliveries) in self.replies.drain(..) {
+            cx.agenda.add(self.busy_until, Event::ToClient(session, deliveries));
+        }
+        self.next_turn = self.node.deadline().unwrap_or(NEVER).max(self.busy_until);
+    }
+
+    /// Returns how long the node's code took on this computer, in microseconds.
+    fn think(&mut self, now: Time) -> f64 {
+        let began = Instant::now();
+        for input in self.inbox.drain(..) {
+            // A removal that the node has already decided on must not strike the bytes that it is about to hear of.
+            if let Input::BlobStored(blob) = input {
+                self.node.poll(now, &mut self.outputs);
+                self.outputs.retain(|output| !matches!(output, Output::RemoveBlob(removed) if *removed == blob));
+            }
+            self.node.handle(now, input);
+        }
+        self.node.poll(now, &mut self.outputs);
+        began.elapsed().as_nanos() as f64 / 1e3
+    }
+
+    /// Returns the CPU that it takes, in microseconds.
+    fn queue_reply(&mut self, session: SessionId, reply: Reply, cx: &mut Context) -> f64 {
+        let blobs = reply.values().filter_map(Value::blob);
+        let loans = blobs.filter_map(|blob| Some((blob.id, self.content(blob.id, cx)?))).collect();
+        let delivery = Delivery { reply, loans };
+        if let Some((_, deliveries)) = self.replies.iter_mut().rev().find(|(other, _)| *other == session) {
+            deliveries.push(delivery);
+            return 0.0;
+        }
+        self.replies.push((session, vec![delivery]));
+        cx.shape.costs.syscall_us
+    }
+
+    fn content(&self, blob: BlobId, cx: &mut Context) -> Option<Content> {
+        let content = self.blobs.get(&blob).copied();
+        cx.meter.wrong.extend(content.is_none().then(|| format!("the node used {blob:?}, which it does not have")));
+        content
+    }
+
+    fn perform(&mut self, now: Time, output: Output, cx: &mut Context) {
+        let costs = &cx.shape.costs;
+        match output {
+            Output::Disk(volume, op) => {
+                if let Some((ticket, done_at)) = self.disk.perform(now, volume, op, costs, cx.meter) {
+                    cx.agenda.add(done_at, Event::Synced(volume, ticket));
+                }
+            }
+            Output::SendBlob { to, blob } => {
+                let Some(content) = self.content(blob, cx) else { return };
+                cx.meter.add(Count::BlobsSent, 1);
+                cx.meter.add(Count::BlobBytesSent, content.size_bytes);
+                self.link.send_blob(now, self.me, to, (blob, content), costs);
+            }
+            Output::PersistBlob(blob) => {
+                let Some(content) = self.content(blob, cx) else { return };
+                cx.agenda.add(self.disk.persist(now, content.size_bytes, costs, cx.meter), Event::BlobWritten(blob));
+            }
+            Output::CopyBlob { from, to } => {
+                let Some(content) = self.content(from, cx) else { return };
+                cx.agenda.add(now, Event::BlobArrived(to, content));
+            }
+            Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
+            Output::StartWorker => {
+                self.forked_at = self.forked_at.max(now) + micros(costs.worker_start_us / FORKS_AT_ONCE);
+                cx.agenda.add(self.forked_at + micros(costs.worker_start_us), Event::WorkerUp);
+            }
+            Output::Close(session) => _ = self.clients.remove(&session),
+            Output::Restart { .. } => self.has_ended = true,
+            output => cx.meter.wrong.push(format!("nothing here carries out {output:?}")),
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What each machine counts, and how the counts of many are summed up.
+
+use enum_map::{Enum, EnumMap};
+use hdrhistogram::Histogram;
+use serde::Serialize;
+use upwell_protocol::{Duration, Map, Time};
+
+use crate::client::Datum;
+
+#[derive(Clone, Copy, Debug, Enum, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Count {
+    /// What the node's one thread was charged.
+    NodeCpuUs,
+    /// What the node's code really took on this computer. It is the one count that differs between like runs.
+    HostCpuUs,
+    Turns,
+    /// Between nodes, sent and received, and without the bytes of blobs.
+    Packets,
+    Messages,
+    MessageBytes,
+    CoordinationMessages,
+    CoordinationBytes,
+    ReplicationMessages,
+    ReplicationBytes,
+    MailMessages,
+    MailBytes,
+    PlacementMessages,
+    PlacementBytes,
+    BlobsSent,
+    BlobBytesSent,
+    BlobBytesReceived,
+    DiskBytes,
+    Syncs,
+    /// The jobs that this node, as a global scheduler, gave credit for.
+    Credit,
+    /// Tasks, actors and calls that its clients made.
+    Submissions,
+    /// Tasks that its workers began.
+    TasksRun,
+    /// Steps and tasks whose answers were checked here for the first time, and their nominal length.
+    Steps,
+    Tasks,
+    UsefulUs,
+    /// Lives that ended because the cluster had moved on without them.
+    Restarts,
+}
+
+pub type Tally = EnumMap<Count, f64>;
+
+/// When a simulator took new steps on one machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Stint {
+    pub first: Time,
+    pub last: Time,
+    pub longest_pause: Duration,
+}
+
+/// Something that a program has done, and that a scenario wants to know of.
+#[derive(Debug)]
+pub enum Note {
+    Step { simulator: u32, due: Time, length: Duration },
+    Task { due: Time, length: Duration },
+    Link { chain: u32, depth: u32 },
+    Wrong(String),
+}
+
+pub struct Meter {
+    pub tally: Tally,
+    pub step_overhead_us: Histogram<u32>,
+    pub task_overhead_us: Histogram<u32>,
+    pub stints: Map<u32, Stint>,
+    /// Each run of a link, by chain and depth.
+    pub links: Vec<(u32, u32)>,
+    /// What drivers' scripts returned, and when.
+    pub endings: Vec<(Time, Datum)>,
+    pub wrong: Vec<String>,
+}
+
+fn histogram() -> Histogram<u32> {
+    Histogram::new(2).expect("two digits are not too many")
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        let (tally, stints, links, endings, wrong) = Default::default();
+        Meter { tally, step_overhead_us: histogram(), task_overhead_us: histogram(), stints, links, endings, wrong }
+    }
+
+    pub fn add(&mut self, count: Count, amount: u64) {
+        self.tally[count] += amount as f64;
+    }
+
+    pub fn note(&mut self, now: Time, note: Note) {
+        let (count, overheads, due, length) = match note {
+            Note::Link { chain, depth } => return self.links.push((chain, depth)),
+            Note::Wrong(what) => return self.wrong.push(what),
+            Note::Task { due, length } => (Count::Tasks, &mut self.task_overhead_us, due, length),
+            Note::Step { simulator, due, length } => {
+                let fresh = Stint { first: now, last: now, longest_pause: Duration::ZERO };
+                let stint = self.stints.entry(simulator).or_insert(fresh);
+                (stint.longest_pause, stint.last) = (stint.longest_pause.max(now - stint.last), now);
+                (Count::Steps, &mut self.step_overhead_us, due, length)
+            }
+        };
+        overheads.record((now - (due + length)).as_micros() as u64).expect("the histogram grows as it must");
+        self.add(count, 1);
+        self.add(Count::UsefulUs, length.as_micros() as u64);
+    }
+}
+
+/// One figure, over all nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Spread {
+    pub total: f64,
+    pub median: f64,
+    pub most: f64,
+    /// The machine that had the most.
+    pub at: usize,
+}
+
+impl Spread {
+    pub fn of(figures: impl Iterator<Item = (usize, f64)>) -> Self {
+        let mut figures: Vec<_> = figures.collect();
+        figures.sort_by(|(_, a), (_, b)| a.total_cmp(b));
+        let Some(&(at, most)) = figures.last() else { return Spread::default() };
+        let total: f64 = figures.iter().map(|(_, figure)| figure).sum();
+        Spread { total, median: figures[figures.len() / 2].1, most, at }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Overhead {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+impl Overhead {
+    fn of(histogram: &Histogram<u32>) -> Self {
+        let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
+        Overhead { p50_ms, p99_ms }
+    }
+}
+
+/// What the living machines did in a stretch of time.
+#[derive(Clone, Debug, Serialize)]
+pub struct Period {
+    pub seconds: f64,
+    pub counts: EnumMap<Count, Spread>,
+    pub step_overhead: Overhead,
+    pub task_overhead: Overhead,
+}
+
+impl Period {
+    /// Reads the meters, and sets them back to zero.
+    pub(crate) fn read<'a>(length: Duration, meters: impl Iterator<Item = (usize, &'a mut Meter)>) -> Self {
+        let (mut tallies, mut steps, mut tasks) = (Vec::new(), histogram(), histogram());
+        for (machine, meter) in meters {
+            tallies.push((machine, std::mem::take(&mut meter.tally)));
+            for (all, own) in [(&mut steps, &mut meter.step_overhead_us), (&mut tasks, &mut meter.task_overhead_us)] {
+                *all += &*own;
+                own.reset();
+            }
+        }
+        let spread = |count| Spread::of(tallies.iter().map(|(machine, tally)| (*machine, tally[count])));
+        Period {
+            seconds: length.as_secs_f64(),
+            counts: EnumMap::from_fn(spread),
+            step_overhead: Overhead::of(&steps),
+            task_overhead: Overhead::of(&tasks),
+        }
+    }
+
+    /// Over all nodes, each second.
+    pub fn rate(&self, count: Count) -> f64 {
+        self.counts[count].total / self.seconds
+    }
+}

@@ -1,0 +1,178 @@
+//! What drivers and workers run.
+//!
+//! Each caller can work out what it must be told, so every answer is checked where it is read, and no judge has to
+//! remember anything. An actor mixes each call into its state, so a call that is lost, repeated or out of order spoils
+//! every later reply.
+
+mod aging;
+mod chains;
+mod sharing;
+mod training;
+
+use std::pin::Pin;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, Duration, ObjectId};
+use upwell_sim::mix;
+
+pub use self::chains::Chain;
+use self::training::{Episode, Round};
+use crate::client::{Datum, Port};
+use crate::shape::Work;
+
+const CODE_BYTES: u64 = 500;
+const LARGE_CODE_BYTES: u64 = 1_000_000;
+
+pub type Program = Pin<Box<dyn Future<Output = Datum> + Send>>;
+
+/// A function with its arguments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Function {
+    Simulator {
+        seed: u64,
+    },
+    Registered,
+    Step {
+        action: u64,
+        length_us: u32,
+    },
+    Chore {
+        token: u64,
+    },
+    /// A chore whose code is large.
+    Bulky {
+        token: u64,
+    },
+    Rollout(Episode),
+    Source(Round),
+    Forge(Chain),
+    Link {
+        chain: Chain,
+        depth: u32,
+    },
+
+    // Drivers' scripts.
+    Train {
+        machine: usize,
+    },
+    StartActors {
+        count: u32,
+    },
+    MakeChain(Chain),
+    Publish {
+        word: u64,
+        size_bytes: u64,
+    },
+    Read {
+        object: ObjectId,
+        expected: u64,
+    },
+    Register,
+    LookUp {
+        actor: ActorId,
+    },
+    RunEverywhere {
+        machines: usize,
+    },
+    Age {
+        machine: usize,
+        seed: u64,
+        calls: u64,
+        length_us: u32,
+    },
+    Visit {
+        actor: ActorId,
+        state: u64,
+    },
+}
+
+pub enum Role {
+    Task { cores: u32 },
+    Actor { name: Option<&'static str> },
+}
+
+/// What a function is given besides its arguments.
+pub struct Inputs {
+    /// The one value that it needs, if it needs any.
+    pub value: u64,
+    pub handle: Option<ActorId>,
+    /// Of the actor, for a method.
+    pub state: u64,
+    pub work: Work,
+}
+
+impl Inputs {
+    pub fn new(work: Work) -> Self {
+        Inputs { value: 0, handle: None, state: 0, work }
+    }
+}
+
+impl Function {
+    pub fn label(&self) -> &'static str {
+        match self {
+            Function::Simulator { .. } | Function::Registered => "Simulator",
+            Function::Step { .. } => "step",
+            Function::Chore { .. } => "chore",
+            Function::Bulky { .. } => "bulky",
+            Function::Rollout(_) => "rollout",
+            Function::Source(_) => "source",
+            Function::Forge(_) => "forge",
+            Function::Link { .. } => "link",
+            _ => "script",
+        }
+    }
+
+    pub fn role(&self) -> Role {
+        match self {
+            Function::Simulator { .. } => Role::Actor { name: None },
+            Function::Registered => Role::Actor { name: Some(sharing::NAME) },
+            Function::Rollout(_) | Function::Source(_) => Role::Task { cores: 0 },
+            _ => Role::Task { cores: 1 },
+        }
+    }
+
+    pub fn code_bytes(&self) -> u64 {
+        if matches!(self, Function::Bulky { .. }) { LARGE_CODE_BYTES } else { CODE_BYTES }
+    }
+
+    pub fn is_declared(&self, work: &Work) -> bool {
+        !work.undeclared || matches!(self, Function::Link { .. })
+    }
+
+    pub fn start(self, port: Port, Inputs { value, handle, state, work }: Inputs) -> Program {
+        match self {
+            Function::Simulator { seed } => Box::pin(compute(port, 0, seed)),
+            Function::Registered => Box::pin(compute(port, 0, 0)),
+            Function::Step { action, length_us } => Box::pin(compute(port, length_us, mix(state, action))),
+            Function::Chore { token } | Function::Bulky { token } => {
+                Box::pin(compute(port, work.task_us, chore(token)))
+            }
+            Function::Rollout(episode) => Box::pin(episode.play(port, handle.expect("it is given one"), value)),
+            Function::Source(round) => Box::pin(round.play(port, work)),
+            Function::Forge(chain) => Box::pin(chain.forge(port)),
+            Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value)),
+
+            Function::Train { machine } => Box::pin(training::train(port, machine, work)),
+            Function::StartActors { count } => Box::pin(training::start_actors(port, count)),
+            Function::MakeChain(chain) => Box::pin(chain.make(port)),
+            Function::Publish { word, size_bytes } => Box::pin(sharing::publish(port, word, size_bytes)),
+            Function::Read { object, expected } => Box::pin(sharing::read(port, object, expected)),
+            Function::Register => Box::pin(sharing::register(port)),
+            Function::LookUp { actor } => Box::pin(sharing::look_up(port, actor)),
+            Function::RunEverywhere { machines } => Box::pin(sharing::run_everywhere(port, machines)),
+            Function::Age { machine, seed, calls, length_us } => {
+                Box::pin(aging::age(port, machine, seed, calls, length_us))
+            }
+            Function::Visit { actor, state } => Box::pin(aging::visit(port, actor, state)),
+        }
+    }
+}
+
+fn chore(token: u64) -> u64 {
+    mix(token, token)
+}
+
+async fn compute(port: Port, length_us: u32, result: u64) -> Datum {
+    port.compute(Duration::from_micros(length_us.into())).await;
+    result.into()
+}

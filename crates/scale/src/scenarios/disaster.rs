@@ -1,0 +1,186 @@
+use std::collections::BTreeMap;
+
+use clap::{Parser, ValueEnum};
+use serde::Serialize;
+use upwell_protocol::{Duration, Time};
+use upwell_sim::Rng;
+
+use super::{bring_to_full_load, slowest_s};
+use crate::cluster::{Cluster, Failure};
+use crate::meter::{Count, Period, Spread, Stint};
+use crate::programs::{Chain, Function};
+use crate::shape::{Shape, node_on};
+
+const SAMPLE: Duration = Duration::from_millis(250);
+const BASELINE: Duration = Duration::from_millis(500);
+const VOTERS_KILLED: usize = 2;
+/// Of the victims, when they are chosen for their roles, one in this many is a global scheduler.
+const VICTIMS_PER_SCHEDULER: usize = 5;
+
+/// Many machines die together at full load. Each had made two deep chains, and the end of one is then read.
+#[derive(Parser)]
+pub struct Disaster {
+    #[arg(long, default_value_t = 2)]
+    deaths: usize,
+    #[arg(long, value_enum, default_value_t = Victims::Random)]
+    victims: Victims,
+    /// Of each chain.
+    #[arg(long, default_value_t = 5_000)]
+    depth: u32,
+    /// How long to observe for, at least. It goes on until every chain that is read has answered.
+    #[arg(long, default_value_t = 8.0)]
+    seconds: f64,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Victims {
+    Random,
+    /// Neighbours, from the start of the second rack.
+    Rack,
+    /// Two voters, of which one is the leader, several global schedulers, and the rest at random.
+    Roles,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub victims: Vec<usize>,
+    pub before: Period,
+    /// From the deaths on.
+    pub timeline: Vec<Period>,
+    /// Until a survivor's view has every victim dead, and until every shard has all of its copies again.
+    pub detected_s: Option<f64>,
+    pub restored_s: Option<f64>,
+    /// The peak of the integral of 1 - useful rate / (rate before * share of machines that survive).
+    pub work_lost_s: f64,
+    /// The longest that each simulator went without a new step.
+    pub stall_s: Spread,
+    pub chains_back_s: f64,
+    pub recomputed: Recomputed,
+    /// The most moves of any job that was started.
+    pub most_moves: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Recomputed {
+    pub links: usize,
+    pub more_than_once: usize,
+    /// Of chains that nobody read.
+    pub needlessly: usize,
+}
+
+impl Disaster {
+    pub fn run(&self) -> Result<Report, Failure> {
+        let cluster = &mut Cluster::start(self.shape)?;
+        let victims = self.choose_victims(cluster);
+        let survivors: Vec<_> = (0..self.shape.nodes).filter(|machine| !victims.contains(machine)).collect();
+        let reads = self.make_chains(cluster, &victims, &survivors)?;
+        bring_to_full_load(cluster, self.shape.nodes)?;
+        let before = cluster.observe(BASELINE)?;
+
+        let died_at = cluster.now();
+        cluster.meters().for_each(|meter| meter.links.clear());
+        victims.iter().for_each(|victim| cluster.kill(*victim));
+        survivors.iter().rev().cycle().zip(reads).for_each(|(machine, read)| cluster.launch(*machine, read));
+        let (mut timeline, mut detected_s, mut restored_s) = (Vec::new(), None, None);
+        while (cluster.now() - died_at).as_secs_f64() < self.seconds || !cluster.have_scripts_ended() {
+            timeline.push(cluster.observe(SAMPLE)?);
+            let elapsed_s = (cluster.now() - died_at).as_secs_f64();
+            let is_buried = |victim: &usize| cluster.view().is_some_and(|view| view.living(node_on(*victim)).is_none());
+            detected_s = detected_s.or(victims.iter().all(is_buried).then_some(elapsed_s));
+            restored_s = restored_s.or(cluster.is_settled().then_some(elapsed_s));
+            cluster.keep_patience(died_at, "the return of every chain")?;
+        }
+
+        let fair_rate = before.rate(Count::UsefulUs) * survivors.len() as f64 / self.shape.nodes as f64;
+        Ok(Report {
+            work_lost_s: work_lost_s(&timeline, fair_rate),
+            stall_s: stalls(cluster, self.shape.nodes * self.shape.work.actors as usize),
+            chains_back_s: slowest_s(died_at, &cluster.finish_scripts()?),
+            recomputed: recomputed(cluster),
+            most_moves: cluster.spread(|machine| machine.counts().most_moves as usize).most,
+            victims,
+            before,
+            timeline,
+            detected_s,
+            restored_s,
+        })
+    }
+
+    fn choose_victims(&self, cluster: &Cluster) -> Vec<usize> {
+        let view = cluster.view().expect("the cluster has started");
+        let mut victims = match self.victims {
+            Victims::Random => Vec::new(),
+            Victims::Rack => (self.shape.rack_size..self.shape.nodes).take(self.deaths).collect(),
+            Victims::Roles => {
+                // The founder has led since the start, and comes first.
+                let voters = cluster.machines_of(&view.voters).into_iter().take(VOTERS_KILLED);
+                let schedulers = cluster.machines_of(&view.schedulers).into_iter();
+                voters.chain(schedulers.take(self.deaths.div_ceil(VICTIMS_PER_SCHEDULER))).take(self.deaths).collect()
+            }
+        };
+        let mut rng = Rng::new(self.shape.seed, "victims");
+        while victims.len() < self.deaths {
+            victims.extend(Some(rng.below(self.shape.nodes)).filter(|machine| !victims.contains(machine)));
+        }
+        victims
+    }
+
+    /// Survivors hold the ends of all chains. Returns the scripts that read those with even numbers.
+    fn make_chains(
+        &self,
+        cluster: &mut Cluster,
+        victims: &[usize],
+        holders: &[usize],
+    ) -> Result<Vec<Function>, Failure> {
+        let homes = victims.iter().flat_map(|victim| [*victim; 2]);
+        // Lineage is cut at regular depths, so chains of one length would all have the same stretch to recompute.
+        let chain = |(number, machine)| Chain { number, machine, depth: self.depth + number / 2 };
+        let chains: Vec<_> = (0..).zip(homes).map(chain).collect();
+        chains.iter().zip(holders.iter().cycle()).for_each(|(it, by)| cluster.launch(*by, Function::MakeChain(*it)));
+        let ends = cluster.finish_scripts()?.into_iter().filter(|(_, end)| end.word % 2 == 0);
+        Ok(ends
+            .map(|(_, end)| Function::Read { object: end.refs[0], expected: chains[end.word as usize].answer() })
+            .collect())
+    }
+}
+
+fn work_lost_s(timeline: &[Period], fair_rate: f64) -> f64 {
+    let (mut lost_s, mut peak_s) = (0.0, 0.0);
+    for period in timeline {
+        lost_s += period.seconds * (1.0 - period.rate(Count::UsefulUs) / fair_rate);
+        peak_s = f64::max(peak_s, lost_s);
+    }
+    peak_s
+}
+
+/// A simulator that has not come back is stalled until now.
+fn stalls(cluster: &mut Cluster, simulators: usize) -> Spread {
+    let now = cluster.now();
+    let mut lives = vec![vec![Stint { first: now, last: now, longest_pause: Duration::ZERO }]; simulators];
+    for (simulator, stint) in cluster.meters().flat_map(|meter| &meter.stints) {
+        lives[*simulator as usize].push(*stint);
+    }
+    let longest = |mut stints: Vec<Stint>| {
+        stints.sort_by_key(|stint| stint.first);
+        let mut last = if stints.len() > 1 { stints[0].first } else { Time(0) };
+        let pauses = stints.iter().map(|stint| {
+            let between = stint.first - last;
+            last = last.max(stint.last);
+            between.max(stint.longest_pause)
+        });
+        pauses.max().unwrap_or_default().as_secs_f64()
+    };
+    Spread::of(lives.into_iter().map(longest).enumerate())
+}
+
+fn recomputed(cluster: &mut Cluster) -> Recomputed {
+    let mut runs = BTreeMap::<_, usize>::new();
+    cluster.meters().flat_map(|meter| &meter.links).for_each(|link| *runs.entry(*link).or_default() += 1);
+    Recomputed {
+        links: runs.len(),
+        more_than_once: runs.values().filter(|runs| **runs > 1).count(),
+        needlessly: runs.keys().filter(|(chain, _)| chain % 2 == 1).count(),
+    }
+}

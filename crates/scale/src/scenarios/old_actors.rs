@@ -1,0 +1,49 @@
+use clap::Parser;
+use serde::Serialize;
+
+use super::slowest_s;
+use crate::cluster::{Cluster, Failure};
+use crate::meter::Period;
+use crate::programs::Function;
+use crate::shape::Shape;
+
+/// A machine dies with actors that have many calls behind them, and each is called again at once.
+#[derive(Parser)]
+pub struct OldActors {
+    #[arg(long, default_value_t = 1)]
+    old_actors: u64,
+    /// Behind each.
+    #[arg(long, default_value_t = 10_000)]
+    calls: u64,
+    #[arg(long, default_value_t = 10)]
+    call_us: u32,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub life: Period,
+    /// From the death until the last actor has answered.
+    pub return_s: f64,
+    pub recovery: Period,
+}
+
+impl OldActors {
+    pub fn run(&self) -> Result<Report, Failure> {
+        let mut cluster = Cluster::start(self.shape)?;
+        let victim = self.shape.nodes - 1;
+        cluster.read();
+        for seed in 0..self.old_actors {
+            cluster.launch(victim, Function::Age { machine: victim, seed, calls: self.calls, length_us: self.call_us });
+        }
+        let aged = cluster.finish_scripts()?;
+        let (life, died_at) = (cluster.read(), cluster.now());
+        cluster.kill(victim);
+        for (nth, (_, actor)) in aged.into_iter().enumerate() {
+            cluster.launch(nth % victim, Function::Visit { actor: actor.refs[0], state: actor.word });
+        }
+        let return_s = slowest_s(died_at, &cluster.finish_scripts()?);
+        Ok(Report { life, return_s, recovery: cluster.read() })
+    }
+}

@@ -1,0 +1,87 @@
+//! The cluster that a scenario runs on, and the work that it is given.
+
+use clap::Args;
+use upwell_protocol::{Charter, Durability, NodeId};
+
+use crate::costs::Costs;
+
+const RETENTION_S: u32 = 3_600;
+
+#[derive(Args, Clone, Copy, Debug)]
+pub struct Shape {
+    /// Each has a machine to itself.
+    #[arg(long, default_value_t = 20)]
+    pub nodes: usize,
+    #[arg(long, default_value_t = 64)]
+    pub cores: u32,
+    /// Neighbouring machines share a rack.
+    #[arg(long, default_value_t = 50)]
+    pub rack_size: usize,
+    /// Of each shard. From 200 machines up the engine keeps at least four.
+    #[arg(long, default_value_t = 4)]
+    pub copies: u8,
+    /// Save in memory, and sync in the background.
+    #[arg(long)]
+    pub memory_durability: bool,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Of this computer. They do not change the run. The default is one for each core.
+    #[arg(long, default_value_t = 0)]
+    pub threads: usize,
+    /// Let nodes share the bytes that they send each other. A run then needs far less memory, but cannot weigh a node.
+    #[arg(long)]
+    pub share_memory: bool,
+    #[command(flatten)]
+    pub work: Work,
+    #[command(flatten)]
+    pub costs: Costs,
+}
+
+#[derive(Args, Clone, Copy, Debug)]
+#[command(next_help_heading = "Work")]
+pub struct Work {
+    /// On each node.
+    #[arg(long, default_value_t = 20)]
+    pub actors: u32,
+    /// An actor's checkpoint.
+    #[arg(long, default_value_t = 1_000_000)]
+    pub state_bytes: u64,
+    /// Actors cannot be pickled, so they have no checkpoints.
+    #[arg(long)]
+    pub unpicklable: bool,
+    /// Tasks a second for each node, on top of the actors' steps.
+    #[arg(long, default_value_t = 750)]
+    pub rate: u32,
+    /// The length of each of those.
+    #[arg(long, default_value_t = 500)]
+    pub task_us: u32,
+    /// Half of them arise on a tenth of the nodes.
+    #[arg(long)]
+    pub skewed: bool,
+    /// Nothing but the links of chains is declared deterministic.
+    #[arg(long)]
+    pub undeclared: bool,
+}
+
+impl Shape {
+    pub fn charter(&self) -> Charter {
+        let durability = if self.memory_durability { Durability::Memory } else { Durability::Disk };
+        Charter { durability, copies: self.copies, retention_s: RETENTION_S }
+    }
+}
+
+impl Work {
+    pub fn rate_at(&self, machine: usize) -> u32 {
+        match self.skewed {
+            false => self.rate,
+            true if machine % 10 == 9 => self.rate * 5,
+            true => self.rate * 5 / 9,
+        }
+    }
+}
+
+/// Real IDs are random, and the engine shares out roles by them. This scatters as well, and never gives one twice.
+pub fn node_on(machine: usize) -> NodeId {
+    let stir = |word: u32, by: u32| (word ^ (word >> 15)).wrapping_mul(by);
+    NodeId([0x85eb_ca6b, 0xc2b2_ae35, 0x9e37_79b1, 1].into_iter().fold(machine as u32 + 1, stir))
+}
