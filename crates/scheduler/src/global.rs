@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Time, UNIT, Want};
+use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Shape, Time, UNIT, Want};
+
+use crate::uplink::districts;
 
 /// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report...
 const CREDIT_LIFE: Duration = Duration::from_millis(20);
@@ -17,6 +19,7 @@ const MAX_BACKLOG_PER_SLOT: u64 = 32;
 #[derive(Default)]
 pub struct Global {
     nodes: BTreeMap<NodeId, Account>,
+    pool_size: usize,
     /// How many wants it has answered.
     pub heard: u64,
 }
@@ -27,12 +30,19 @@ struct Account {
     /// The report, plus the credit given since.
     expected: Load,
     credit_ends_at: Time,
+    granted_at: Time,
 }
 
 impl Global {
+    pub fn handle_pool(&mut self, pool: &[NodeId]) {
+        self.pool_size = pool.len();
+    }
+
     pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load) {
+        let granted_at = self.nodes.get(&node).map(|account| account.granted_at).unwrap_or_default();
+        let expected = load.clone();
         self.nodes
-            .insert(node, Account { expected: load.clone(), reported: load, reported_at: now, credit_ends_at: now });
+            .insert(node, Account { expected, reported: load, reported_at: now, credit_ends_at: now, granted_at });
     }
 
     pub fn survey(&self) -> Vec<(NodeId, Resources)> {
@@ -58,6 +68,7 @@ impl Global {
         self.heard += 1;
         self.nodes.retain(|node, account| total(*node).is_some() && now - account.reported_at < REPORT_LIFE);
         let needs = &want.shape.resources;
+        let (districts, district_size) = (districts(self.pool_size) as u64, self.nodes.len() as u32);
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
             if now >= account.credit_ends_at {
@@ -70,14 +81,18 @@ impl Global {
                 candidates.push(Candidate { node: *node, account, granted: 0 });
             }
         }
-        let left = fill(&mut candidates, want);
+        // Actors are dealt round the districts, or the first would be filled while others stayed empty.
+        let is_dealt = want.shape.class != Class::Task && districts > 1;
+        let left =
+            fill(&mut candidates, &want.shape, if is_dealt { want.count.min(district_size) } else { want.count });
         if want.shape.class == Class::Task {
-            level(&mut candidates, needs, left, total(asker).map_or(0, |total| slots(total, needs)));
+            level(&mut candidates, needs, left, districts, total(asker).map_or(0, |total| slots(total, needs)));
         }
         candidates.retain(|candidate| candidate.granted > 0);
         let ends_at = now + if want.shape.class == Class::Task { TASK_CREDIT_LIFE } else { CREDIT_LIFE };
         for Candidate { account, .. } in &mut candidates {
             account.credit_ends_at = account.credit_ends_at.max(ends_at);
+            account.granted_at = now;
         }
         candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()
     }
@@ -90,7 +105,7 @@ struct Candidate<'a> {
 }
 
 /// Grants room that is free now. Returns how many jobs are left.
-fn fill(candidates: &mut [Candidate], Want { shape, count }: &Want) -> u32 {
+fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32) -> u32 {
     let fits = |load: &Load| match shape.class {
         Class::DisplacedActor => load.free.covers_other(&shape.resources),
         Class::Actor | Class::Task => load.free.covers(&shape.resources),
@@ -100,9 +115,10 @@ fn fill(candidates: &mut [Candidate], Want { shape, count }: &Want) -> u32 {
         Class::Task => (0, Reverse(load.free.cpu)),
         Class::Actor | Class::DisplacedActor => (load.actors, Reverse(load.capacity.cpu)),
     };
-    for placed in 0..*count {
+    for placed in 0..count {
         let roomy = candidates.iter_mut().filter(|candidate| fits(&candidate.account.expected));
-        let Some(best) = roomy.min_by_key(|c| (crowding(&c.account.expected), c.granted)) else {
+        // Equals take turns, or the first of them would get every small overflow.
+        let Some(best) = roomy.min_by_key(|c| (crowding(&c.account.expected), c.granted, c.account.granted_at)) else {
             return count - placed;
         };
         best.granted += 1;
@@ -113,11 +129,13 @@ fn fill(candidates: &mut [Candidate], Want { shape, count }: &Want) -> u32 {
 }
 
 /// Evens out queues, so that a node with a long one need not wait for a report to pass on each short task.
-fn level(candidates: &mut [Candidate], needs: &Resources, mut left: u32, asker_slots: u64) {
+fn level(candidates: &mut [Candidate], needs: &Resources, mut left: u32, districts: u64, asker_slots: u64) {
     let loads = || candidates.iter().map(|candidate| &candidate.account.expected);
     let all_slots = asker_slots + loads().map(|load| slots(&load.capacity, needs)).sum::<u64>();
-    let all_queued = u64::from(left) + loads().map(|load| u64::from(load.queued)).sum::<u64>();
-    let Some(even) = all_queued.checked_div(all_slots) else { return };
+    let queued = loads().map(|load| u64::from(load.queued)).sum::<u64>();
+    let Some(even_here) = (u64::from(left) + queued).checked_div(all_slots) else { return };
+    // The other districts will be asked too. If this one took their shares, it would have to pass them on.
+    let even = ((u64::from(left) / districts + queued) / all_slots).max(even_here.min(1));
     let backlog = even.clamp(u64::from(asker_slots == 0), MAX_BACKLOG_PER_SLOT);
     for Candidate { account, granted, .. } in candidates {
         let share = (backlog * slots(&account.expected.capacity, needs)) as u32;
@@ -138,8 +156,6 @@ fn slots(have: &Resources, needs: &Resources) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::Shape;
-
     use super::*;
 
     /// Node 1 asks; each node has four CPUs, of which `free` are free.
@@ -168,6 +184,21 @@ mod tests {
     #[test]
     fn a_long_queue_is_shared_with_busy_nodes() {
         assert_eq!(grant(&mut cluster(&[0, 0, 0]), Time(0), Class::Task, 120), [(2, 40), (3, 40)]);
+    }
+
+    #[test]
+    fn one_district_of_many_takes_only_its_share() {
+        let mut global = cluster(&[4, 4, 4]);
+        global.handle_pool(&[NodeId(0); 20]);
+        assert_eq!(grant(&mut global, Time(0), Class::Actor, 1000), [(1, 1), (2, 1), (3, 1)]);
+        assert_eq!(grant(&mut global, Time(0), Class::Task, 126), [(2, 3 + 4), (3, 3 + 4)]);
+    }
+
+    #[test]
+    fn idle_nodes_take_turns() {
+        let mut global = cluster(&[0, 4, 4, 4]);
+        let granted = [1, 2, 3].map(|s| grant(&mut global, Time(0) + s * CREDIT_LIFE, Class::Task, 1));
+        assert_eq!(granted, [[(2, 1)], [(3, 1)], [(4, 1)]]);
     }
 
     #[test]

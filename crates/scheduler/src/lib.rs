@@ -16,4 +16,4 @@ pub use global::Global;
 pub use local::{Local, Mobility};
 pub use pool::Pool;
 pub use recovery::{LaneLimits, RecoveryLane};
-pub use uplink::{Asker, Reporter, own_scheduler};
+pub use uplink::{Asker, Reach, Reporter, own_scheduler};

@@ -11,6 +11,16 @@ const REPORT_REFRESH: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(16);
+/// How many districts a node offers its overflow to at first, however large the cluster is...
+const NEAR_DISTRICTS: usize = 2;
+/// ...and what makes one more worth the connections: this many more jobs, or this much more waiting.
+const JOBS_PER_DISTRICT: u32 = 32;
+const WAIT_PER_DISTRICT: Duration = Duration::from_millis(10);
+
+/// A *district* is the nodes that report to one scheduler. Each node is in two, so this many cover the cluster.
+pub(crate) fn districts(pool_size: usize) -> usize {
+    pool_size.div_ceil(2).max(1)
+}
 
 /// The `nth` global scheduler in a node's own order. It reports to the first two.
 fn scheduler(pool: &[NodeId], node: NodeId, nth: usize) -> Option<NodeId> {
@@ -52,10 +62,23 @@ impl Reporter {
     }
 }
 
+/// How far a node looks for room.
+#[derive(Clone, Copy)]
+pub enum Reach {
+    /// For jobs that could run here in the end.
+    Nearby { jobs: u32, waited: Duration },
+    /// For actors, which are placed for life, and for jobs that cannot run here.
+    Everywhere,
+}
+
 /// Paces requests for credit: one at a time, more slowly while the answer is no, and to another scheduler each time.
 #[derive(Default)]
 pub struct Asker {
     asked: u32,
+    /// Which district was asked last, counting from the node's own.
+    district: usize,
+    /// How many refusals show nothing yet, because the districts that are left may have what the others lack.
+    excused: u32,
     refusals: u32,
     next_at: Time,
 }
@@ -66,10 +89,22 @@ impl Asker {
     }
 
     /// Whom to ask, and the number by which to know the answer.
-    pub fn ask(&mut self, now: Time, pool: &[NodeId], me: NodeId) -> Option<(NodeId, u32)> {
+    pub fn ask(&mut self, now: Time, pool: &[NodeId], me: NodeId, reach: Reach) -> Option<(NodeId, u32)> {
         self.asked = self.asked.wrapping_add(1);
         self.next_at = now + ANSWER_TIMEOUT;
-        Some((scheduler(pool, me, self.asked as usize)?, self.asked))
+        let lap = districts(pool.len());
+        let (within, excused) = match reach {
+            Reach::Nearby { jobs, waited } => {
+                let further = u128::from(jobs / JOBS_PER_DISTRICT) + waited.as_micros() / WAIT_PER_DISTRICT.as_micros();
+                (NEAR_DISTRICTS + further as usize, 0)
+            }
+            Reach::Everywhere => (usize::MAX, lap as u32 - 1),
+        };
+        self.excused = excused;
+        self.district = Some(self.district + 1).filter(|next| *next < within.min(2 * lap)).unwrap_or(0);
+        // Neighbours in the pool would grant the same room, so one lap takes every other one, and the next the rest.
+        let nth = 2 * (self.district % lap) + self.district / lap;
+        Some((scheduler(pool, me, nth)?, self.asked))
     }
 
     pub fn is_current(&self, number: u32) -> bool {
@@ -80,17 +115,47 @@ impl Asker {
     pub fn handle_answer(&mut self, now: Time, was_used: bool, was_spare: bool) {
         self.refusals = match (was_used, was_spare) {
             (true, _) => 0,
-            (false, true) => 1,
+            (false, true) => self.excused + 1,
             (false, false) => self.refusals.saturating_add(1),
         };
-        let pause = MIN_PAUSE.saturating_mul((1 << self.refusals.min(16)) / 2);
+        let pause = MIN_PAUSE.saturating_mul((1 << self.refusals.saturating_sub(self.excused).min(16)) / 2);
         self.next_at = now + pause.min(MAX_PAUSE);
     }
 
     /// Something that may change the answer has happened.
     pub fn hurry(&mut self) {
-        if self.refusals > 0 {
+        if self.refusals > self.excused {
             (self.refusals, self.next_at) = (0, Time(0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// The schedulers that one node asks in the long run, and the number of nodes that report to those.
+    fn asked(pool_size: u32, reach: Reach) -> (usize, usize) {
+        let (pool, mut asker): (Vec<_>, _) = ((0..pool_size).map(NodeId).collect(), Asker::default());
+        let asked: BTreeSet<_> = (0..1000).map(|_| asker.ask(Time(0), &pool, NodeId(7), reach).unwrap().0).collect();
+        let reports = |node| Reporter::default().poll(Time(0), &Load::default(), &pool, NodeId(node));
+        (asked.len(), (0..8 * pool_size).filter(|node| reports(*node).iter().any(|to| asked.contains(to))).count())
+    }
+
+    #[test]
+    fn brief_overflow_goes_to_as_few_nodes_in_a_large_cluster_as_in_a_small_one() {
+        let brief = Reach::Nearby { jobs: 3, waited: Duration::ZERO };
+        assert_eq!([2, 25, 250].map(|pool_size| asked(pool_size, brief)), [(2, 16), (2, 32), (2, 32)]);
+    }
+
+    #[test]
+    fn a_long_queue_a_long_wait_and_an_actor_each_reach_every_node() {
+        let long_queue = Reach::Nearby { jobs: 10_000, waited: Duration::ZERO };
+        let long_wait = Reach::Nearby { jobs: 1, waited: Duration::from_secs(3) };
+        for reach in [long_queue, long_wait, Reach::Everywhere] {
+            assert_eq!([3, 250].map(|pool_size| asked(pool_size, reach)), [(3, 24), (250, 2000)]);
         }
     }
 }

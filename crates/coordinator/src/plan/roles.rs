@@ -2,13 +2,14 @@
 
 use upwell_protocol::{NodeId, NodeInfo, Peer, Set, View};
 
-use crate::topology;
+use crate::{random::scatter, topology};
 
 const MOST_VOTERS: usize = 5;
 /// From this many machines up, one voter on each survives the loss of any of them, and a second could spoil that.
 const MACHINES_FOR_ONE_VOTER_EACH: usize = 3;
 const FEWEST_SCHEDULERS: usize = 2;
-const NODES_PER_SCHEDULER: usize = 16;
+/// Each node reports to two, so each hears twice this many.
+const NODES_PER_SCHEDULER: usize = 8;
 
 /// Spreads seats over machines, then over racks, and otherwise leaves them where they are. The answer is in order.
 pub(crate) fn choose_voters(
@@ -34,13 +35,17 @@ pub(crate) fn choose_voters(
     seats
 }
 
-/// Prefers nodes that do not vote, and then those that have the role already.
+/// Prefers nodes that do not vote. A node finds its schedulers by their places in the pool, so those who have the role
+/// keep their places, and the pool shrinks only once it is twice too large.
 pub(super) fn choose_schedulers(view: &View) -> Vec<NodeId> {
     let current: Set<NodeId> = view.schedulers.iter().copied().collect();
     let mut nodes: Vec<NodeId> = topology::staying(view).iter().map(|info| info.peer.node).collect();
-    let count = nodes.len().div_ceil(NODES_PER_SCHEDULER).max(FEWEST_SCHEDULERS);
-    nodes.sort_by_cached_key(|node| (view.voters.contains(node), !current.contains(node)));
+    let needed = nodes.len().div_ceil(NODES_PER_SCHEDULER).max(FEWEST_SCHEDULERS);
+    let count = if (needed..2 * needed).contains(&current.len()) { current.len() } else { needed };
+    // In the order of a hash, since nodes with neighbouring IDs share a copyset and perhaps a rack.
+    nodes.sort_by_cached_key(|node| (view.voters.contains(node), !current.contains(node), scatter(node.0)));
     nodes.truncate(count);
-    nodes.sort();
-    nodes
+    let (kept, mut new): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|node| current.contains(node));
+    let places = view.schedulers.iter().filter_map(|node| kept.contains(node).then_some(*node).or_else(|| new.pop()));
+    [places.collect(), new].concat()
 }

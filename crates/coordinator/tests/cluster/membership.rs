@@ -213,7 +213,7 @@ fn a_large_cluster_starts_in_few_views_idles_cheaply_and_buries_many_at_once() {
     let mut cluster = Cluster::of(300, 15);
     println!("settled after {:?} and {} views", cluster.now, cluster.view().version);
     assert!(cluster.view().version < 50);
-    assert_eq!(cluster.view().schedulers.len(), 19);
+    assert_eq!(cluster.view().schedulers.len(), 38);
 
     cluster.nodes.iter_mut().for_each(|node| node.messages_sent = 0);
     cluster.run_for(ms(10_000));

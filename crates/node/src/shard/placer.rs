@@ -7,7 +7,7 @@ use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, Message, NodeId, Placement, PlacementMessage, Resources, Shape,
     TaskId, Time, Want, earliest,
 };
-use upwell_scheduler::{Asker, Mobility, Reporter};
+use upwell_scheduler::{Asker, Mobility, Reach, Reporter};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::Ticket;
@@ -233,7 +233,13 @@ impl Placer {
                 self.outbound.iter().map(|(shape, jobs)| Want { shape: shape.clone(), count: jobs.len() as u32 });
             let wants: Vec<_> = outbound.chain(executor.local.surplus(cx.now)).collect();
             self.asked = wants.iter().map(|want| want.shape.clone()).collect();
-            if let Some((scheduler, number)) = self.asker.ask(cx.now, &view.schedulers, cx.me()) {
+            let reach = match executor.local.surplus_at().filter(|_| self.outbound.is_empty()) {
+                Some(since) => {
+                    Reach::Nearby { jobs: wants.iter().map(|want| want.count).sum(), waited: cx.now - since }
+                }
+                None => Reach::Everywhere,
+            };
+            if let Some((scheduler, number)) = self.asker.ask(cx.now, &view.schedulers, cx.me(), reach) {
                 let ticket = Ticket { shard: ledger.shard, number }.into();
                 cx.send(scheduler, Message::Placement(PlacementMessage::Overflow { ticket, wants }));
             }
