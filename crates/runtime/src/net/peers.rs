@@ -22,9 +22,13 @@ const PROBES: u32 = 6;
 /// Two connections that are opened within this time have crossed, rather than one replacing the other.
 const CROSSING: Duration = Duration::from_secs(1);
 /// A connection that breaks after this much silence has lost nothing, and was probably closed for being idle.
-const RECENT: Duration = Duration::from_secs(30);
-const IDLE: Duration = Duration::from_secs(60);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+const RECENT: Duration = Duration::from_secs(5);
+/// A connection is closed after this much silence, so that a node that once spoke to every other does not stay so.
+const IDLE: Duration = Duration::from_secs(10);
+/// The most recently used are given longer. In a small cluster that is all of them, and saves calls a handshake.
+const FAVOURITES: usize = 32;
+const FAVOURITE_IDLE: Duration = Duration::from_secs(60);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 /// Beyond this many, a sweep closes the least recently used.
 const LINKS_LIMIT: usize = 4_096;
 
@@ -205,7 +209,8 @@ impl Peers {
         let mut by_use: Vec<_> = self.links.iter().map(|(number, link)| (last_use(&link.state), number)).collect();
         by_use.sort_unstable();
         let surplus = by_use.len().saturating_sub(LINKS_LIMIT);
-        let idle = by_use.partition_point(|(used, _)| now - *used >= IDLE);
+        let silent_for = |limit| by_use.partition_point(|(used, _)| now - *used >= limit);
+        let idle = silent_for(IDLE).min(by_use.len().saturating_sub(FAVOURITES)).max(silent_for(FAVOURITE_IDLE));
         for (used, number) in by_use.into_iter().take(surplus.max(idle)) {
             if let Some(link) = self.unlink(number).filter(|_| now - used < RECENT) {
                 inbox.push(Input::Disconnected(link.address));
