@@ -14,12 +14,16 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DOUBLINGS: u32 = 3;
 const MAX_MAIL_BYTES: usize = 128 << 10;
 const MAX_LETTERS_IN_FLIGHT: u64 = 16 << 10;
+/// Beyond this, mail that is ahead of the node's view is left to be sent again.
+const MAX_EARLY_MAILS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Mailer {
     routes: Map<ShardId, Route>,
     /// The routes that have something to send or a timer running.
     busy: BTreeSet<ShardId>,
+    /// Mail that overtook the view under which it was sent. A view takes a few hops to reach every node.
+    early: Vec<Mail>,
 }
 
 #[derive(Default)]
@@ -61,10 +65,19 @@ impl Mailer {
         route.acknowledge_at.get_or_insert(now + ACKNOWLEDGE_DELAY);
     }
 
+    /// Call only once the node has acted on its latest view, which may have ended this primary.
+    pub fn take_early_mail(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        let due: Vec<_> = self.early.extract_if(.., |mail| mail.view <= cx.view.version).collect();
+        due.into_iter().for_each(|mail| self.handle_mail(cx, ledger, mail));
+    }
+
     pub fn handle_mail(&mut self, cx: &mut Context, ledger: &mut Ledger, mail: Mail) {
-        let Mail { from, view, acknowledged, first, letters, .. } = mail;
         // A later view may have replaced this primary, and then these would answer letters that it never wrote.
-        if view > cx.view.version || ledger.tables().post().is_closed(from) {
+        if mail.view > cx.view.version {
+            return self.early.extend((self.early.len() < MAX_EARLY_MAILS).then_some(mail));
+        }
+        let Mail { from, acknowledged, first, letters, .. } = mail;
+        if ledger.tables().post().is_closed(from) {
             return;
         }
         let channel = ledger.tables().post().channel(from);

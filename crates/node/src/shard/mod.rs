@@ -193,6 +193,8 @@ impl Shard {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.collect(cx);
+        self.mailer.take_early_mail(cx, &mut self.ledger);
+        self.follow_up(cx);
         self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads);
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
         self.follow_up(cx);
