@@ -3,15 +3,19 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use upwell_protocol::{BlobId, BlobMessage, Durability, Duration, Failure, Map, Message, Peer, Time, View, earliest};
+use upwell_protocol::{
+    BlobId, BlobMessage, Durability, Duration, Failure, Map, Message, NodeId, Peer, Time, View, earliest,
+};
 
 use crate::Output;
 use crate::context::Outbox;
+use crate::spreading::{Detour, Tree};
 
-/// How many readers a node serves a blob to, before it refers later ones to those.
-const FAN_OUT: usize = 2;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DOUBLINGS: u32 = 4;
+/// A popular blob stays this long after it was last wanted, for the next task or the next reader down the tree. That
+/// is longer than a reader ever takes to ask again.
+const LINGER: Duration = Duration::from_secs(5);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -36,8 +40,9 @@ struct Entry {
     failure: Option<Failure>,
     /// Nodes to send the bytes to once they are here.
     askers: Vec<SocketAddr>,
-    /// Nodes that have pulled the blob, which form a tree in this order.
-    readers: Vec<Peer>,
+    readers: Tree,
+    /// Set once the blob is known to have several readers.
+    lingers_until: Option<Time>,
     /// The shard's other copies that have said that they do not have it.
     lacking: Vec<Peer>,
 }
@@ -47,6 +52,13 @@ struct Pull {
     tries: u32,
     /// Where to ask next, in place of the blob's shard.
     source: Option<SocketAddr>,
+    detour: Detour,
+}
+
+impl Pull {
+    fn new(at: Time, source: Option<SocketAddr>) -> Self {
+        Pull { at, tries: 0, source, detour: Detour::default() }
+    }
 }
 
 #[derive(Debug)]
@@ -87,9 +99,10 @@ impl Blobs {
     /// Starts to fetch the blob if need be. Returns whether it is settled already.
     pub fn obtain(&mut self, now: Time, blob: BlobId) -> bool {
         let entry = self.entries.entry(blob).or_default();
+        entry.lingers_until = entry.lingers_until.map(|_| now + LINGER);
         let settled = entry.present || entry.failure.is_some();
         if !settled && entry.pull.is_none() {
-            self.schedule(blob, Pull { at: now, tries: 0, source: None });
+            self.schedule(blob, Pull::new(now, None));
             self.suspect(now, blob);
         }
         settled
@@ -110,7 +123,7 @@ impl Blobs {
     /// Asks again at once for the blobs that `affected` picks, because their source has changed.
     pub fn hurry(&mut self, now: Time, affected: impl Fn(BlobId) -> bool) {
         let blobs: Vec<_> = self.pulls.iter().map(|(_, blob)| *blob).filter(|blob| affected(*blob)).collect();
-        blobs.into_iter().for_each(|blob| self.schedule(blob, Pull { at: now, tries: 0, source: None }));
+        blobs.into_iter().for_each(|blob| self.schedule(blob, Pull::new(now, None)));
     }
 
     pub fn keep(
@@ -126,7 +139,7 @@ impl Blobs {
         if entry.present {
             self.persist(blob, durability, out);
         } else {
-            self.schedule(blob, Pull { at: now, tries: 0, source: from });
+            self.schedule(blob, Pull::new(now, from));
         }
     }
 
@@ -199,12 +212,23 @@ impl Blobs {
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: BlobMessage, view: &View, out: &mut Outbox) {
         match message {
-            BlobMessage::Pull { blob, insist } => self.handle_pull(now, from, blob, insist, view, out),
+            BlobMessage::Seek { blob, passed } => match self.relay_for(now, from, blob, passed, view, out.me) {
+                Some(to) => out.send(from.address, Message::Blob(BlobMessage::Refer { blob, to })),
+                None => self.handle_pull(now, from, blob, view, out),
+            },
             BlobMessage::Refer { blob, to } => {
-                if let Some(pull) = self.stop_pulling(blob) {
-                    let source = view.living(to).filter(|_| to != out.me.node).map(|info| info.peer.address);
-                    // Two nodes that disagree on who is primary must not pass a reader back and forth at full speed.
-                    self.schedule(blob, Pull { at: if pull.tries <= 2 { now } else { pull.at }, source, ..pull });
+                if let Some(Entry { pull: Some(pull), lingers_until, .. }) = self.entries.get_mut(&blob) {
+                    pull.detour.note_request();
+                    *lingers_until = Some(now + LINGER);
+                    if let Some(relay) = view.living(to) {
+                        out.send(relay.peer.address, Message::Blob(BlobMessage::Pull { blob }));
+                    }
+                }
+            }
+            BlobMessage::Pull { blob } => self.handle_pull(now, from, blob, view, out),
+            BlobMessage::Coming { blob } => {
+                if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
+                    pull.detour.note_answer();
                 }
             }
             BlobMessage::Lacking { blob } => {
@@ -217,26 +241,42 @@ impl Blobs {
         }
     }
 
-    fn handle_pull(&mut self, now: Time, from: Peer, blob: BlobId, insist: bool, view: &View, out: &mut Outbox) {
-        let Some(primary) = view.primary(blob.owner()) else { return };
-        if primary == out.me {
-            self.obtain(now, blob);
+    /// Whom a primary refers a reader to, unless it should serve that one itself.
+    fn relay_for(
+        &mut self,
+        now: Time,
+        reader: Peer,
+        blob: BlobId,
+        passed: u8,
+        view: &View,
+        me: Peer,
+    ) -> Option<NodeId> {
+        let config = view.shards.get(&blob.owner()).filter(|config| config.primary == Some(me))?;
+        self.obtain(now, blob);
+        let entry = self.entries.get_mut(&blob).filter(|entry| entry.present || entry.failure.is_none())?;
+        let copies = config.backups.iter().filter(|_| entry.kept && entry.present);
+        let copies: Vec<_> = copies.map(|copy| copy.node).collect();
+        if copies.contains(&reader.node) {
+            return None;
         }
+        entry.readers.relays(reader.node, copies).filter(|relay| view.living(*relay).is_some()).nth(passed.into())
+    }
+
+    fn handle_pull(&mut self, now: Time, from: Peer, blob: BlobId, view: &View, out: &mut Outbox) {
+        let Some(primary) = view.primary(blob.owner()) else { return };
+        let is_relay = primary != out.me && primary != from;
         let mut answer = |message| out.send(from.address, Message::Blob(message));
         if primary == from && !self.is_present(blob) {
             return answer(BlobMessage::Lacking { blob });
         }
-        let Some(entry) = self.entries.get_mut(&blob) else {
-            return answer(BlobMessage::Refer { blob, to: primary.node });
-        };
+        self.obtain(now, blob);
+        let entry = self.entries.get_mut(&blob).expect("it is being obtained");
         if let Some(failure) = entry.failure.clone().filter(|_| !entry.present) {
             return answer(BlobMessage::Gone { blob, failure });
         }
-        if !insist && !entry.readers.contains(&from) {
-            entry.readers.push(from);
-            if let Some(parent) = ((entry.readers.len() - 1) / FAN_OUT).checked_sub(1) {
-                return answer(BlobMessage::Refer { blob, to: entry.readers[parent].node });
-            }
+        if is_relay {
+            entry.lingers_until = (!entry.kept).then_some(now + LINGER);
+            answer(BlobMessage::Coming { blob });
         }
         if entry.present {
             out.push(Output::SendBlob { to: from.address, blob });
@@ -247,9 +287,11 @@ impl Blobs {
 
     pub fn poll(&mut self, now: Time, view: &View, out: &mut Outbox) -> Option<BlobEvent> {
         while let Some(&(_, blob)) = self.pulls.first().filter(|(at, _)| *at <= now) {
-            let Pull { tries, source, .. } = self.stop_pulling(blob).expect("a scheduled pull is in its entry");
+            let Pull { tries, source, mut detour, .. } =
+                self.stop_pulling(blob).expect("a scheduled pull is in its entry");
             let at = now + FIRST_RETRY * (1 << tries.min(MAX_RETRY_DOUBLINGS));
-            self.schedule(blob, Pull { at, tries: tries + 1, source: None });
+            let passed = detour.passed();
+            self.schedule(blob, Pull { at, tries: tries + 1, source: None, detour });
             let Some(config) = view.shards.get(&blob.owner()) else { continue };
             if config.lost {
                 self.give_up(blob, Failure::Lost, out);
@@ -268,7 +310,8 @@ impl Blobs {
                 }
             };
             if let Some(source) = source {
-                out.send(source, Message::Blob(BlobMessage::Pull { blob, insist: kept || tries > 0 }));
+                let request = if kept { BlobMessage::Pull { blob } } else { BlobMessage::Seek { blob, passed } };
+                out.send(source, Message::Blob(request));
             }
         }
         self.events.pop_front()
@@ -299,9 +342,12 @@ impl Blobs {
         self.sweep_at.take_if(|at| *at <= now).map(|_| std::mem::take(&mut self.suspects)).unwrap_or_default()
     }
 
-    /// Removes a blob that no shard here has a use for, unless it is kept.
-    pub fn discard(&mut self, blob: BlobId, out: &mut Outbox) {
-        if self.entries.get(&blob).is_some_and(|entry| !entry.kept) {
+    /// Removes a blob that no shard here has a use for, unless it is kept. One that is popular goes in a later sweep.
+    pub fn discard(&mut self, now: Time, blob: BlobId, out: &mut Outbox) {
+        let Some(entry) = self.entries.get(&blob).filter(|entry| !entry.kept) else { return };
+        if entry.lingers_until.is_some_and(|until| now < until) {
+            self.suspect(now, blob);
+        } else {
             self.stop_pulling(blob);
             if self.entries.remove(&blob).is_some_and(|entry| entry.present) {
                 out.push(Output::RemoveBlob(blob));

@@ -6,6 +6,7 @@ mod departure;
 mod io;
 mod node;
 mod shard;
+mod spreading;
 
 pub use io::*;
 pub use node::Node;

@@ -326,7 +326,7 @@ impl Node {
             BlobEvent::Kept(blob) => self.copies.handle_blob_kept(now, blob),
             BlobEvent::Missing(blob) => self.with_shard(now, blob.owner(), |shard, cx| shard.rebuild(cx, blob)),
             BlobEvent::Freed(blob) if !self.shards.values().any(|shard| shard.holds(blob)) => {
-                self.blobs.discard(blob, &mut self.outbox)
+                self.blobs.discard(now, blob, &mut self.outbox)
             }
             BlobEvent::Freed(_) => {}
         }
@@ -340,7 +340,7 @@ impl Node {
         {
             self.blobs.suspect(now, blob);
         } else {
-            self.blobs.discard(blob, &mut self.outbox);
+            self.blobs.discard(now, blob, &mut self.outbox);
         }
     }
 

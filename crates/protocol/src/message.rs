@@ -90,10 +90,14 @@ pub enum Class {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BlobMessage {
-    /// Asks for the bytes. Unless `insist` is set, the answer may be a referral.
-    Pull { blob: BlobId, insist: bool },
-    /// Pull from this node instead: it has the bytes, or soon will.
+    /// Asks the primary of the blob's shard for the bytes, or for a referral to the relay after the first `passed`.
+    Seek { blob: BlobId, passed: u8 },
+    /// Pull from this node instead.
     Refer { blob: BlobId, to: NodeId },
+    /// Asks for the bytes themselves. A node that lacks them fetches them first.
+    Pull { blob: BlobId },
+    /// A relay has heard the pull, so if the bytes are slow to come it is no use asking another.
+    Coming { blob: BlobId },
     /// Answers the primary of the blob's shard, when its own bytes are gone: they are not here either.
     Lacking { blob: BlobId },
     /// The bytes can never be had again.
