@@ -66,7 +66,9 @@ class Span:
         def rate(meter: str, scale: float = 1) -> dict:
             return spread([scale * grown / self.seconds for grown in self.growth(meter).values()])
 
+        messages = self.growth("messages")
         return {
+            "busiest_node": max(messages, key=messages.__getitem__),
             "cpu_percent": rate("cpu_s", 100),
             "messages_per_s": rate("messages"),
             "bytes_sent_per_s": rate("message_bytes_sent"),
