@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use upwell_protocol::{NodeId, NodeInfo, Peer, Set, ShardConfig, ShardId, View};
 
 use super::evictions::{Evictions, Standing};
-use crate::{random::scatter, topology};
+use crate::topology;
 
 const LARGEST_RING: usize = 8;
 const LARGE_CLUSTER_MACHINES: usize = 200;
@@ -20,6 +20,7 @@ pub(super) struct Placement<'a> {
     pub copies: usize,
     /// Without those that are leaving, here and below.
     living: Vec<&'a NodeInfo>,
+    shards: Vec<ShardId>,
     pub living_machines: usize,
     has_several_racks: bool,
     /// The living nodes of each copyset.
@@ -46,6 +47,7 @@ impl<'a> Placement<'a> {
             living_machines: living.iter().map(|info| &info.machine).collect::<Set<_>>().len(),
             has_several_racks: living.iter().any(|info| info.rack != living[0].rack),
             living,
+            shards: view.shards.keys().copied().collect(),
             copysets,
         }
     }
@@ -94,8 +96,9 @@ impl<'a> Placement<'a> {
             preferred.extend(self.copysets.get(&config.copyset).into_iter().flatten());
             preferred.sort_by_key(|mate| holders.iter().all(|holder| holder.peer != mate.peer));
             preferred.extend(holders);
-            // A copyset's shards all turn to the same stand-ins.
-            (scatter(config.copyset) % self.living.len().max(1) as u64) as usize
+            // Each shard turns to a stand-in of its own, half the cluster away, so that no node is sent many at once.
+            let rank = self.shards.partition_point(|other| *other < shard);
+            (rank * self.living.len() / self.shards.len().max(1) + self.living.len() / 2) % self.living.len().max(1)
         };
         let (before, after) = self.living.split_at(start);
         preferred.into_iter().chain(after.iter().chain(before).copied())
