@@ -199,8 +199,14 @@ impl Coordinator {
         if let Some(recovery) = &mut self.recovery {
             recovery.note_sender(now, from, position);
         }
+        let is_worth_following = match (&mut self.life, &body) {
+            (Life::Joining(joining), Body::Referral { known_as, .. }) => joining.should_pull(*known_as),
+            _ => true,
+        };
         self.dispatch(now, from, position, body);
-        self.ledger.note_position(from.address, position);
+        if is_worth_following || self.ledger.state().is_some() {
+            self.ledger.note_position(from.address, position);
+        }
         self.align(now);
     }
 
@@ -343,7 +349,7 @@ impl Coordinator {
         }
         let delta =
             seat.can_propose().then(|| leader.plan(now, state, CouncilId(self.random.draw()), seat.is_worn_out()));
-        leader.poll(now, &state.view, &mut self.outbox);
+        leader.poll(now, state, &mut self.outbox);
         let Some(delta) = delta.flatten() else { return false };
         seat.propose(delta, &mut self.ledger, &mut self.outbox);
         true
@@ -368,7 +374,7 @@ impl Coordinator {
         }
         let fate = match &mut self.life {
             Life::Member(watch) if is_alive => {
-                return watch.set_neighbours(now, topology::neighbours(&state.view, me.node));
+                return watch.set_neighbours(now, topology::neighbours(state, me.node));
             }
             Life::Member(_) | Life::Joining(_) if is_on_record => "was declared dead",
             Life::Member(_) => "was superseded by another process with its ID",
@@ -410,8 +416,8 @@ fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> Arc<State> {
         version: GENESIS,
         charter,
         registry: founder.node.shard(),
-        members: BTreeMap::new(),
-        shards: BTreeMap::new(),
+        members: Default::default(),
+        shards: Default::default(),
         voters: vec![founder.node],
         schedulers: Vec::new(),
     };
@@ -421,5 +427,6 @@ fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> Arc<State> {
         council: Council { id: CouncilId(random.draw()), seats: vec![founder] },
         leader: founder,
         veterans: [founder.node].into(),
+        roll: Vec::new(),
     })
 }

@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use upwell_protocol::coordination::Body;
-use upwell_protocol::{Duration, Peer, Time, View};
+use upwell_protocol::coordination::{Body, State};
+use upwell_protocol::{Duration, Peer, Time};
 
 use crate::{outbox::Outbox, topology};
 
@@ -70,7 +70,7 @@ impl Inquest {
         Some(if self.cases.values().all(|case| case.convicted.is_some()) { first } else { first + GATHER_FOR })
     }
 
-    pub fn poll(&mut self, now: Time, me: Peer, view: &View, outbox: &mut Outbox) {
+    pub fn poll(&mut self, now: Time, me: Peer, state: &State, outbox: &mut Outbox) {
         self.answered.retain(|_, at| now - *at < VOUCH_FOR);
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
@@ -79,11 +79,11 @@ impl Inquest {
             }
             if !case.widened && (case.convicted.is_some() || now - case.opened >= WIDEN_AFTER) {
                 case.widened = true;
-                unwatched.extend(topology::neighbours(view, peer.node));
+                unwatched.extend(topology::neighbours(state, peer.node));
             }
         }
         unwatched.into_iter().for_each(|peer| self.open(now, peer));
-        self.cases.retain(|peer, _| *peer != me && topology::is_living(view, *peer));
+        self.cases.retain(|peer, _| *peer != me && topology::is_living(&state.view, *peer));
         for (peer, case) in self.cases.iter_mut().filter(|(_, case)| now >= case.next_ping) {
             case.next_ping = now + PING_INTERVAL;
             outbox.send(peer.address, Body::Ping);

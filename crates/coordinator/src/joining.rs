@@ -20,6 +20,8 @@ pub(crate) struct Joining {
     knocked_this_round: Vec<SocketAddr>,
     next_round: Time,
     retry: Duration,
+    /// The end of the round in which a contact first said that this life has been admitted.
+    admitted_before: Option<Time>,
 }
 
 impl Joining {
@@ -35,6 +37,7 @@ impl Joining {
             knocked_this_round: Vec::new(),
             next_round: Time::default(),
             retry: FIRST_RETRY,
+            admitted_before: None,
         }
     }
 
@@ -45,6 +48,17 @@ impl Joining {
 
     pub fn all_contacts_agree(&self) -> bool {
         self.doubters.is_empty()
+    }
+
+    /// Whether a node that has no state should get it from a contact. A newcomer waits for its parent in the tree,
+    /// or thousands would ask the same few nodes. One that had an earlier life may be needed to recover a council.
+    pub fn should_pull(&mut self, known_as: Option<Incarnation>) -> bool {
+        match known_as {
+            Some(life) if life == self.info.peer.incarnation => {
+                *self.admitted_before.get_or_insert(self.next_round) < self.next_round
+            }
+            earlier => earlier.is_some(),
+        }
     }
 
     /// A join answers the leader's own referral, so it shows that the two can reach each other.

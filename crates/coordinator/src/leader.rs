@@ -1,7 +1,8 @@
 //! The leader's desk: what has been asked of it since its last proposal. None of it needs to outlive the leader,
 //! since every request is repeated.
 
-use std::{collections::BTreeMap, mem, net::SocketAddr};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{mem, net::SocketAddr};
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
 use upwell_protocol::{Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
@@ -19,7 +20,7 @@ pub(crate) struct Leader {
     inquest: Inquest,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
-    changes: Vec<ShardChange>,
+    changes: BTreeSet<ShardChange>,
     offers: Offers,
     evictions: Evictions,
     /// Nodes that should have a seat, once they have shown that they are there.
@@ -38,7 +39,7 @@ impl Leader {
             inquest,
             joins: BTreeMap::new(),
             withdrawals: Vec::new(),
-            changes: Vec::new(),
+            changes: BTreeSet::new(),
             offers: Offers::default(),
             evictions: Evictions::default(),
             candidates: Vec::new(),
@@ -74,12 +75,7 @@ impl Leader {
             Request::Change(ShardChange::Offer { shard, version, from, reach, intact }) => {
                 self.has_news |= self.offers.record(view, shard, Offer { from, reach, intact, version });
             }
-            Request::Change(change) => {
-                if plan::is_current(view, &change) && !self.changes.contains(&change) {
-                    self.changes.push(change);
-                    self.has_news = true;
-                }
-            }
+            Request::Change(change) => self.has_news |= plan::is_current(view, &change) && self.changes.insert(change),
         }
     }
 
@@ -92,8 +88,9 @@ impl Leader {
         self.inquest.handle_refused(now, address);
     }
 
-    pub fn poll(&mut self, now: Time, view: &View, outbox: &mut Outbox) {
-        self.inquest.poll(now, self.me, view, outbox);
+    pub fn poll(&mut self, now: Time, state: &State, outbox: &mut Outbox) {
+        let view = &state.view;
+        self.inquest.poll(now, self.me, state, outbox);
         self.has_news |= self.evictions.poll(now);
         let Some(founder) = view.members.get(&view.registry.home()).filter(|founder| !founder.alive) else {
             self.next_founder_call = None;
@@ -137,7 +134,7 @@ impl Leader {
         if renew || seats != state.council.seats {
             draft.seat(Council { id: next_council, seats });
         }
-        draft.settle(now, &mem::take(&mut self.changes), &mut self.offers, &mut self.evictions);
+        draft.settle(now, &Vec::from_iter(mem::take(&mut self.changes)), &mut self.offers, &mut self.evictions);
         Some(draft.finish()).filter(|delta| delta.leader != state.leader || plan::changes_anything(delta))
     }
 

@@ -120,9 +120,9 @@ impl Ledger {
 
     fn spread_news(&mut self, outbox: &mut Outbox) {
         let Some(state) = self.state.as_ref().filter(|state| state.position() != self.spread) else { return };
-        let mut audience: Vec<Peer> = topology::children(&state.view, self.me).collect();
+        let mut audience: Vec<Peer> = topology::children(state, self.me).collect();
         if state.leader == self.me {
-            audience.extend(topology::roots(&state.view));
+            audience.extend(topology::roots(state));
             if state.council.id != self.spread.council {
                 audience.extend(&state.council.seats);
             }
@@ -155,6 +155,7 @@ impl Ledger {
 fn apply(state: &mut State, delta: &Delta) {
     let view = Arc::make_mut(&mut state.view);
     view.version += 1;
+    delta.members.iter().for_each(|member| topology::amend_roll(&mut state.roll, view, member));
     view.members.extend(delta.members.iter().map(|member| (member.info.peer.node, member.clone())));
     view.shards.extend(delta.shards.iter().cloned());
     if let Some(schedulers) = &delta.schedulers {

@@ -1,6 +1,7 @@
-//! Who talks to whom. Both shapes follow from the view, and give each node a fixed number of peers.
+//! Who talks to whom. Both shapes follow from the state, and give each node a fixed number of peers.
 
-use upwell_protocol::{Duty, NodeId, NodeInfo, Peer, Set, View};
+use upwell_protocol::coordination::State;
+use upwell_protocol::{Duty, Member, NodeId, NodeInfo, Peer, Set, View};
 
 use crate::random::scatter;
 
@@ -22,24 +23,39 @@ pub(crate) fn is_living(view: &View, peer: Peer) -> bool {
 }
 
 /// The living nodes on either side of `node` on a ring. Its order is a hash's, so that neighbours seldom die together.
-pub(crate) fn neighbours(view: &View, node: NodeId) -> Vec<Peer> {
+pub(crate) fn neighbours(state: &State, node: NodeId) -> Vec<Peer> {
     let origin = scatter(node.0);
-    let mut others = living(view)
-        .filter(|info| info.peer.node != node)
-        .map(|info| (scatter(info.peer.node.0).wrapping_sub(origin), info.peer));
+    let mut others =
+        state.roll.iter().filter(|other| **other != node).map(|other| (scatter(other.0).wrapping_sub(origin), *other));
     let Some(first) = others.next() else { return Vec::new() };
     let (next, previous) =
         others.fold((first, first), |(next, previous), other| (next.min(other), previous.max(other)));
-    if next == previous { vec![next.1] } else { vec![next.1, previous.1] }
+    peers(state, [next.1].into_iter().chain((next != previous).then_some(previous.1))).collect()
+}
+
+/// The last on the roll takes a dead node's place. All others keep theirs, and so their connections.
+pub(crate) fn amend_roll(roll: &mut Vec<NodeId>, before: &View, member: &Member) {
+    let node = member.info.peer.node;
+    match (before.living(node).is_some(), member.alive) {
+        (false, true) => roll.push(node),
+        (true, false) => {
+            _ = roll.swap_remove(roll.iter().position(|it| *it == node).expect("the living are on the roll"))
+        }
+        _ => {}
+    }
 }
 
 /// The top of the tree that news travels down.
-pub(crate) fn roots(view: &View) -> impl Iterator<Item = Peer> {
-    living(view).take(TREE_FANOUT).map(|info| info.peer)
+pub(crate) fn roots(state: &State) -> impl Iterator<Item = Peer> {
+    peers(state, state.roll.iter().copied().take(TREE_FANOUT))
 }
 
-pub(crate) fn children(view: &View, parent: Peer) -> impl Iterator<Item = Peer> {
-    let place = living(view).position(|info| info.peer == parent);
-    let levels = place.map(|place| living(view).skip((place + 1) * TREE_FANOUT).take(TREE_FANOUT));
-    levels.into_iter().flatten().map(|info| info.peer)
+pub(crate) fn children(state: &State, parent: Peer) -> impl Iterator<Item = Peer> {
+    let place = state.roll.iter().position(|node| *node == parent.node).filter(|_| is_living(&state.view, parent));
+    let below = place.and_then(|place| state.roll.get((place + 1) * TREE_FANOUT..)).unwrap_or_default();
+    peers(state, below.iter().copied().take(TREE_FANOUT))
+}
+
+fn peers(state: &State, nodes: impl Iterator<Item = NodeId>) -> impl Iterator<Item = Peer> {
+    nodes.filter_map(|node| Some(state.view.living(node)?.peer))
 }

@@ -22,8 +22,12 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
+    /// Called for each new state. That may have a new leader, who has heard no reports, so they are repeated at once.
     pub fn set_neighbours(&mut self, now: Time, peers: Vec<Peer>) {
         self.neighbours.retain(|neighbour| peers.contains(&neighbour.peer));
+        for neighbour in self.neighbours.iter_mut().filter(|neighbour| now - neighbour.last_beat >= SUSPECT_AFTER) {
+            neighbour.suspect_at = now;
+        }
         for peer in peers {
             if self.neighbours.iter().all(|neighbour| neighbour.peer != peer) {
                 self.neighbours.push(Neighbour { peer, last_beat: now, suspect_at: now + SUSPECT_AFTER });

@@ -1,7 +1,8 @@
 //! What the coordinator has agreed on, as every node sees it.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc};
 
+use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, Lsn, NodeId, Resources, Set, ShardId};
@@ -86,7 +87,7 @@ pub struct ShardConfig {
 }
 
 /// What a copy of a shard asks of the coordinator. Each is repeated until the view shows its outcome.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ShardChange {
     /// From the primary: `learner` has caught up, and every save now waits for it. Ignored unless `version` is current.
     Prove { shard: ShardId, version: u64, learner: Peer },
@@ -100,6 +101,18 @@ pub enum ShardChange {
     Abandon { shard: ShardId, version: u64 },
 }
 
+impl ShardChange {
+    /// The shard, and the version of its configuration under which the request was made.
+    pub fn subject(&self) -> (ShardId, u64) {
+        let (ShardChange::Prove { shard, version, .. }
+        | ShardChange::Evict { shard, version, .. }
+        | ShardChange::Offer { shard, version, .. }
+        | ShardChange::Abandon { shard, version }) = *self;
+        (shard, version)
+    }
+}
+
+/// Successive views share all that is the same in them, so making one and comparing two cost only what has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// Rises with every change.
@@ -107,9 +120,9 @@ pub struct View {
     pub charter: Charter,
     /// The founder's shard, which keeps actors' names.
     pub registry: ShardId,
-    pub members: BTreeMap<NodeId, Arc<Member>>,
+    pub members: OrdMap<NodeId, Arc<Member>>,
     /// One for each node that has ever joined.
-    pub shards: BTreeMap<ShardId, Arc<ShardConfig>>,
+    pub shards: OrdMap<ShardId, Arc<ShardConfig>>,
     pub voters: Vec<NodeId>,
     /// The living nodes that act as global schedulers.
     pub schedulers: Vec<NodeId>,
@@ -122,6 +135,15 @@ impl View {
 
     pub fn primary(&self, shard: ShardId) -> Option<Peer> {
         self.shards.get(&shard)?.primary
+    }
+
+    /// The shards that are new since an earlier view, or differ from it. With no earlier view, that is all of them.
+    pub fn shards_changed_since(&self, earlier: Option<&View>) -> Vec<ShardId> {
+        let Some(earlier) = earlier else { return self.shards.keys().copied().collect() };
+        let changed = earlier.shards.diff(&self.shards).map(|change| match change {
+            DiffItem::Add(shard, _) | DiffItem::Update { new: (shard, _), .. } | DiffItem::Remove(shard, _) => *shard,
+        });
+        changed.collect()
     }
 
     /// A node takes work only while it is the primary of its own shard, and means to stay.

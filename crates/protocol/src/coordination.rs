@@ -44,6 +44,8 @@ pub struct State {
     pub leader: Peer,
     /// Every node that has ever had a seat. These keep the state on disk.
     pub veterans: BTreeSet<NodeId>,
+    /// The living nodes, in the order of their places in the tree that news travels down.
+    pub roll: Vec<NodeId>,
 }
 
 /// Names one [`State`]. The default comes before them all.

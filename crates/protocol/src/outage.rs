@@ -42,10 +42,6 @@ impl Outage {
         Some(Outage { shard, cause })
     }
 
-    pub fn all(view: &View) -> impl Iterator<Item = Self> {
-        view.shards.keys().filter_map(|shard| Outage::of(view, *shard))
-    }
-
     /// For a shard that has been seen not to save, whatever the view says.
     pub fn observed(view: &View, shard: ShardId) -> Self {
         Outage::of(view, shard).unwrap_or_else(|| {

@@ -198,7 +198,8 @@ pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
         charter: Charter { durability: Durability::Disk, copies: 3, retention_s: 60 },
         registry: CALLER.shard,
         members: members.iter().map(|node| member(node.peer)).collect(),
-        shards: [(CALLER.shard, Arc::new(ShardConfig { primary: Some(primary.peer), ..Default::default() }))].into(),
+        shards: vec![(CALLER.shard, Arc::new(ShardConfig { primary: Some(primary.peer), ..Default::default() }))]
+            .into(),
         voters: Vec::new(),
         schedulers: Vec::new(),
     }

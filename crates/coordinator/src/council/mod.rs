@@ -18,12 +18,13 @@ use upwell_protocol::{Duration, Peer, Time, codec};
 
 use crate::{ledger::Ledger, outbox::Outbox, random::Random};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Half as often as beats on the ring, so that leading four voters costs an idle node no more than its two neighbours do.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Heartbeats also repair lost appends, so they quicken while something is uncommitted.
 const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-const LEADER_SILENCE: Duration = Duration::from_millis(1000);
+const LEADER_SILENCE: Duration = Duration::from_millis(1200);
 /// A leader that has not heard from a majority for this long steps down.
-const MAJORITY_SILENCE: Duration = Duration::from_millis(1500);
+const MAJORITY_SILENCE: Duration = Duration::from_millis(1700);
 /// How long a new council waits for the leader of the last one to take office again.
 const HANDOVER: Duration = Duration::from_millis(300);
 /// Seats stand for election this far apart, so that votes are seldom split.

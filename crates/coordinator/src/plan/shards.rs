@@ -9,16 +9,8 @@ use crate::topology::{self, is_living};
 
 /// Whether a request was made under the configuration that the shard still has.
 pub(crate) fn is_current(view: &View, change: &ShardChange) -> bool {
-    let (shard, version) = subject(change);
+    let (shard, version) = change.subject();
     view.shards.get(&shard).is_some_and(|config| config.version == version)
-}
-
-fn subject(change: &ShardChange) -> (ShardId, u64) {
-    let (ShardChange::Prove { shard, version, .. }
-    | ShardChange::Evict { shard, version, .. }
-    | ShardChange::Offer { shard, version, .. }
-    | ShardChange::Abandon { shard, version }) = *change;
-    (shard, version)
 }
 
 /// Gives each node that has joined for the first time a shard, which [`revise`] then starts at its home.
@@ -45,7 +37,7 @@ pub(super) fn revise(
     evictions.forget_the_dead(view);
     let mut requests = Map::<ShardId, Vec<&ShardChange>>::default();
     for change in changes.iter().filter(|change| is_current(view, change)) {
-        requests.entry(subject(change).0).or_default().push(change);
+        requests.entry(change.subject().0).or_default().push(change);
     }
     let mut primaries = Map::default();
     for primary in view.shards.values().filter_map(|config| config.primary) {

@@ -35,6 +35,8 @@ fn check_succession(earlier: &View, later: &View) {
     for (node, before) in earlier.members.iter().filter(|(_, member)| !member.alive) {
         assert!(later.living(*node) != Some(&before.info), "a dead incarnation came back");
     }
+    let changed = later.shards.iter().filter(|(shard, config)| earlier.shards.get(*shard) != Some(config));
+    assert!(changed.map(|(shard, _)| *shard).eq(later.shards_changed_since(Some(earlier))));
     for (shard, before) in &earlier.shards {
         let after = &later.shards[shard];
         assert!(after.version > before.version || after == before);

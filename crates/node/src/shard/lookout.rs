@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use upwell_protocol::session::{Notice, Reply};
-use upwell_protocol::{Cause, Duration, Lsn, Outage, SessionId, Time};
+use upwell_protocol::{Cause, Duration, Lsn, Outage, SessionId, Time, View};
 use upwell_store::tables::Record;
 
 use super::callers::Callers;
@@ -16,7 +16,7 @@ const LOOK_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Lookout {
-    view_version: u64,
+    view: Option<View>,
     /// Of other shards, as the view shows them.
     outages: Vec<Outage>,
     look_at: Option<Time>,
@@ -34,8 +34,12 @@ struct Look {
 
 impl Lookout {
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, callers: &Callers, reads: &Reads) {
-        if std::mem::replace(&mut self.view_version, cx.view.version) != cx.view.version {
-            self.outages = Outage::all(cx.view).filter(|outage| outage.shard != ledger.shard).collect();
+        if self.view.as_ref().is_none_or(|view| view.version != cx.view.version) {
+            let mut shards =
+                BTreeSet::from_iter(cx.view.shards_changed_since(self.view.replace(cx.view.clone()).as_ref()));
+            shards.extend(self.outages.iter().map(|outage| outage.shard));
+            shards.remove(&ledger.shard);
+            self.outages = shards.into_iter().filter_map(|shard| Outage::of(cx.view, shard)).collect();
             for Outage { shard, .. } in self.outages.extract_if(.., |outage| outage.cause == Cause::Lost) {
                 if !ledger.tables().post().is_closed(shard) {
                     ledger.commit(cx, Record::Lost(shard));

@@ -40,8 +40,7 @@ const NEVER_SAVED: Lsn = Lsn(u64::MAX);
 pub struct Copies {
     me: Peer,
     limits: Limits,
-    /// Unknown until the first view.
-    durability: Option<Durability>,
+    view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
     /// Copies that were proven in this life, or in an earlier one from which nothing has been lost.
     proven: BTreeSet<ShardId>,
@@ -68,7 +67,7 @@ impl Copies {
         Self {
             me,
             limits,
-            durability: None,
+            view: None,
             copies,
             proven: BTreeSet::new(),
             wal,
@@ -103,10 +102,11 @@ impl Copies {
     /// First called once this incarnation has joined. Views may skip versions.
     pub fn handle_view(&mut self, now: Time, view: &Arc<View>) {
         let (me, charter) = (self.me, view.charter);
-        self.durability = Some(charter.durability);
         let full_strength = full_strength(view);
         let mut offers = Vec::new();
-        for (&shard, config) in &view.shards {
+        let mut concerned = BTreeSet::from_iter(view.shards_changed_since(self.view.replace(view.clone()).as_deref()));
+        concerned.extend(self.copies.keys().copied().chain(self.offers.iter().map(|offer| offer.subject().0)));
+        for (shard, config) in concerned.into_iter().filter_map(|shard| Some((shard, view.shards.get(&shard)?))) {
             self.proven.extend((config.primary == Some(me) || config.backups.contains(&me)).then_some(shard));
             // A view that lists an earlier life of this node has yet to learn that it needs this disk.
             let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
@@ -237,7 +237,7 @@ impl Copies {
         if self.due.take_if(|due| *due <= now).is_none() {
             return;
         }
-        let Some(durability) = self.durability else { return };
+        let Some(durability) = self.view.as_ref().map(|view| view.charter.durability) else { return };
         events.append(&mut self.outbox);
         let horizon = self.wal.horizon(self.copies.values().map(ShardCopy::bytes).sum());
         for copy in self.copies.values_mut() {
@@ -267,7 +267,8 @@ impl Copies {
 
 /// How many copies a shard has when it can gain no more. Until then, one that it has dropped may be wanted back.
 fn full_strength(view: &View) -> usize {
-    let living = view.members.values().filter(|member| member.alive);
-    let machines: Set<_> = living.map(|member| &member.info.machine).collect();
-    usize::from(view.charter.copies).min(machines.len().max(2))
+    let (copies, mut machines) = (usize::from(view.charter.copies), Set::default());
+    let mut living = view.members.values().filter(|member| member.alive);
+    let has_enough = living.any(|member| machines.insert(&member.info.machine) && machines.len() >= copies);
+    if has_enough { copies } else { copies.min(machines.len().max(2)) }
 }
