@@ -43,24 +43,31 @@ def isolate() -> None:
 
 
 class UpwellCluster:
-    def __init__(self, nodes: int, cpus: int, durability: str):
-        self._dir = tempfile.mkdtemp(prefix="upwell-training-", dir="/var/tmp")  # a real disk, so that fsync costs
-        started = self._command("up", f"--nodes={nodes}", f"--cpus={cpus}", f"--durability={durability}", "--json")
-        self.address: str = json.loads(started)["address"]
+    def __init__(self, nodes: int, cpus: int, durability: str, *flags: str):
+        self.dir = tempfile.mkdtemp(prefix="upwell-training-", dir="/var/tmp")  # a real disk, so that fsync costs
+        settings = [f"--nodes={nodes}", f"--cpus={cpus}", f"--durability={durability}", *flags]
+        self.address: str = json.loads(self._command("up", *settings, "--json"))["address"]
+
+    def status(self) -> list[dict]:
+        """What each living node says of itself."""
+        return [node for node in json.loads(self._command("status", "--json"))["nodes"] if node["alive"]]
 
     def nodes(self) -> list[Node]:
-        nodes = json.loads(self._command("status", "--json"))["nodes"]
-        return [Node(node["id"], node["pid"], "leader" in node["roles"]) for node in nodes if node["alive"]]
+        return [Node(node["id"], node["pid"], "leader" in node["roles"]) for node in self.status()]
+
+    def revive(self) -> None:
+        """Restarts the nodes that are down, and waits until they have caught up."""
+        self._command("up")
 
     def close(self, keep_logs: bool) -> None:
         self._command("down")
         if keep_logs:
-            print(f"The nodes' logs are in {self._dir}", file=sys.stderr)
+            print(f"The nodes' logs are in {self.dir}", file=sys.stderr)
         else:
-            shutil.rmtree(self._dir)
+            shutil.rmtree(self.dir)
 
     def _command(self, verb: str, *flags: str) -> str:
-        command = [sys.executable, "-m", "upwell", verb, "--dir", self._dir, *flags]
+        command = [sys.executable, "-m", "upwell", verb, "--dir", self.dir, *flags]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 

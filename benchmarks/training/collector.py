@@ -76,3 +76,15 @@ class Collector:
             nodes = {self._engine.near(node, task).remote(*args): node for node, args in arguments.items()}
         while nodes and (ready := api.wait(list(nodes), timeout=max(0, deadline_s - time.monotonic()))[0]):
             yield nodes.pop(ready[0]), api.get(ready[0])
+
+
+class NoCollector:
+    """For a run so long that its timings would fill a disk."""
+
+    folder = None
+
+    def fetch(self) -> None:
+        pass
+
+    def finish(self) -> np.ndarray:
+        return np.empty(0, trace.SAMPLE)

@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from . import model, work
-from .collector import Collector
+from .collector import Collector, NoCollector
 from .engines import Engine
-from .record import FinalStates, Record, Update
+from .record import FinalStates, Record, Spool, Update
 from .report import Progress
 
 MAX_REPLAY_SHARDS = 16
@@ -72,11 +72,13 @@ def _failure(what: str, error: Exception) -> str:
 
 
 class Driver:
-    def __init__(self, engine: Engine, declared: bool, seed: int, simulators: int, progress: Progress):
+    def __init__(self, engine: Engine, declared: bool, seed: int, simulators: int, progress: Progress, lasting=False):
+        """A `lasting` run takes no timings and keeps its record on disk, so that only the engine could grow."""
         self._engine, self._api, self._progress = engine, engine.api, progress
-        self._collector = Collector(engine)
+        self._collector = NoCollector() if lasting else Collector(engine)
         self._nodes = engine.living_nodes()
-        self._record = Record(seed, min(len(self._nodes), MAX_REPLAY_SHARDS), [[] for _ in range(simulators)])
+        shards, new_list = min(len(self._nodes), MAX_REPLAY_SHARDS), Spool if lasting else list
+        self._record = Record(seed, shards, [new_list() for _ in range(simulators)], new_list())
         setup = work.Setup(engine.name, declared, seed, self._collector.folder)
 
         def start(cls, node: str, cpus: float, *args):

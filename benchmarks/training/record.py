@@ -1,5 +1,8 @@
 """The schedule that a run happened to take, and the answers that it got."""
 
+import pickle
+import tempfile
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -33,6 +36,25 @@ class FinalStates(NamedTuple):
     simulators: list[int]
     shards: list[int]
     learner: int
+
+
+class Spool:
+    """Stands in for a list that would grow for hours, and keeps its items on disk. It is read once it is complete."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.TemporaryFile()  # noqa: SIM115 - it lives as long as this object
+        self._length = 0
+
+    def append(self, item: object) -> None:
+        pickle.dump(item, self._file)
+        self._length += 1
+
+    def __len__(self) -> int:
+        return self._length
+
+    def __iter__(self) -> Iterator:
+        self._file.seek(0)
+        return iter([pickle.load(self._file) for _ in range(self._length)])
 
 
 @dataclass

@@ -62,10 +62,13 @@ def _node_id(engine: str) -> str:
 
 
 class Writer:
-    def __init__(self, engine: str, folder: str):
-        Path(folder).mkdir(mode=0o700, exist_ok=True)
+    def __init__(self, engine: str, folder: str | None):
+        """Without a folder, samples are thrown away."""
+        if folder:
+            Path(folder).mkdir(mode=0o700, exist_ok=True)
+        path = Path(folder, "samples") if folder else os.devnull
         # Unbuffered, so that a killed worker's samples survive it. Small appends are atomic.
-        self._file = os.open(Path(folder, "samples"), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._node = zlib.crc32(_node_id(engine).encode())
 
     def returned(self, call: int, due_s: float, nominal_ms: float) -> float:

@@ -28,7 +28,7 @@ class Setup(NamedTuple):
     engine: str
     declared: bool
     seed: int
-    trace_folder: str
+    trace_folder: str | None
 
     @property
     def trace(self) -> trace.Writer:

@@ -1,0 +1,102 @@
+"""The main job, with a node killed and restarted again and again. Memory and disk should stay level."""
+
+import os
+import random
+import statistics
+import time
+
+import psutil
+
+from ..training import clusters
+from ..training.check import check
+from ..training.driver import Driver, Periodic
+from ..training.engines import Engine
+from ..training.report import Progress
+from . import gauges, testbed
+from .gauges import MB
+
+SIMULATORS_PER_CORE = 0.75
+SAMPLE_PERIOD_S = 1.0
+# The run is cut into periods, each with a kill in its middle. The end of the last is compared with the end of this one.
+BASE_PERIOD = 2
+# Logs grow and are cut every few seconds, so a level is the mean over this much of its period's end.
+LEVEL_SHARE = 0.3
+DOWN_SHARE = 0.05
+ALLOWED_GROWTH = 0.1
+
+
+class Watch:
+    """Kills nodes and takes samples. It keeps one level for each period, and no samples beyond that."""
+
+    def __init__(self, cluster: clusters.UpwellCluster, periods: int, period_s: float, seed: int, progress: Progress):
+        self._cluster, self._periods, self._period_s, self._progress = cluster, periods, period_s, progress
+        self._random = random.Random(seed)
+        # One node is never killed, since restarts would hide a leak.
+        self._elder = self._random.choice(cluster.nodes()).id
+        self._began_s = time.monotonic()
+        self.levels: list[dict[str, float]] = []
+
+    def pass_period(self) -> None:
+        if len(self.levels) == self._periods:
+            return
+        self._sleep_until(0.5)
+        victim = self._random.choice([node for node in self._cluster.nodes() if node.id != self._elder])
+        clusters.kill(victim)
+        self._sleep_until(0.5 + DOWN_SHARE)
+        self._cluster.revive()
+        self._sleep_until(1 - LEVEL_SHARE)
+        samples = [self._sample()]
+        while self._left_s(1) > 0:
+            time.sleep(SAMPLE_PERIOD_S)
+            samples.append(self._sample())
+        level = {name: round(statistics.fmean(sample[name] for sample in samples), 1) for name in samples[0]}
+        self.levels.append({"minute": round((len(self.levels) + 1) * self._period_s / 60, 2), **level})
+        self._progress.say(f"node {victim.id} was killed and restarted; {self.levels[-1]}")
+
+    def _left_s(self, share: float) -> float:
+        return self._began_s + (len(self.levels) + share) * self._period_s - time.monotonic()
+
+    def _sleep_until(self, share: float) -> None:
+        time.sleep(max(0, self._left_s(share)))
+
+    def _sample(self) -> dict[str, float]:
+        nodes = self._cluster.status()
+        footprints = {node["id"]: gauges.footprint(node["pid"]) for node in nodes}
+        total = gauges.Footprint(*map(sum, zip(*footprints.values(), strict=True)))
+        driver = gauges.private_bytes(os.getpid())
+        return {
+            "memory_mb": (total.node + total.workers + total.store + driver) / MB,
+            "disk_mb": (gauges.folder_bytes(self._cluster.dir) + total.spilled) / MB,
+            "nodes_mb": total.node / MB,
+            "elder_mb": footprints[self._elder].node / MB,
+            "workers_mb": total.workers / MB,
+            "stores_mb": total.store / MB,
+            "driver_mb": driver / MB,
+            "files": sum(psutil.Process(node["pid"]).num_fds() for node in nodes),
+            **{name: sum(node["counts"][name] for node in nodes) for name in ("workers", "jobs", "objects", "blobs")},
+        }
+
+
+def measure(minutes: float = 60, kill_every_s: float = 300, declared: bool = False, seed: int = 1) -> dict:
+    """Memory and disk over an hour of the main job, with a node killed and restarted every five minutes."""
+    periods, progress, failures = round(60 * minutes / kill_every_s), Progress(), []
+    if periods <= BASE_PERIOD:
+        raise ValueError(f"the run must have time for more than {BASE_PERIOD} kills")
+    simulators = max(1, round(SIMULATORS_PER_CORE * testbed.CORES))
+    with testbed.connected() as cluster:
+        driver = Driver(Engine("upwell", declared), declared, seed, simulators, progress, lasting=True)
+        watch = Watch(cluster, periods, kill_every_s, seed, progress)
+        watching = Periodic(watch.pass_period, 0.1, failures)
+        record = driver.run(periods * kill_every_s + 2 * SAMPLE_PERIOD_S, fault=None).record
+        watching.stop()
+    progress.say("replaying the schedule")
+    problems = failures + check(record).problems
+    if len(watch.levels) < periods:
+        return {"levels": watch.levels, "problems": problems, "right": False}
+    base, last = watch.levels[BASE_PERIOD - 1], watch.levels[-1]
+    growth = {name: round(last[f"{name}_mb"] / base[f"{name}_mb"] - 1, 3) for name in ("memory", "disk")}
+    return {
+        **{"cores": testbed.CORES, "simulators": simulators, "episodes": sum(map(len, record.episodes))},
+        **{"levels": watch.levels, "memory_growth": growth["memory"], "disk_growth": growth["disk"]},
+        **{"met": max(growth.values()) <= ALLOWED_GROWTH, "problems": problems, "right": not problems},
+    }
