@@ -8,6 +8,8 @@ use upwell_protocol::{
 };
 pub use upwell_store::copies::Limits;
 
+use crate::{Replay, Replayed};
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub info: NodeInfo,
@@ -39,6 +41,7 @@ pub enum Input {
         volume: Volume,
         ticket: u64,
     },
+    Replayed(Replayed),
 
     /// The blob's bytes are now on this node, from a client or from another node. They stay until they are removed.
     BlobStored(BlobId),
@@ -74,6 +77,8 @@ pub enum Output {
         message: Message,
     },
     Disk(Volume, DiskOp),
+    /// Run this on another thread, and answer with [`Input::Replayed`].
+    Replay(Replay),
 
     /// Best effort. The receiver gets [`Input::BlobStored`].
     SendBlob {

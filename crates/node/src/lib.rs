@@ -5,8 +5,10 @@ mod context;
 mod departure;
 mod io;
 mod node;
+mod replay;
 mod shard;
 mod spreading;
 
 pub use io::*;
 pub use node::Node;
+pub use replay::{Replay, Replayed};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Map, Message, Peer, PlacementMessage, SessionId,
-    ShardChange, ShardId, Status, Time, View, Volume, earliest,
+    BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Epoch, Lsn, Map, Message, Peer, PlacementMessage,
+    SessionId, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -15,8 +15,9 @@ use upwell_store::copies::{self, Copies};
 use crate::blobs::{BlobEvent, Blobs};
 use crate::context::{Context, Outbox};
 use crate::departure::{Departure, Step};
+use crate::replay::{Product, Purpose};
 use crate::shard::{Shard, Ticket};
-use crate::{Config, Input, Legacy, Output};
+use crate::{Config, Input, Legacy, Output, Replay, Replayed};
 
 pub struct Node {
     coordinator: Coordinator,
@@ -25,6 +26,8 @@ pub struct Node {
     global: Global,
     /// The shards of which this node is the primary.
     shards: BTreeMap<ShardId, Shard>,
+    /// Those that it has been promoted to, and whose logs are being replayed, with how far each is saved.
+    promotions: BTreeMap<ShardId, (Epoch, Option<Lsn>)>,
     sessions: Map<SessionId, ShardId>,
     /// The last view that the other parts were given.
     view: Option<Arc<View>>,
@@ -55,6 +58,7 @@ impl Node {
             blobs: Blobs::new(&disk.blobs),
             global: Global::default(),
             shards: BTreeMap::new(),
+            promotions: BTreeMap::new(),
             sessions: Map::default(),
             view: None,
             outbox: Outbox { me, outputs: Vec::new(), loopback: Default::default() },
@@ -79,6 +83,7 @@ impl Node {
             }
             Input::Synced { volume: Volume::Log, ticket } => self.copies.handle_synced(now, ticket),
             Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
+            Input::Replayed(replayed) => self.handle_replayed(now, replayed),
 
             Input::BlobStored(blob) => {
                 let durability = self.view.as_ref().map(|view| view.charter.durability).unwrap_or_default();
@@ -285,24 +290,29 @@ impl Node {
             copies::Event::Send { to, message } => self.outbox.send(to, Message::Replication(message)),
             copies::Event::Disk(op) => self.outbox.push(Output::Disk(Volume::Log, op)),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
-            copies::Event::Promoted { shard: id, epoch, snapshot, batches, end } => {
+            copies::Event::Promoted { shard, epoch, contents } => {
                 let view = view.expect("only a view promotes");
                 let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
-                // Serials start anywhere, so that an ID from another cluster is unlikely to mean something here.
-                let first = CallerId { shard: id, epoch, serial: (self.seed % (1 << 28)) as u32 };
-                let cx = &mut Context { now, view, copies, blobs, outbox };
-                self.shards.insert(id, Shard::recover(cx, first, snapshot, batches, end));
+                let cx = &Context { now, view, copies, blobs, outbox };
+                let replay = Replay::new(cx, shard, epoch, contents, Purpose::Promotion);
+                self.promotions.insert(shard, (epoch, None));
+                match self.copies.is_large(shard) {
+                    true => self.outbox.push(Output::Replay(replay)),
+                    false => self.handle_replayed(now, replay.run()),
+                }
             }
             copies::Event::Demoted { shard } if shard.home() == self.outbox.me.node && !self.is_leaving() => {
                 self.restart(now, "its shard has been given to another node".into())
             }
             copies::Event::Demoted { shard } => {
+                self.promotions.remove(&shard);
                 for session in self.shards.remove(&shard).iter().flat_map(Shard::sessions) {
                     self.outbox.push(Output::Close(session));
                 }
                 self.blobs.suspect_all(now);
             }
             copies::Event::Saved { shard, through } => {
+                self.promotions.entry(shard).and_modify(|(_, saved)| *saved = Some(through));
                 self.with_shard(now, shard, |shard, _| shard.handle_saved(through))
             }
             copies::Event::BlobCopied(blob) => {
@@ -318,6 +328,24 @@ impl Node {
             }
         }
         stirs
+    }
+
+    /// The node may have lost the shard since it asked, and even have been given it again.
+    fn handle_replayed(&mut self, now: Time, Replayed { shard: id, epoch, product }: Replayed) {
+        match product {
+            Product::Snapshot { at, tables } => {
+                self.with_shard(now, id, |shard, cx| shard.handle_snapshot(cx, epoch, at, tables))
+            }
+            Product::Inheritance(inheritance) => {
+                let mut promotion = self.promotions.extract_if(id..=id, |_, (awaited, _)| *awaited == epoch);
+                let (Some((_, (_, saved))), Some(view)) = (promotion.next(), &self.view) else { return };
+                let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
+                // Serials start anywhere, so that an ID from another cluster is unlikely to mean something here.
+                let first = CallerId { shard: id, epoch, serial: (self.seed % (1 << 28)) as u32 };
+                let cx = &mut Context { now, view, copies, blobs, outbox };
+                self.shards.insert(id, Shard::recover(cx, first, *inheritance, saved));
+            }
+        }
     }
 
     fn handle_blob(&mut self, now: Time, event: BlobEvent) {
@@ -365,6 +393,7 @@ impl Node {
             self.copies.retire(now);
         }
         self.shards.clear();
+        self.promotions.clear();
     }
 
     /// Where saved means only in memory, a life writes that down before it ends. Otherwise a partition that fenced

@@ -21,6 +21,13 @@ pub fn encode_into<T: Serialize>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our types have known lengths");
 }
 
+/// Gives up, and so takes a bounded time, if the encoding is longer than `max_bytes`.
+pub fn encode_within<T: Serialize>(value: &T, max_bytes: usize) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    postcard::serialize_with_flavor(value, Bounded { appender: Appender(&mut bytes), max_bytes }).ok()?;
+    Some(bytes)
+}
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl Flavor for Appender<'_> {
@@ -40,6 +47,30 @@ impl Flavor for Appender<'_> {
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+struct Bounded<'a> {
+    appender: Appender<'a>,
+    max_bytes: usize,
+}
+
+impl Flavor for Bounded<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        let fits = self.appender.0.len() + bytes.len() <= self.max_bytes;
+        if fits { self.appender.try_extend(bytes) } else { Err(postcard::Error::SerializeBufferFull) }
     }
 
     fn finalize(self) -> postcard::Result<()> {

@@ -17,6 +17,7 @@ use crate::host::Host;
 use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, Peers, Transfers};
+use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, signals};
 use crate::sessions::{Sessions, Template};
 use crate::{Error, tokens};
@@ -65,6 +66,7 @@ pub struct Life<C> {
     volumes: Option<[VolumeWriter; 2]>,
     poll: Poll,
     alarm: Alarm,
+    mailbox: Mailbox,
     mail: Receiver<Event>,
     inbox: Inbox,
     outputs: Vec<Output>,
@@ -116,11 +118,12 @@ impl<C: Core> Life<C> {
             core: new_core(config, image, clock::now()),
             sessions: Sessions::new(host.unix.try_clone()?, template, registry)?,
             peers: Peers::new(peer.address, door, registry, tokens::PEERS)?,
-            transfers: Transfers::new(host.tls.clone(), blobs.store.clone(), mailbox),
+            transfers: Transfers::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
             alarm: Alarm::new(registry, tokens::ALARM)?,
             blobs,
             volumes,
             poll,
+            mailbox,
             mail,
             inbox: Inbox::default(),
             outputs: Vec::new(),
@@ -265,6 +268,13 @@ impl<C: Core> Life<C> {
                 (None, _, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
                 (None, ..) => {}
             },
+            Output::Replay(replay) => {
+                let mailbox = self.mailbox.clone();
+                let work = move || mailbox.tell(News::Input(Input::Replayed(replay.run())));
+                if let Err(error) = threads::spawn("replay", Priority::Normal, work) {
+                    self.mailbox.post(Event::Failed(error.into()));
+                }
+            }
             Output::SendBlob { to, blob } => {
                 if let Some(content) = self.blobs.expect(blob, inbox) {
                     self.transfers.send(to, blob, content);

@@ -85,6 +85,7 @@ impl Setup {
                 window_bytes: 16 * unit_bytes,
                 snapshot_after_bytes: 4 * unit_bytes,
                 segment_bytes: 8 * unit_bytes,
+                open_jobs: unit_bytes / 128,
             };
         }
         setup

@@ -4,18 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, Duration, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, codec, earliest,
+    BlobId, Duration, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, earliest,
 };
 use upwell_store::tables::{Effect, Marks, Record, Tables};
 
 use super::reads::ReadId;
+use super::snapshots::Snapshots;
 use crate::context::Context;
 
 /// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
 const LAZY_FLUSH: Duration = Duration::from_millis(16);
-/// How often tables that are changing are looked at, to see whether they have shrunk well below their last snapshot.
-/// Left to the log's own growth, a shard that has gone quiet would keep that snapshot for ever.
-const TIDY_GAP: Duration = Duration::from_secs(5);
 
 pub(super) struct Ledger {
     pub shard: ShardId,
@@ -29,9 +27,7 @@ pub(super) struct Ledger {
     /// Somebody is waiting for the log to be saved this far.
     awaited: Lsn,
     flush_at: Option<Time>,
-    tidy_at: Option<Time>,
-    /// How many entries the last snapshot has.
-    snapshot_entries: usize,
+    pub snapshots: Snapshots,
     gate: BTreeMap<(Lsn, u64), Deferred>,
     gated: u64,
     /// By the value or the blob that each lacks.
@@ -97,7 +93,7 @@ pub(super) enum Lack {
 }
 
 impl Ledger {
-    pub fn new(shard: ShardId, tables: Tables, end: Lsn, snapshot_entries: usize, now: Time) -> Self {
+    pub fn new(shard: ShardId, tables: Tables, end: Lsn, snapshots: Snapshots) -> Self {
         Ledger {
             shard,
             tables,
@@ -107,8 +103,7 @@ impl Ledger {
             saved: None,
             awaited: end,
             flush_at: None,
-            tidy_at: Some(now + TIDY_GAP),
-            snapshot_entries,
+            snapshots,
             gate: BTreeMap::new(),
             gated: 0,
             parked: Map::default(),
@@ -138,7 +133,7 @@ impl Ledger {
     pub fn commit(&mut self, cx: &mut Context, record: Record) {
         self.appended = cx.copies.append(self.shard, &record);
         self.flush_at.get_or_insert(cx.now + LAZY_FLUSH);
-        self.tidy_at.get_or_insert(cx.now + TIDY_GAP);
+        self.snapshots.handle_change(cx.now);
         self.tables.apply(record, self.appended, &mut self.effects);
         self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
     }
@@ -240,22 +235,12 @@ impl Ledger {
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
             cx.copies.flush(cx.now, self.shard);
-            if cx.copies.wants_snapshot(self.shard) {
-                self.snapshot(cx);
-            }
+            self.snapshots.handle_flushed(cx, self.shard, &self.tables);
         }
-        let is_due = self.tidy_at.take_if(|at| *at <= cx.now).is_some();
-        if is_due && 2 * self.tables.entry_count() <= self.snapshot_entries && cx.copies.is_large(self.shard) {
-            self.snapshot(cx);
-        }
-    }
-
-    fn snapshot(&mut self, cx: &mut Context) {
-        self.snapshot_entries = self.tables.entry_count();
-        cx.copies.snapshot(cx.now, self.shard, codec::encode(&self.tables).into());
+        self.snapshots.poll(cx, self.shard, &self.tables);
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.flush_at, self.tidy_at])
+        earliest([self.flush_at, self.snapshots.deadline()])
     }
 }

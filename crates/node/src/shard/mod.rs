@@ -8,6 +8,7 @@ mod bundle;
 mod callers;
 mod drain;
 mod executor;
+mod intake;
 mod keeper;
 mod ledger;
 mod lookout;
@@ -16,20 +17,23 @@ mod placer;
 mod reads;
 mod requests;
 mod reruns;
+mod snapshots;
 mod streak;
 mod surveys;
 
 use bytes::Bytes;
+use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Op, Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Durability, Duration, Duty, Lsn, Mail, NodeId, Resources, SessionId, ShardId, Time,
-    Value, codec, earliest,
+    BlobId, CallerId, Counts, Durability, Duration, Duty, Epoch, Lsn, Mail, NodeId, Resources, SessionId, ShardId,
+    Time, Value, earliest,
 };
 use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 
 use self::callers::Callers;
 use self::drain::Drain;
 use self::executor::Executor;
+use self::intake::Intake;
 use self::keeper::Keeper;
 use self::ledger::{Deferred, Ledger, Waiter};
 use self::lookout::Lookout;
@@ -37,9 +41,11 @@ use self::mailer::Mailer;
 use self::placer::Placer;
 use self::reads::Reads;
 use self::requests::Desk;
+use self::snapshots::Snapshots;
 use self::surveys::Surveys;
 use crate::Output;
 use crate::context::Context;
+use crate::replay::Inheritance;
 
 /// Holds are given back to other shards in batches, this often.
 const SETTLE_GAP: Duration = Duration::from_millis(50);
@@ -48,6 +54,7 @@ pub(crate) struct Shard {
     ledger: Ledger,
     callers: Callers,
     executor: Executor,
+    intake: Intake,
     keeper: Keeper,
     lookout: Lookout,
     mailer: Mailer,
@@ -112,21 +119,16 @@ fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
 
 impl Shard {
     /// Takes up where the last primary left off. `first` is the first ID for callers in this epoch.
-    pub fn recover(cx: &mut Context, first: CallerId, snapshot: Option<Bytes>, batches: Vec<Bytes>, end: Lsn) -> Self {
-        let id = first.shard;
-        let tables = snapshot.map_or_else(|| Ok(Tables::new(id, cx.view.registry)), |bytes| codec::decode(&bytes));
-        let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
-        let snapshot_entries = tables.entry_count();
-        batches.iter().for_each(|batch| tables.replay(batch).expect("a log that passed its checksums is well formed"));
-        cx.copies.adopt_blobs(cx.now, id, tables.objects().copied_blobs());
+    pub fn recover(cx: &mut Context, first: CallerId, inheritance: Inheritance, saved: Option<Lsn>) -> Self {
+        let (id, Inheritance { tables, end, snapshot_entries, ready, copied_blobs }) = (first.shard, inheritance);
+        cx.copies.adopt_blobs(cx.now, id, copied_blobs);
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
-        let ready = tables.ready_jobs();
 
-        let mut ledger = Ledger::new(id, tables, end, snapshot_entries, cx.now);
+        let mut ledger = Ledger::new(id, tables, end, Snapshots::new(first.epoch, snapshot_entries, cx.now));
+        saved.into_iter().for_each(|through| ledger.handle_saved(through));
         let resources = cx.view.living(id.home()).filter(|_| id.home() == cx.me()).map(|info| info.resources.clone());
         let mut callers = Callers::new(first);
         let mailer = Mailer::recover(&mut ledger);
-        ready.into_iter().for_each(|job| ledger.after(end, Deferred::Effect(Effect::Ready(job))));
         ledger.commit(cx, Record::Resume);
         for (caller, driver) in leases {
             if driver {
@@ -139,6 +141,7 @@ impl Shard {
             ledger,
             callers,
             executor: Executor::new(resources.unwrap_or_default()),
+            intake: Intake::new(ready, cx.copies.limits().open_jobs),
             keeper: Keeper::new(first),
             lookout: Lookout::default(),
             mailer,
@@ -183,7 +186,11 @@ impl Shard {
         let Shard { ledger, executor, keeper, .. } = self;
         match effect {
             Effect::Sealed(object) => ledger.wake(object),
-            Effect::Ready(job) => self.placer.place(cx, ledger, executor, job),
+            Effect::Ready(job) => {
+                if self.intake.admit(cx.now, job) {
+                    self.placer.place(cx, ledger, executor, job);
+                }
+            }
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => executor.worker_of(actor).into_iter().for_each(|worker| self.close(cx, worker)),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
@@ -197,6 +204,9 @@ impl Shard {
         self.follow_up(cx);
         self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads);
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
+        while let Some(job) = self.intake.poll(cx.now, &self.ledger) {
+            self.placer.place(cx, &mut self.ledger, &mut self.executor, job);
+        }
         self.follow_up(cx);
         loop {
             self.poll_drain(cx);
@@ -252,6 +262,7 @@ impl Shard {
             self.callers.deadline(),
             self.executor.deadline(),
             self.keeper.reruns.deadline(),
+            self.intake.deadline(&self.ledger),
             self.lookout.deadline(),
             self.mailer.deadline(),
             self.placer.deadline(&self.executor),
@@ -364,6 +375,10 @@ impl Shard {
 
     pub fn handle_saved(&mut self, through: Lsn) {
         self.ledger.handle_saved(through);
+    }
+
+    pub fn handle_snapshot(&mut self, cx: &mut Context, epoch: Epoch, at: Position, tables: Bytes) {
+        self.ledger.snapshots.handle_made(cx, self.ledger.shard, epoch, at, tables);
     }
 
     pub fn handle_mail(&mut self, cx: &mut Context, mail: Mail) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use upwell_node::{Config, Input, Legacy, Node, Output};
+use upwell_node::{Config, Input, Legacy, Node, Output, Replay};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, CallerId, Command, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
 
@@ -19,6 +19,8 @@ use crate::trace::Detail;
 const MAX_IDLE_POLLS: u32 = 1_000;
 /// The runtime takes minutes to come round to a file, but no run is that long.
 const LONGEST_SCRUB_MS: usize = 10_000;
+/// Long enough for the shard to have changed hands meanwhile.
+const LONGEST_REPLAY_MS: usize = 400;
 
 pub enum HostEvent {
     Packet(Packet),
@@ -26,6 +28,7 @@ pub enum HostEvent {
     Thaw,
     Command(Command),
     Synced(Volume, u64),
+    Replay(Box<Replay>),
     BlobWritten(BlobId, u64),
     BlobCopied(BlobId, Bytes),
     RotFound(BlobId),
@@ -166,6 +169,7 @@ impl Process {
                     self.input(Input::BlobPersisted(blob), cx);
                 }
             }
+            HostEvent::Replay(replay) => self.input(Input::Replayed(replay.run()), cx),
             HostEvent::BlobCopied(blob, bytes) => self.store(blob, bytes, cx),
             HostEvent::Command(command) => self.input(Input::Command(command), cx),
             HostEvent::RotFound(blob) => self.handle_rot(blob, disk, cx),
@@ -308,6 +312,10 @@ impl Process {
         match output {
             Output::Send { to, message } => self.send(host_at(to), Cargo::Message(self.peer, message), cx),
             Output::Disk(volume, op) => self.write(volume, op, disk, cx),
+            Output::Replay(replay) => {
+                let done_at = cx.now() + cx.rng.span_ms(1..=LONGEST_REPLAY_MS);
+                cx.agenda.add(done_at, Event::Host(self.life, HostEvent::Replay(replay.into())));
+            }
             Output::SendBlob { blob, .. } if disk.rotten.contains(&blob) => {
                 cx.after_about(cx.costs.sync, Event::Host(self.life, HostEvent::RotFound(blob)));
             }

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use upwell_protocol::replication::{Body, Message, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, DiskOp, Epoch, Lsn, ShardChange, ShardId};
+
+use super::log::Contents;
 
 #[derive(Debug)]
 pub enum Event {
@@ -14,14 +15,11 @@ pub enum Event {
     },
     Disk(DiskOp),
     Propose(ShardChange),
-    /// This node is now primary. `batches` are concatenated encoded records that follow the snapshot, and `end` comes
-    /// after them. None of it counts as saved until [`Event::Saved`] says so, as it will even of an empty log.
+    /// This node is now primary. Nothing counts as saved until [`Event::Saved`] says so, as it will even of an empty log.
     Promoted {
         shard: ShardId,
         epoch: Epoch,
-        snapshot: Option<Bytes>,
-        batches: Vec<Bytes>,
-        end: Lsn,
+        contents: Contents,
     },
     Demoted {
         shard: ShardId,

@@ -30,13 +30,21 @@ pub struct Limits {
     pub message_bytes: usize,
     /// Entries sent to a follower and not known to have arrived.
     pub window_bytes: usize,
-    /// A shorter log is not worth a snapshot.
+    /// A shorter log is not worth a snapshot. More than this is never encoded or replayed on the node's loop.
     pub snapshot_after_bytes: usize,
     pub segment_bytes: usize,
+    /// A shard keeps this many jobs ready for use, and places this many in one turn.
+    pub open_jobs: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { message_bytes: 128 << 10, window_bytes: 2 << 20, snapshot_after_bytes: 4 << 20, segment_bytes: 8 << 20 }
+        Self {
+            message_bytes: 128 << 10,
+            window_bytes: 2 << 20,
+            snapshot_after_bytes: 4 << 20,
+            segment_bytes: 8 << 20,
+            open_jobs: 16 << 10,
+        }
     }
 }

@@ -28,6 +28,15 @@ impl Snapshot {
     }
 }
 
+/// All that a log says. It shares the log's bytes.
+#[derive(Debug)]
+pub struct Contents {
+    pub snapshot: Option<Bytes>,
+    /// Concatenated encoded records, which follow the snapshot.
+    pub batches: Vec<Bytes>,
+    pub end: Position,
+}
+
 struct Slot {
     entry: Entry,
     /// The weight of all the entries before this one, from an arbitrary start.
@@ -52,6 +61,12 @@ impl Log {
 
     pub fn tip(&self) -> Position {
         self.slots.back().map_or(self.base.at, |slot| slot.entry.at)
+    }
+
+    pub fn contents(&self) -> Contents {
+        let batches = self.entries_after(0).map(|entry| entry.records.clone()).filter(|records| !records.is_empty());
+        let snapshot = (self.base.at != Position::ORIGIN).then(|| self.base.tables.clone());
+        Contents { snapshot, batches: batches.collect(), end: self.tip() }
     }
 
     /// `None` before the base and after the tip.

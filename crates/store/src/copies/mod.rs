@@ -27,11 +27,12 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
-    BlobId, Durability, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest, replication::Message,
+    BlobId, Durability, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
+    replication::{Message, Position},
 };
 
 use self::{copy::ShardCopy, disk::Wal, timer::Timer};
-pub use self::{event::Event, limits::Limits};
+pub use self::{event::Event, limits::Limits, log::Contents};
 
 /// What [`Copies::append`] returns to a caller that has yet to see its [`Event::Demoted`].
 const NEVER_SAVED: Lsn = Lsn(u64::MAX);
@@ -198,10 +199,20 @@ impl Copies {
         self.copies.get(&shard).is_some_and(|copy| copy.bytes() > self.limits.snapshot_after_bytes)
     }
 
-    /// Flushes. `tables` is the state after every record so far, and replaces them on all copies once they are saved.
-    pub fn snapshot(&mut self, now: Time, shard: ShardId, tables: Bytes) {
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    /// The log as far as it is flushed.
+    pub fn contents(&mut self, shard: ShardId) -> Option<Contents> {
+        self.copies.get_mut(&shard).and_then(ShardCopy::leading).map(|(_, log, _)| log.contents())
+    }
+
+    /// Flushes. `tables` is the state after the records up to `at`, or after all so far, and replaces them on all
+    /// copies once they are saved.
+    pub fn snapshot(&mut self, now: Time, shard: ShardId, at: Option<Position>, tables: Bytes) {
         if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
-            primary.snapshot(log, tables);
+            primary.snapshot(log, at, tables);
             self.due = Some(now);
         }
     }

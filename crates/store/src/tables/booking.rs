@@ -82,6 +82,10 @@ fn service(tables: &mut Tables, actor: ActorId) -> Option<&mut Service> {
     tables.jobs.get_mut(&actor.task)?.actor.as_mut().map(|actor| &mut actor.service)
 }
 
+fn set_partner(tables: &mut Tables, task: TaskId, partner: Partner) {
+    tables.jobs.get_mut(&task).expect("the task is here").partner = Some(partner);
+}
+
 /// Only a task that can run again on any node may keep others waiting. It will not wait for a core to do so.
 fn may_book(job: &Job) -> bool {
     job.actor.is_none() && job.spec().deterministic && Resources::cpus(1).covers(&job.demand().resources)
@@ -107,19 +111,19 @@ pub(super) fn call(d: &mut Delivery, caller: TaskId, actor: ActorId, spec: &Spec
     if is_fit && last.is_some_and(|step| step.spec.id == spec.id) {
         let Some(service @ Service::Anyone) = service(d.tables, actor) else { return };
         *service = Service::Streak { task: caller, since };
-        d.tables.jobs.entry(caller).and_modify(|job| job.partner = Some(Partner { actor, booked_calls: None }));
+        set_partner(d.tables, caller, Partner { actor, booked_calls: None });
     }
 }
 
 /// The log may have lost its end, so every streak that was under way becomes a booking.
 pub(super) fn book_streaks(tables: &mut Tables) {
-    let partners = tables.jobs.iter().filter_map(|(task, job)| Some((*task, job.partner?)));
+    let partners = tables.jobs.open().filter_map(|(task, job)| Some((*task, job.partner?)));
     let in_streak =
         |(task, partner): &(TaskId, Partner)| tables.streak(partner.actor).is_some_and(|(it, _)| it == *task);
     for (task, Partner { actor, .. }) in partners.filter(in_streak).collect::<Vec<_>>() {
         *service(tables, actor).expect("it is in a streak") =
             Service::Booked { task, calls: 0, until: MAX_UNSAVED_CALLS, waiting: Vec::new() };
-        tables.jobs.entry(task).and_modify(|job| job.partner = Some(Partner { actor, booked_calls: Some(0) }));
+        set_partner(tables, task, Partner { actor, booked_calls: Some(0) });
     }
 }
 
@@ -147,7 +151,7 @@ pub(super) fn unbook(d: &mut Delivery, actor: ActorId, by: TaskId, calls: u32) {
 
 /// A task that was lost for good would never end its booking, and nothing here says where a task is.
 pub(super) fn end_all(d: &mut Delivery) {
-    for (id, job) in &mut d.tables.jobs {
+    for (id, job) in d.tables.jobs.open_mut() {
         let waiting = job.actor.as_mut().map(|actor| actor.service.end()).unwrap_or_default();
         d.effects.extend(waiting.first().map(|_| Effect::Called(*id)));
         job.append(waiting, d.lsn);

@@ -71,7 +71,7 @@ impl Delivery<'_> {
             Letter::Job(job) => {
                 let (id, is_actor, hops) = (job.spec().id, job.actor.is_some(), job.hops);
                 tables.objects.hold_all(job.holds());
-                assert!(tables.jobs.insert(id, *job).is_none(), "a job is in one place at a time");
+                tables.jobs.insert(id, *job);
                 self.effects.push(Effect::Ready(id));
                 if is_actor {
                     tables.forwards.remove(&id.actor());

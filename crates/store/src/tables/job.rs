@@ -157,6 +157,11 @@ impl Job {
         self.actor.as_ref().is_some_and(|actor| actor.death.is_some())
     }
 
+    /// Whether this is a task that has done nothing yet.
+    pub(super) fn is_untouched_task(&self) -> bool {
+        self.actor.is_none() && self.partner.is_none() && !self.steps[0].has_run()
+    }
+
     pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
         let early = self.actor.iter().flat_map(|actor| actor.early.values()).map(|call| &call.spec);
         let waiting = self.actor.iter().flat_map(|actor| actor.service.waiting());

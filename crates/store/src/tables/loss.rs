@@ -61,7 +61,7 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
     for envelope in unacknowledged {
         bounce(d, codec::decode::<Envelope>(&envelope).expect("this shard wrote the letter").letter);
     }
-    sorted(d.tables.jobs.keys().copied()).into_iter().for_each(|job| bury_if_cut_off(d, job));
+    sorted(d.tables.jobs.open().map(|(id, _)| *id)).into_iter().for_each(|job| bury_if_cut_off(d, job));
 
     let Tables { expectations: Expectations { abroad, kills, .. }, registry, .. } = &*d.tables;
     let stranded = abroad.iter().filter(|(_, leg)| leg.from == lost || leg.to == lost).map(|(task, _)| *task);

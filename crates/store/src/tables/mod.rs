@@ -7,6 +7,7 @@
 mod booking;
 mod delivery;
 mod job;
+mod jobs;
 mod lanes;
 mod leases;
 mod loss;
@@ -34,7 +35,7 @@ pub struct Tables {
     shard: ShardId,
     registry: ShardId,
     objects: Objects,
-    jobs: Map<TaskId, Job>,
+    jobs: jobs::Jobs,
     /// For each submission that cannot go yet, how many values it lacks.
     lacking: Map<TaskId, u32>,
     /// How many of the submissions made here are still to be answered, wherever they are.
@@ -70,7 +71,7 @@ impl Tables {
             shard,
             registry,
             objects: Objects::new(shard),
-            jobs: Map::default(),
+            jobs: jobs::Jobs::default(),
             lacking: Map::default(),
             unfinished: 0,
             lanes: lanes::Lanes::default(),
@@ -80,6 +81,11 @@ impl Tables {
             post: Post::default(),
             expectations: loss::Expectations::default(),
         }
+    }
+
+    /// Tasks that arrive when this many jobs are here take less memory, and a little more time.
+    pub fn shelve_beyond(&mut self, max_open_jobs: usize) {
+        self.jobs.shelve_beyond(max_open_jobs);
     }
 
     /// Applies encoded records that an earlier primary wrote.
@@ -96,6 +102,7 @@ impl Tables {
 
     pub fn apply(&mut self, record: Record, lsn: Lsn, effects: &mut Vec<Effect>) {
         transitions::apply(delivery::Delivery { tables: self, lsn, effects }, record);
+        self.jobs.tidy();
     }
 
     pub fn objects(&self) -> &Objects {
@@ -133,12 +140,13 @@ impl Tables {
         self.jobs.len() + self.objects.count() + letters
     }
 
-    /// Every job for which [`Effect::Ready`] has been given, oldest first within each caller.
+    /// Every job for which [`Effect::Ready`] has been given: actors first, then each caller's oldest.
     pub fn ready_jobs(&self) -> Vec<TaskId> {
-        let is_ready = |id: &TaskId| self.job(*id).is_some() && !self.lacking.contains_key(id);
-        let mut ready: Vec<_> = self.jobs.keys().copied().filter(is_ready).collect();
+        let open = self.jobs.open().filter(|(_, job)| !job.is_dead()).map(|(id, job)| (job.actor.is_none(), *id));
+        let all = open.chain(self.jobs.shelved().map(|id| (true, id)));
+        let mut ready: Vec<_> = all.filter(|(_, id)| !self.lacking.contains_key(id)).collect();
         ready.sort_unstable();
-        ready
+        ready.into_iter().map(|(_, id)| id).collect()
     }
 
     /// The one task from which this actor's latest calls have all come, and the record of the first.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque, hash_map};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use thin_vec::ThinVec;
 use upwell_protocol::{ActorId, Blob, BlobId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::job::Turn;
@@ -39,19 +40,27 @@ struct Entry {
     state: State,
 }
 
+/// What is large is boxed, since a long queue has an entry for each of its results, and the table is half empty.
 #[derive(Debug, Serialize, Deserialize)]
 enum State {
     /// `asked` once the value is sure to come here without further ado.
     Pending {
         asked: bool,
-        waiters: Vec<Waiter>,
+        waiters: ThinVec<Waiter>,
     },
-    Sealed(Value, #[serde(skip)] Marks),
+    Sealed(Box<Sealed>),
     Actor {
         host: ShardId,
-        next: Option<Turn>,
+        next: Option<Box<Turn>>,
     },
-    Blob(Custody),
+    Blob(Box<Custody>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Sealed {
+    value: Value,
+    #[serde(skip)]
+    marks: Marks,
 }
 
 /// How far the log must be saved before a value may be shown.
@@ -89,7 +98,7 @@ pub(super) enum Chore {
     Borrow(ObjectId),
     Want(ObjectId, ShardId),
     Release(Vec<ObjectId>, ShardId),
-    Sealed(ObjectId, Vec<Waiter>),
+    Sealed(ObjectId, ThinVec<Waiter>),
     EndActor(ActorId, ShardId),
     FreeBlob(BlobId),
 }
@@ -104,8 +113,8 @@ impl State {
     fn unknown(id: ObjectId, asked: bool) -> Self {
         match id {
             _ if id.is_actor() => State::Actor { host: id.owner(), next: None },
-            _ if id.is_blob() => State::Blob(Custody::Foreign),
-            _ => State::Pending { asked, waiters: Vec::new() },
+            _ if id.is_blob() => State::Blob(Custody::Foreign.into()),
+            _ => State::Pending { asked, waiters: ThinVec::new() },
         }
     }
 }
@@ -139,7 +148,7 @@ impl Objects {
     }
 
     pub fn value(&self, id: ObjectId) -> Option<(&Value, Marks)> {
-        if let State::Sealed(value, marks) = self.state(id)? { Some((value, *marks)) } else { None }
+        if let State::Sealed(sealed) = self.state(id)? { Some((&sealed.value, sealed.marks)) } else { None }
     }
 
     pub fn is_pending(&self, id: ObjectId) -> bool {
@@ -161,14 +170,17 @@ impl Objects {
     }
 
     pub fn copied_blobs(&self) -> Vec<BlobId> {
-        let copied = self.entries.iter().filter(|(_, entry)| matches!(entry.state, State::Blob(Custody::Copied)));
-        copied.map(|(id, _)| *id).collect()
+        self.blobs().filter(|id| matches!(self.custody(*id), Some(Custody::Copied))).collect()
+    }
+
+    fn blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.entries.keys().copied().filter(|id| id.is_blob())
     }
 
     /// The blobs that are kept once, in the order of their IDs.
     pub fn lineage_blobs(&self) -> Vec<BlobId> {
         let is_kept_once = |id: &BlobId| matches!(self.custody(*id), Some(Custody::Lineage { .. }));
-        let mut blobs: Vec<_> = self.entries.keys().copied().filter(is_kept_once).collect();
+        let mut blobs: Vec<_> = self.blobs().filter(is_kept_once).collect();
         blobs.sort_unstable();
         blobs
     }
@@ -202,7 +214,9 @@ impl Objects {
             self.hold_all(recipe.holds());
         }
         let state = self.state_mut(blob).expect("the blob is held");
-        if let State::Blob(Custody::Lineage { recipe, .. }) = std::mem::replace(state, State::Blob(custody)) {
+        if let State::Blob(earlier) = std::mem::replace(state, State::Blob(custody.into()))
+            && let Custody::Lineage { recipe, .. } = *earlier
+        {
             self.release_all(recipe.holds());
         }
     }
@@ -273,10 +287,10 @@ impl Objects {
         }
         match state {
             State::Pending { .. } => {}
-            State::Sealed(value, _) => inner.extend(value.holds()),
+            State::Sealed(sealed) => inner.extend(sealed.value.holds()),
             State::Actor { host, .. } => self.chores.extend(lender.is_none().then_some(Chore::EndActor(id, host))),
             State::Blob(custody) => {
-                if let Custody::Lineage { recipe, .. } = custody {
+                if let Custody::Lineage { recipe, .. } = *custody {
                     inner.extend(recipe.holds());
                 }
                 self.chores.push_back(Chore::FreeBlob(id));
@@ -296,7 +310,8 @@ impl Objects {
         }
         self.hold_all(value.holds());
         let state = self.state_mut(id).expect("it is pending");
-        if let State::Pending { waiters, .. } = std::mem::replace(state, State::Sealed(value, marks)) {
+        if let State::Pending { waiters, .. } = std::mem::replace(state, State::Sealed(Sealed { value, marks }.into()))
+        {
             self.chores.push_back(Chore::Sealed(id, waiters));
         }
     }
@@ -343,11 +358,12 @@ impl Objects {
         let Some(Entry { state: State::Actor { next, .. }, .. }) = self.entries.get_mut(&actor) else {
             panic!("a call holds its actor")
         };
-        let turn = next.unwrap_or_else(|| {
+        let next = next.get_or_insert_with(|| {
             self.last_series += 1;
-            Turn { series: self.last_series, number: 0 }
+            Turn { series: self.last_series, number: 0 }.into()
         });
-        *next = Some(Turn { number: turn.number + 1, ..turn });
+        let turn = **next;
+        next.number += 1;
         turn
     }
 }

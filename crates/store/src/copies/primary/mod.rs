@@ -134,10 +134,12 @@ impl Primary {
             && log.bytes_after(0) > self.usual_log_bytes(log)
     }
 
-    pub fn snapshot(&mut self, log: &mut Log, tables: Bytes) {
+    /// Without `at`, the tables are as of the last record.
+    pub fn snapshot(&mut self, log: &mut Log, at: Option<Position>, tables: Bytes) {
         self.flush(log);
-        if log.tip() != log.base().at && self.charter.durability != Durability::None {
-            self.snapshot = Some(Snapshot { at: log.tip(), tables });
+        let at = at.unwrap_or(log.tip());
+        if log.contains(at) && at != log.base().at && self.charter.durability != Durability::None {
+            self.snapshot = Some(Snapshot { at, tables });
         }
     }
 
@@ -205,15 +207,7 @@ impl Primary {
     }
 
     fn announcement(&self, log: &Log) -> Event {
-        let base = log.base();
-        let batches = log.entries_after(0).map(|entry| entry.records.clone()).filter(|records| !records.is_empty());
-        Event::Promoted {
-            shard: self.shard,
-            epoch: self.epoch(),
-            snapshot: (base.at != Position::ORIGIN).then(|| base.tables.clone()),
-            batches: batches.collect(),
-            end: self.opening.lsn,
-        }
+        Event::Promoted { shard: self.shard, epoch: self.epoch(), contents: log.contents() }
     }
 
     /// What only one machine has would not survive that machine.

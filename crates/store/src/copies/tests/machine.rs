@@ -92,7 +92,7 @@ impl Machine {
         led.apply(record);
         assert_eq!(copies.append(shard, record), led.tables.lsn);
         if copies.wants_snapshot(shard) {
-            copies.snapshot(now, shard, codec::encode(&led.tables).into());
+            copies.snapshot(now, shard, None, codec::encode(&led.tables).into());
         }
         led.tables.lsn
     }

@@ -7,10 +7,10 @@ use upwell_protocol::*;
 
 use super::machine::{Led, Machine, Record};
 use super::{Dice, coordinator::Coordinator, disk::Disk};
-use crate::copies::{Copies, Event, Limits};
+use crate::copies::{Contents, Copies, Event, Limits};
 
 pub const LIMITS: Limits =
-    Limits { message_bytes: 400, window_bytes: 3_000, snapshot_after_bytes: 4_000, segment_bytes: 6_000 };
+    Limits { message_bytes: 400, window_bytes: 3_000, snapshot_after_bytes: 4_000, segment_bytes: 6_000, open_jobs: 0 };
 
 #[derive(Clone)]
 enum Arrival {
@@ -257,7 +257,8 @@ impl World {
                     self.schedule(delay, at, Arrival::Synced(me.incarnation, ticket));
                 }
             }
-            Event::Promoted { shard, epoch, snapshot, batches, end } => {
+            Event::Promoted { shard, epoch, contents: Contents { snapshot, batches, end } } => {
+                let end = end.lsn;
                 let led = Led::new(epoch, snapshot, &batches);
                 assert_eq!(led.tables.lsn, end);
                 let promise = self.promises[&shard];

@@ -1,0 +1,96 @@
+//! Reading a large shard's tables back from its log. That can take seconds, and a node that is silent for so long is
+//! taken for dead, so it is done beside the node's loop.
+
+use std::fmt;
+
+use bytes::Bytes;
+use upwell_protocol::replication::Position;
+use upwell_protocol::{BlobId, Epoch, Lsn, ShardId, TaskId, codec};
+use upwell_store::copies::Contents;
+use upwell_store::tables::Tables;
+
+use crate::context::Context;
+
+/// Pure work, which shares nothing with the node that asked for it.
+pub struct Replay {
+    shard: ShardId,
+    epoch: Epoch,
+    registry: ShardId,
+    max_open_jobs: usize,
+    contents: Contents,
+    purpose: Purpose,
+}
+
+#[derive(Debug)]
+pub(crate) enum Purpose {
+    Promotion,
+    Snapshot,
+}
+
+pub struct Replayed {
+    pub(crate) shard: ShardId,
+    pub(crate) epoch: Epoch,
+    pub(crate) product: Product,
+}
+
+pub(crate) enum Product {
+    Inheritance(Box<Inheritance>),
+    Snapshot { at: Position, tables: Bytes },
+}
+
+/// What a new primary starts from.
+pub(crate) struct Inheritance {
+    pub tables: Tables,
+    pub end: Lsn,
+    /// How many entries the last snapshot has.
+    pub snapshot_entries: usize,
+    pub ready: Vec<TaskId>,
+    pub copied_blobs: Vec<BlobId>,
+}
+
+impl Replay {
+    pub(crate) fn new(cx: &Context, shard: ShardId, epoch: Epoch, contents: Contents, purpose: Purpose) -> Self {
+        let (registry, max_open_jobs) = (cx.view.registry, cx.copies.limits().open_jobs);
+        Replay { shard, epoch, registry, max_open_jobs, contents, purpose }
+    }
+
+    pub fn run(self) -> Replayed {
+        let Replay { shard, epoch, registry, max_open_jobs, contents, purpose } = self;
+        let Contents { snapshot, batches, end } = contents;
+        let tables = snapshot.map_or_else(|| Ok(Tables::new(shard, registry)), |bytes| codec::decode(&bytes));
+        let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
+        let snapshot_entries = tables.entry_count();
+        tables.shelve_beyond(max_open_jobs);
+        for batch in batches {
+            tables.replay(&batch).expect("a log that passed its checksums is well formed");
+        }
+        let product = match purpose {
+            Purpose::Promotion => {
+                let (ready, copied_blobs) = (tables.ready_jobs(), tables.objects().copied_blobs());
+                Product::Inheritance(Box::new(Inheritance {
+                    tables,
+                    end: end.lsn,
+                    snapshot_entries,
+                    ready,
+                    copied_blobs,
+                }))
+            }
+            Purpose::Snapshot => {
+                Product::Snapshot { at: end, tables: codec::encode(&tables).into_boxed_slice().into() }
+            }
+        };
+        Replayed { shard, epoch, product }
+    }
+}
+
+impl fmt::Debug for Replay {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?} of {:?} at {:?}", self.purpose, self.shard, self.contents.end)
+    }
+}
+
+impl fmt::Debug for Replayed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?} in {:?}", self.shard, self.epoch)
+    }
+}

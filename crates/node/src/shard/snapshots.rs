@@ -1,0 +1,79 @@
+//! Decides when a shard's log is replaced by a snapshot of its tables, and where that is made.
+
+use bytes::Bytes;
+use upwell_protocol::replication::Position;
+use upwell_protocol::{Duration, Epoch, ShardId, Time, codec};
+use upwell_store::tables::Tables;
+
+use crate::context::Context;
+use crate::replay::Purpose;
+use crate::{Output, Replay};
+
+/// How often tables that are changing are looked at, to see whether they have shrunk well below their last snapshot.
+/// Left to the log's own growth, a shard that has gone quiet would keep that snapshot for ever.
+const TIDY_GAP: Duration = Duration::from_secs(5);
+/// No entry is encoded in less.
+const LEAST_ENTRY_BYTES: usize = 16;
+
+pub(super) struct Snapshots {
+    epoch: Epoch,
+    /// How many entries the last snapshot has.
+    entries: usize,
+    tidy_at: Option<Time>,
+    /// One is being made from the log, on another thread.
+    is_replaying: bool,
+}
+
+impl Snapshots {
+    pub fn new(epoch: Epoch, entries: usize, now: Time) -> Self {
+        Snapshots { epoch, entries, tidy_at: Some(now + TIDY_GAP), is_replaying: false }
+    }
+
+    pub fn handle_change(&mut self, now: Time) {
+        self.tidy_at.get_or_insert(now + TIDY_GAP);
+    }
+
+    pub fn handle_flushed(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
+        if cx.copies.wants_snapshot(shard) {
+            self.take(cx, shard, tables);
+        }
+    }
+
+    pub fn handle_made(&mut self, cx: &mut Context, shard: ShardId, epoch: Epoch, at: Position, tables: Bytes) {
+        if epoch == self.epoch {
+            self.is_replaying = false;
+            self.handle_change(cx.now);
+            cx.copies.snapshot(cx.now, shard, Some(at), tables);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
+        let is_due = self.tidy_at.take_if(|at| *at <= cx.now).is_some();
+        if is_due && 2 * tables.entry_count() <= self.entries && cx.copies.is_large(shard) {
+            self.take(cx, shard, tables);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.tidy_at
+    }
+
+    /// Encoding the tables as they stand is several times cheaper than replaying the log, but holds up the node.
+    fn take(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
+        if self.is_replaying {
+            return;
+        }
+        self.entries = tables.entry_count();
+        let max_bytes = cx.copies.limits().snapshot_after_bytes;
+        let may_fit = self.entries * LEAST_ENTRY_BYTES <= max_bytes;
+        if let Some(bytes) = may_fit.then(|| codec::encode_within(tables, max_bytes)).flatten() {
+            return cx.copies.snapshot(cx.now, shard, None, bytes.into());
+        }
+        cx.copies.flush(cx.now, shard);
+        if let Some(contents) = cx.copies.contents(shard) {
+            self.is_replaying = true;
+            let replay = Replay::new(cx, shard, self.epoch, contents, Purpose::Snapshot);
+            cx.outbox.push(Output::Replay(replay));
+        }
+    }
+}
