@@ -310,5 +310,6 @@ impl<C: Core> Life<C> {
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.blobs.scrub(now);
+        self.blobs.trim(now);
     }
 }

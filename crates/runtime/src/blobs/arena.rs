@@ -1,13 +1,16 @@
 //! The shared memory. It has no name, so it is gone as soon as the node and its clients are.
 
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex};
-use std::{io, slice};
+use std::{io, slice, thread, time::Duration};
 
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use offset_allocator::{Allocation, Allocator, ext::min_allocator_size};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create};
 use upwell_protocol::INLINE_LIMIT_BYTES;
+
+use super::pages::{Pages, STRETCH_BYTES};
 
 /// The alignment of every blob, which is all that NumPy's vector instructions want.
 const UNIT_BYTES: u64 = 64;
@@ -16,12 +19,14 @@ const UNITS_LIMIT: u64 = 3 << 30;
 /// The allocator's bookkeeping is set up in advance. With more blobs than this, the arena counts as full.
 const BLOBS_LIMIT: u64 = 128 << 10;
 const BLOBS_FLOOR: u64 = 1 << 10;
+const TRIM_PAUSE: Duration = Duration::from_micros(200);
 
 pub struct Arena {
     memory: OwnedFd,
     map: MmapRaw,
     /// It takes the smallest hole that fits, so pages that have been touched are used again before fresh ones.
     allocator: Mutex<Allocator>,
+    pages: Mutex<Pages>,
 }
 
 impl Arena {
@@ -33,7 +38,7 @@ impl Arena {
         let map = MmapOptions::new().map_raw(&memory)?;
         let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);
         let allocator = Mutex::new(Allocator::with_max_allocs(units as u32, blobs as u32));
-        Ok(Arc::new(Arena { memory, map, allocator }))
+        Ok(Arc::new(Arena { memory, map, allocator, pages: Mutex::default() }))
     }
 
     /// Whether a blob of this size would fit if the arena were empty.
@@ -44,7 +49,32 @@ impl Arena {
     pub fn allocate(self: &Arc<Self>, size_bytes: u64) -> Option<Buffer> {
         let units = self.units(size_bytes)?;
         let allocation = self.allocator.lock().unwrap().allocate(units)?;
-        Some(Buffer::Shared(Extent { arena: self.clone(), allocation, size_bytes: size_bytes as usize }))
+        let extent = Extent { arena: self.clone(), allocation, size_bytes: size_bytes as usize };
+        self.pages.lock().unwrap().occupy(extent.span());
+        Some(Buffer::Shared(extent))
+    }
+
+    pub fn has_spare_pages(&self) -> bool {
+        self.pages.lock().unwrap().has_spare()
+    }
+
+    /// Blocks to give the operating system the pages that nothing has used since the last call.
+    pub fn trim(&self, is_allowed: impl Fn() -> bool) {
+        let stale = self.pages.lock().unwrap().begin_round();
+        for number in stale {
+            // Under the lock, or a new blob could be written there first.
+            let mut pages = self.pages.lock().unwrap();
+            if !is_allowed() {
+                return;
+            }
+            if pages.forget_if_stale(number) {
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                let _ = fallocate(&self.memory, flags, number * STRETCH_BYTES, STRETCH_BYTES);
+            }
+            drop(pages);
+            // The lock is not fair, and the event loop may be waiting for it.
+            thread::sleep(TRIM_PAUSE);
+        }
     }
 
     /// Rounded up to one of the allocator's classes, or else a blob's hole would not be offered to the next blob of
@@ -74,6 +104,10 @@ impl Extent {
         u64::from(self.allocation.offset) * UNIT_BYTES
     }
 
+    fn span(&self) -> Range<u64> {
+        self.offset()..self.offset() + self.size_bytes as u64
+    }
+
     fn start(&self) -> *mut u8 {
         self.arena.map.as_mut_ptr().wrapping_add(self.offset() as usize)
     }
@@ -81,6 +115,7 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
+        self.arena.pages.lock().unwrap().vacate(self.span());
         self.arena.allocator.lock().unwrap().free(self.allocation);
     }
 }
@@ -135,5 +170,20 @@ mod tests {
         drop(first);
         assert_eq!(arena.allocate(100_001).unwrap().offset(), hole);
         assert!(arena.allocate(u64::MAX).is_none());
+    }
+
+    #[test]
+    fn pages_go_back_after_a_round_unused_and_a_neighbour_keeps_its_bytes() {
+        let arena = Arena::new(64 << 20).unwrap();
+        let resident_mb = || (rustix::fs::fstat(&arena).unwrap().st_blocks * 512) >> 20;
+        let [mut freed, mut kept] = [20_000_000, 100_000].map(|size_bytes| arena.allocate(size_bytes).unwrap());
+        freed.bytes_mut().fill(1);
+        kept.bytes_mut().fill(2);
+        drop(freed);
+        arena.trim(|| true);
+        assert!(resident_mb() >= 19);
+        arena.trim(|| true);
+        assert!(resident_mb() <= 2 && !arena.has_spare_pages());
+        assert!(kept.bytes().iter().all(|byte| *byte == 2));
     }
 }

@@ -2,6 +2,7 @@
 
 mod arena;
 mod files;
+mod pages;
 mod scrub;
 mod store;
 
@@ -14,13 +15,16 @@ use files::OnDisk;
 use scrub::Rounds;
 pub use store::{Content, Store};
 use upwell_node::Input;
-use upwell_protocol::{BlobId, Map, SessionId, Time};
+use upwell_protocol::{BlobId, Duration, Map, SessionId, Time, earliest};
 
 use crate::Error;
 use crate::disk::{At, Folder};
 use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, News};
 use crate::os::threads::{ChoreThread, Chores, Priority};
+
+/// Shared memory that has gone unused for between one and two of these is given back.
+const TRIM_GAP: Duration = Duration::from_secs(5);
 
 pub struct Blobs {
     /// It stops before `table` is dropped, so that the end of a life removes no files.
@@ -30,6 +34,7 @@ pub struct Blobs {
     persistence: Option<Persistence>,
     table: Map<BlobId, Stored>,
     pub store: Arc<Store>,
+    trim_at: Option<Time>,
     mailbox: Mailbox,
 }
 
@@ -57,7 +62,8 @@ impl Blobs {
         let mover = ChoreThread::start("mover", Priority::Normal)?;
         let spill_folder = folder.map_or_else(env::temp_dir, |folder| folder.path.clone());
         let store = Arc::new(Store::new(size_bytes, spill_folder, janitor.chores.clone(), mailbox.clone())?);
-        let mut blobs = Blobs { janitor, mover, persistence: None, table: Map::default(), store, mailbox };
+        let mut blobs =
+            Blobs { janitor, mover, persistence: None, table: Map::default(), store, trim_at: None, mailbox };
         if let Some(folder) = folder.map(Folder::blobs) {
             for (blob, size_bytes, file) in BlobFile::find(&folder, &blobs.janitor.chores).at(&folder)? {
                 let disk = Arc::new(OnDisk::Persisted(file));
@@ -181,6 +187,17 @@ impl Blobs {
         });
     }
 
+    /// Has unused shared memory given back in the background, if it is time.
+    pub fn trim(&mut self, now: Time) {
+        if self.trim_at.take_if(|at| *at <= now).is_some() {
+            let store = self.store.clone();
+            self.janitor.chores.add(move || store.arena.trim(|| !store.is_closed()));
+        }
+        if self.trim_at.is_none() && self.store.arena.has_spare_pages() {
+            self.trim_at = Some(now + TRIM_GAP);
+        }
+    }
+
     /// Replaces a damaged file from memory. If the bytes are not there, this ends in [`News::Damaged`].
     pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
         if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
@@ -190,7 +207,7 @@ impl Blobs {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.persistence.as_ref()?.rounds.deadline()
+        earliest([self.trim_at, self.persistence.as_ref().and_then(|persistence| persistence.rounds.deadline())])
     }
 
     /// Answered by [`Event::Room`].

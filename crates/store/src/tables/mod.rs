@@ -19,6 +19,7 @@ mod tests;
 mod transitions;
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 
 pub use booking::MAX_UNSAVED_CALLS;
 use bytes::Bytes;
@@ -65,6 +66,14 @@ pub enum Effect {
     BlobFreed(BlobId),
 }
 
+/// A hash table never shrinks by itself, so one burst would set a node's memory for the rest of its life.
+fn shrink_if_sparse<K: Hash + Eq, V>(map: &mut Map<K, V>) {
+    const NEGLIGIBLE_ENTRIES: usize = 64 << 10;
+    if map.capacity() > NEGLIGIBLE_ENTRIES.max(16 * map.len()) {
+        map.shrink_to(2 * map.len());
+    }
+}
+
 impl Tables {
     pub fn new(shard: ShardId, registry: ShardId) -> Self {
         Tables {
@@ -103,6 +112,8 @@ impl Tables {
     pub fn apply(&mut self, record: Record, lsn: Lsn, effects: &mut Vec<Effect>) {
         transitions::apply(delivery::Delivery { tables: self, lsn, effects }, record);
         self.jobs.tidy();
+        self.objects.tidy();
+        shrink_if_sparse(&mut self.lacking);
     }
 
     pub fn objects(&self) -> &Objects {

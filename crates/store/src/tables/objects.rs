@@ -194,6 +194,10 @@ impl Objects {
         !self.owed.is_empty()
     }
 
+    pub(super) fn tidy(&mut self) {
+        super::shrink_if_sparse(&mut self.entries);
+    }
+
     /// Brings an object of this shard into being, with one hold.
     pub(super) fn create(&mut self, id: ObjectId) {
         let earlier = self.entries.insert(id, Entry { holds: 1, lender: None, state: State::unknown(id, true) });
