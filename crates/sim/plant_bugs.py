@@ -74,6 +74,14 @@ BUGS = {
     "drop-the-barrier": ("store/src/tables/transitions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
     "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),
+    "name-a-child-that-is-still-kept": (
+        "scheduler/src/nursery/mod.rs",
+        "op.for_each_named(|object| self.reveal(object.task, &mut news));",
+        "",
+    ),
+    "hide-a-read-from-a-streak": ("scheduler/src/nursery/mod.rs", " && !self.parents[&reader].has_called", ""),
+    "forget-revealed-children": ("store/src/tables/job.rs", "self.children.insert(slot.position, event);", ""),
+    "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),
     "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
 }
 

@@ -15,7 +15,7 @@ inline and blob, and does not interpret the tag (0 to 255). The commonest case h
 stream with tag 0, no buffers and no refs.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload
 
 from typing_extensions import Buffer
@@ -212,12 +212,17 @@ class Session:
         """Connects, and from then on reconnects as needed. `ConnectionError` if nothing answers within seconds."""
 
     @staticmethod
-    def worker(socket: str, need_thread: Callable[[], None]) -> Session:
+    def worker(socket: str, need_thread: Callable[[], None], run_children: Callable[[Iterator[Run]], None]) -> Session:
         """Connects to the node's Unix socket.
 
         `need_thread` is called, with no lock held, by a blocked thread that has read a *task* for which no thread is
         waiting in `next_order`. It starts one. An actor's orders just queue.
+
+        `run_children` is called by a `get` that asks for kept children. It must finish each before it takes the next.
         """
+
+    def keep_children_apart(self) -> None:
+        """From now on no child of this thread's task runs in this process."""
 
     @property
     def node_id(self) -> str:

@@ -46,7 +46,7 @@ pub struct Made {
 }
 
 impl Author {
-    fn next_id(&self) -> TaskId {
+    pub fn next_id(&self) -> TaskId {
         TaskId { caller: self.caller, position: self.positions.fetch_add(1, Relaxed) }
     }
 

@@ -66,6 +66,7 @@ impl Keeper {
             }
             let now = Instant::now();
             state.decline_if_late(now);
+            let nursery_due_in = state.poll_nursery(now);
             state.try_write();
 
             let was_busy = mem::take(&mut state.is_busy);
@@ -74,6 +75,7 @@ impl Keeper {
             let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
             let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
             let timeout = state.work.bundle_ends_at().map(|at| at - now).or(timeout);
+            let timeout = timeout.into_iter().chain(nursery_due_in).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             drop(state);
 

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
-use upwell_protocol::{Map, ObjectId};
+use upwell_protocol::{Map, ObjectId, Spec};
 
 use crate::alarm::{Alarm, CHORE_DELAY};
 use crate::fork::Birthplace;
@@ -28,6 +28,8 @@ pub struct Ref {
     id: ObjectId,
     lease: Arc<Lease>,
     counted: bool,
+    /// A kept child's result lasts while any ref shares its spec.
+    kept: Option<Arc<Spec>>,
 }
 
 impl Lease {
@@ -41,13 +43,17 @@ impl Lease {
         let entry = holds.counts.entry(id);
         let is_new = matches!(entry, Entry::Vacant(_));
         *entry.or_default() += 1;
-        (Ref { id, lease: self.clone(), counted: true }, is_new)
+        (Ref { id, lease: self.clone(), counted: true, kept: None }, is_new)
     }
 
     /// A ref that shares the hold on its object if there is one, and takes none.
     pub fn share(self: &Arc<Self>, id: ObjectId) -> Ref {
         let counted = self.birthplace.is_here() && self.holds.lock().counts.get_mut(&id).map(|n| *n += 1).is_some();
-        Ref { id, lease: self.clone(), counted }
+        Ref { id, lease: self.clone(), counted, kept: None }
+    }
+
+    pub fn of_kept(self: &Arc<Self>, id: ObjectId, spec: Arc<Spec>) -> Ref {
+        Ref { id, lease: self.clone(), counted: false, kept: Some(spec) }
     }
 
     /// Forgets the objects that have no refs left. Their release must be sent before any later hold.
@@ -71,7 +77,7 @@ impl Ref {
 
 impl Clone for Ref {
     fn clone(&self) -> Self {
-        self.lease.share(self.id)
+        self.kept.clone().map_or_else(|| self.lease.share(self.id), |spec| self.lease.of_kept(self.id, spec))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod alarm;
 mod author;
+mod children;
 mod connection;
 mod context;
 mod dial;
@@ -31,6 +32,7 @@ mod waiters;
 mod work;
 mod worker;
 
+pub use children::{Children, Interlude};
 pub use digest::digest;
 pub use digest::op as pickle_opcodes;
 pub use error::{Ending, Error};

@@ -4,7 +4,7 @@
 //! of buffers and the size of each part, then the stream, and then each buffer at a multiple of [`ALIGNMENT_BYTES`].
 
 use bytes::{Buf, Bytes};
-use upwell_protocol::{Digest, Failure, ObjectId};
+use upwell_protocol::{Body, Digest, Failure, ObjectId, Value};
 
 use crate::digest::{Hash, digest};
 use crate::{Error, Ref};
@@ -43,6 +43,13 @@ pub type Outcome = Result<Incoming, Failure>;
 pub struct Delivery {
     pub(crate) body: Result<Bytes, Failure>,
     pub(crate) refs: Vec<ObjectId>,
+}
+
+impl Delivery {
+    pub(crate) fn inline(value: &Value) -> Option<Self> {
+        let Body::Inline(bytes) = &value.body else { return None };
+        Some(Delivery { body: Ok(bytes.clone()), refs: value.refs.clone() })
+    }
 }
 
 impl<'a> Outgoing<'a> {

@@ -50,6 +50,10 @@ impl Recipe {
         matches!(self.kind, Kind::Actor(..))
     }
 
+    pub(crate) fn is_declared_task(&self) -> bool {
+        self.deterministic && matches!(self.kind, Kind::Task(_))
+    }
+
     pub(crate) fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {
         needs.iter().fold(Hash::from(self.digest).then(args), |hash, need| hash.then_bytes(&need.to_bytes())).into()
     }

@@ -19,7 +19,7 @@ use crate::dial::{self, Dialled};
 use crate::exchange::Exchange;
 use crate::ledger::Answer;
 use crate::payload::ARGS_ELSEWHERE;
-use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
+use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
 use crate::{alarm::Bell, fork::Birthplace, keeper, lease::Lease, state::State, waiters::Want};
 
 /// Long enough for a whole cluster to be restarted.
@@ -37,7 +37,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Objects are passed by ID, and the caller keeps its refs to them until the call returns.
 pub struct Session {
     pub(crate) author: Author,
-    lease: Arc<Lease>,
+    pub(crate) lease: Arc<Lease>,
     /// Shards that are known to be this cluster's.
     shards: Mutex<BTreeSet<ShardId>>,
 }
@@ -82,6 +82,10 @@ impl Session {
         recipe.target.as_ref().map(|target| self.id_of(target)).transpose()?;
         let digest = self.author.digest(host, args);
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
+        let may_be_kept = recipe.is_declared_task() && needs.is_empty() && args.refs.is_empty() && !is_large;
+        if may_be_kept && let Some(refs) = Children(self).keep(recipe, args, digest)? {
+            return Ok(refs);
+        }
         let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
         let (args, refs) =
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
@@ -91,7 +95,7 @@ impl Session {
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, driver| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, driver, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
-            Op::Submit { spec: Arc::new(spec), digest }
+            Op::Submit { spec: Arc::new(spec), digest, child: None }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
         self.author.settle(host, &made).map(|()| refs)
@@ -149,13 +153,13 @@ impl Session {
                 return Ok(None);
             }
         }
-        let mut outcomes = Vec::with_capacity(objects.len());
-        for part in objects.chunks(OBJECTS_PER_GET) {
-            for delivery in self.fetch(host, part)? {
-                outcomes.push(self.open(delivery)?);
-            }
+        let mut deliveries = Children(self).values(objects)?;
+        let lacking: Vec<_> = (0..objects.len()).filter(|index| deliveries[*index].is_none()).collect();
+        for part in lacking.chunks(OBJECTS_PER_GET) {
+            let fetched = self.fetch(host, &part.iter().map(|index| objects[*index]).collect::<Vec<_>>())?;
+            part.iter().zip(fetched).for_each(|(index, delivery)| deliveries[*index] = Some(delivery));
         }
-        Ok(Some(outcomes))
+        deliveries.into_iter().flatten().map(|delivery| self.open(delivery)).collect::<Result<_, _>>().map(Some)
     }
 
     fn fetch(&self, host: &impl Host, objects: &[ObjectId]) -> Result<Vec<Delivery>, Error> {

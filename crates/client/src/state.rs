@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply};
+use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply, Run};
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{BlobId, Map, NodeId, TaskId};
+use upwell_protocol::{BlobId, Digest, Map, NodeId, ObjectId, Spec, TaskId, Time};
+use upwell_scheduler::{News, Nursery};
 
 use crate::alarm::{Alarm, Bell};
 use crate::connection::{Connection, Heard, breach};
@@ -56,6 +57,9 @@ pub struct State {
     pub ending: Option<Ending>,
     pub ledger: Ledger,
     pub work: Work,
+    pub nursery: Nursery,
+    /// The nursery's time counts from this.
+    origin: Instant,
     pub waiters: Waiters,
     pub notices: VecDeque<Notice>,
     /// Each blob for which room has been asked, and the answer once there is one.
@@ -79,6 +83,8 @@ impl State {
             ending: None,
             ledger: Ledger::new(role == Role::RoamingDriver),
             work: Work::default(),
+            nursery: Nursery::default(),
+            origin: Instant::now(),
             waiters: Waiters::new(bell),
             notices: VecDeque::new(),
             allocations: Map::default(),
@@ -95,8 +101,9 @@ impl State {
     }
 
     /// Queues a request, after the blobs that it names, and returns its number.
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, blobs: Vec<Staged>) -> u64 {
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
         self.begin_write();
+        self.precede(within, &mut op);
         let mut kept = None;
         for Staged { id, placed_in, bytes } in blobs {
             if let Some(Connection { outbox, memory, .. }) = &mut self.connection {
@@ -111,11 +118,59 @@ impl State {
         self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), within, confirm, op, kept)
     }
 
-    pub fn ask(&mut self, within: Option<TaskId>, op: Op) -> Ticket {
+    pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
         self.decline();
         self.streak.end();
         self.begin_write();
+        self.precede(within, &mut op);
         self.ledger.ask(self.connection.as_mut().map(|it| &mut it.outbox), within, op)
+    }
+
+    /// Tells the node of the kept children that it must know of before this request.
+    fn precede(&mut self, within: Option<TaskId>, op: &mut Op) {
+        let news = self.nursery.precede(within, op);
+        self.tell(news);
+    }
+
+    fn tell(&mut self, news: News) {
+        for (within, op) in news {
+            self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), Some(within), false, op, None);
+        }
+    }
+
+    fn time(&self, at: Instant) -> Time {
+        Time(0) + (at - self.origin)
+    }
+
+    /// Returns whether the child is kept, and so must not be submitted.
+    pub fn keep(&mut self, parent: TaskId, spec: &Arc<Spec>, digest: Digest) -> bool {
+        let (now, deadline) = (self.time(Instant::now()), self.nursery.deadline());
+        let is_kept = self.nursery.keep(now, parent, spec, digest);
+        self.watch_nursery(now, deadline);
+        is_kept
+    }
+
+    pub fn start_child(&mut self, reader: Option<TaskId>, wanted: &mut impl Iterator<Item = ObjectId>) -> Option<Run> {
+        let began = Instant::now();
+        let (now, deadline) = (self.time(began), self.nursery.deadline());
+        let run = wanted.find_map(|object| self.nursery.start(now, reader, object.task))?;
+        self.work.begin(&run, began);
+        self.watch_nursery(now, deadline);
+        Some(run)
+    }
+
+    fn watch_nursery(&self, now: Time, earlier_deadline: Option<Time>) {
+        if let Some(at) = self.nursery.deadline().filter(|at| earlier_deadline.is_none_or(|earlier| *at < earlier)) {
+            self.alarm.ring_within(at - now);
+        }
+    }
+
+    /// Submits the kept children that have waited too long. Returns how soon to look again.
+    pub fn poll_nursery(&mut self, now: Instant) -> Option<Duration> {
+        let now = self.time(now);
+        let news = self.nursery.poll(now);
+        self.tell(news);
+        self.nursery.deadline().map(|at| at - now)
     }
 
     /// Gives the node back the rest of the bundle, if there is one.
@@ -166,14 +221,14 @@ impl State {
 
     /// Queues the releases and the returned loans that destructors have left.
     pub fn queue_chores(&mut self) {
-        let mut outbox = self.connection.as_mut().map(|Connection { outbox, memory, .. }| {
-            let returns = memory.iter().flat_map(|memory| memory.returns());
-            returns.for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
-            outbox
-        });
+        if let Some(Connection { outbox, memory: Some(memory), .. }) = &mut self.connection {
+            memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
+        }
         let releases = self.lease.releases();
         if !releases.is_empty() {
-            self.ledger.send(outbox.take(), None, false, Op::Release(releases), None);
+            let mut op = Op::Release(releases);
+            self.precede(None, &mut op);
+            self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), None, false, op, None);
         }
     }
 
@@ -254,6 +309,7 @@ impl State {
                 }
                 self.notices.push_back(notice);
             }
+            Reply::Brief { code, value, takes } => self.nursery.handle_brief(code, value, takes),
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
             Reply::Bundle(runs) => {
                 self.work.push_bundle(runs, deliveries);

@@ -136,15 +136,24 @@ impl Work {
             self.actor_thread = Some(thread);
             self.vigil.handle_order(&order);
         }
-        if let Order::Run(Run { spec, replaying, finished, implied, unhurried, .. }, _) = &order {
-            let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
-            let (replaying, finished, implied) = (*replaying, *finished, *implied);
-            let (unhurried, began) = (*unhurried, Instant::now());
-            let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began };
-            self.steps.insert(id, step);
-            self.actor_step = (!is_task).then_some(id);
+        if let Order::Run(run, _) = &order {
+            self.begin(run, Instant::now());
         }
         Some(order)
+    }
+
+    pub fn begin(&mut self, run: &Run, began: Instant) {
+        let &Run { ref spec, replaying, finished, implied, unhurried, .. } = run;
+        let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
+        let is_task = matches!(spec.kind, Kind::Task(_));
+        let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began };
+        self.steps.insert(id, step);
+        self.actor_step = (!is_task).then_some(id);
+    }
+
+    /// Then so are the threads that these steps have started.
+    pub fn is_all_declared(&self) -> bool {
+        self.steps.values().all(|step| step.deterministic)
     }
 
     /// The step for which a thread acts, given the one that it took itself.

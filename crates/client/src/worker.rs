@@ -62,6 +62,7 @@ impl Worker<'_> {
         state.work.end_idling();
         let order = state.work.take(me);
         if let Some(Order::Run(run, _)) = &order {
+            state.nursery.handle_run(run);
             author.contexts.set(Context { step: Some(run.spec.id), ..Context::default() });
         }
         Ok(order)
@@ -105,8 +106,11 @@ impl Worker<'_> {
         let may_wait = step.unhurried && !step.is_task && checkpoint.is_none() && state.work.queued() > 0;
         let took_us = (now - step.began).as_micros().try_into().unwrap_or(u32::MAX);
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us };
-        state.send(Some(own), false, Op::Finish(finish), blobs);
-        match state.work.finish(own) {
+        // An error is sealed even for a kept child, since it may well not be the same another time.
+        let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
+        let unkept = if is_plain { state.nursery.finish(own, finish) } else { Some(finish) };
+        let is_kept = unkept.map(|finish| state.send(Some(own), false, Op::Finish(finish), blobs)).is_none();
+        match state.work.finish(own) || is_kept {
             // The bundle's last task writes for all, or else the keeper does.
             true => {}
             false if may_wait => state.write_soon(),

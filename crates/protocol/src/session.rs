@@ -29,6 +29,8 @@ pub enum Op {
     Submit {
         spec: Arc<Spec>,
         digest: Digest,
+        /// Present if this and `within` are both declared tasks.
+        child: Option<Child>,
     },
     /// Creates `id.result(0)`.
     Put {
@@ -85,6 +87,38 @@ impl Op {
     pub fn is_logged(&self) -> bool {
         matches!(self, Op::Submit { .. } | Op::Put { .. } | Op::Hold(_) | Op::Release(_) | Op::Pin(_))
     }
+
+    /// Visits each object that the node must know of to carry this out, but for actors.
+    pub fn for_each_named(&self, visit: impl FnMut(ObjectId)) {
+        match self {
+            Op::Submit { spec, .. } => spec.holds().for_each(visit),
+            Op::Put { value, .. } | Op::Checkpoint(Some(value)) => value.holds().for_each(visit),
+            Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
+            Op::Pin(object) => [*object].into_iter().for_each(visit),
+            Op::Finish(finish) => {
+                finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
+            }
+            Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
+            Op::Decline | Op::Checkpoint(None) | Op::Exit { .. } | Op::Notify { .. } => {}
+        }
+    }
+}
+
+/// A declared task's declared child. Its worker may have kept it for a while, and may never submit some of its siblings.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Child {
+    /// How many such children its parent made before it.
+    pub place: u64,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Waiting,
+    /// The same, and a [`Reply::Brief`] would be welcome.
+    Asking,
+    /// The worker has started it already, and will finish it like any other step.
+    Begun,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +172,12 @@ pub enum Reply {
         nodes: Vec<NodeReport>,
     },
     Notice(Notice),
+    /// Tasks of this code take so little time that their parents may keep them. The value is inline.
+    Brief {
+        code: ObjectId,
+        value: Value,
+        takes: Duration,
+    },
 
     /// A task may arrive while this worker's other tasks are blocked, and then needs a thread of its own. An actor's
     /// orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time, in the order sent.
@@ -174,6 +214,13 @@ pub struct Run {
     /// The step's finish may wait a moment to share a write with the next. A crash would then lose it, and hide which
     /// step was running, so this is never so for a job that has crashed or that may not be retried.
     pub unhurried: bool,
+}
+
+impl Run {
+    /// The first run of a task that follows from its parent's lineage.
+    pub fn implied(spec: Arc<Spec>, values: Vec<Value>) -> Self {
+        Run { spec, values, replaying: false, finished: false, implied: true, gpus: Vec::new(), unhurried: false }
+    }
 }
 
 /// Text for the person running a driver. It is not saved.

@@ -98,6 +98,10 @@ impl Spec {
         self.needs.first().copied().filter(|_| matches!(self.kind, Kind::Task(_)))
     }
 
+    pub fn is_declared_task(&self) -> bool {
+        self.deterministic && matches!(self.kind, Kind::Task(_))
+    }
+
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),

@@ -1,5 +1,6 @@
 //! `upwell._native`. Its contract, and the documentation of each call, is `python/upwell/_native.pyi`.
 
+mod children;
 mod host;
 mod order;
 mod payload;

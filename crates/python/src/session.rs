@@ -14,7 +14,7 @@ use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{order, recipe::Recipe};
+use crate::{children, order, recipe::Recipe};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -31,11 +31,13 @@ pub fn current(py: Python) -> PyResult<Py<Session>> {
 pub struct Session {
     pub client: Arc<client::Session>,
     need_thread: Option<Py<PyAny>>,
+    run_children: Option<Py<PyAny>>,
 }
 
 impl Session {
-    fn install(py: Python, client: client::Session, need_thread: Option<Py<PyAny>>) -> PyResult<Py<Self>> {
-        let session = Py::new(py, Session { client: Arc::new(client), need_thread })?;
+    fn install(py: Python, client: client::Session, callbacks: Option<(Py<PyAny>, Py<PyAny>)>) -> PyResult<Py<Self>> {
+        let (need_thread, run_children) = callbacks.unzip();
+        let session = Py::new(py, Session { client: Arc::new(client), need_thread, run_children })?;
         // Dropped only once the lock is free, since dropping it can run any code.
         let _earlier = CURRENT.lock().replace(session.clone_ref(py));
         Ok(session)
@@ -62,8 +64,8 @@ impl Session {
     }
 
     #[staticmethod]
-    fn worker(py: Python, socket: &str, need_thread: Py<PyAny>) -> PyResult<Py<Self>> {
-        Self::install(py, py.detach(|| Worker::connect(socket)).or_raise()?, Some(need_thread))
+    fn worker(py: Python, socket: &str, need_thread: Py<PyAny>, run_children: Py<PyAny>) -> PyResult<Py<Self>> {
+        Self::install(py, py.detach(|| Worker::connect(socket)).or_raise()?, Some((need_thread, run_children)))
     }
 
     #[getter]
@@ -117,6 +119,9 @@ impl Session {
 
     fn get<'py>(&self, refs: &Bound<'py, PyList>, timeout_s: Option<f64>) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
         let (py, refs) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
+        if let Some(run_children) = self.run_children.as_ref().filter(|_| timeout_s.is_none()) {
+            children::run(run_children.bind(py), &self.client, &refs.ids)?;
+        }
         let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
         outcomes.map(|all| all.into_iter().map(|outcome| payload::to_python(py, outcome)).collect()).transpose()
     }
@@ -186,6 +191,10 @@ impl Session {
         let [checkpoint, digest_of] = [&checkpoint, &digest_of].map(|source| source.as_ref().map(Source::outgoing));
         let host = self.host(results.py());
         Worker(&self.client).finish(&host, &outgoing, checkpoint.as_ref(), digest_of.as_ref()).or_raise()
+    }
+
+    fn keep_children_apart(&self) -> PyResult<()> {
+        client::Children(&self.client).keep_apart().or_raise()
     }
 
     fn checkpoint(&self, py: Python, state: Option<&Bound<PyAny>>) -> PyResult<()> {

@@ -59,6 +59,11 @@ impl Pool {
         Some(session)
     }
 
+    /// The worker has begun one more task of its own accord.
+    pub fn join(&mut self, now: Time, session: SessionId) {
+        self.update(now, session, |worker| worker.tasks += 1);
+    }
+
     /// The coldest idle worker, which leaves the pool.
     pub fn claim_for_actor(&mut self) -> Option<SessionId> {
         self.idle.pop_front().inspect(|session| _ = self.workers.remove(session))

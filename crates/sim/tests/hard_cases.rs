@@ -3,7 +3,7 @@
 
 use upwell_protocol::{Duration, Failure, NodeId, Placement, ShardId};
 use upwell_sim::workload::scenes::{self, Rollout, Scene};
-use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library};
+use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood};
 use upwell_sim::{Damage, Death, Detail, Fault, HostId, Promise, Setup, Simulation, Violation, audit, finish_work};
 
 const TIMINGS: u64 = 8;
@@ -86,6 +86,11 @@ fn kill_a_shared_simulator(write: impl Fn(&mut Library) -> Scene + Copy) {
 #[test]
 fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
     kill_a_shared_simulator(|library| scenes::shared_simulator(library, Function::default(), GO_AWAY));
+}
+
+#[test]
+fn a_rollout_that_reads_kept_children_between_its_steps_sees_the_same_replies_after_a_crash() {
+    kill_a_shared_simulator(|library| brood::rewarded_rollout(library, GO_AWAY));
 }
 
 #[test]

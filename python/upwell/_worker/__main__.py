@@ -53,6 +53,7 @@ def _preload() -> None:
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     with contextlib.suppress(ImportError):
         importlib.import_module("numpy.random")
+    randomness.watch_seeding()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()
     gc.freeze()

@@ -1,8 +1,34 @@
-"""The global generators of `random` and NumPy, which are part of an actor's state."""
+"""The global generators of `random` and NumPy, which are part of an actor's state, and may be part of a task's."""
 
+import functools
 import random
 import sys
+from types import ModuleType
 from typing import Any
+
+from upwell._process import thread
+
+
+def watch_seeding() -> None:
+    """A task that seeds a global generator must not share it with its children, which would draw its numbers."""
+    for name in ("seed", "setstate"):
+        _watch(random, name)
+    if numpy_random := sys.modules.get("numpy.random"):
+        for name in ("seed", "set_state"):
+            _watch(numpy_random, name)
+
+
+def _watch(module: ModuleType, name: str) -> None:
+    original = getattr(module, name)
+
+    @functools.wraps(original)
+    def watched(*args: Any, **kwargs: Any) -> Any:
+        if thread.attachment:
+            thread.attachment.session.keep_children_apart()
+        return original(*args, **kwargs)
+
+    watched.__module__, watched.__qualname__ = module.__name__, name  # So it is pickled by name.
+    setattr(module, name, watched)
 
 
 def seed(entropy: bytes) -> None:

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import contextvars
 import os
 import sys
 import threading
 import traceback
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell import _errors
 from upwell._interface import ActorExit
@@ -21,6 +22,8 @@ from upwell._worker.output import Output
 from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
+    from collections.abc import Iterator
+
     from upwell._native import Failure, Incoming, Outgoing
 
 _SPARE_THREAD_IDLE_S = 10.0
@@ -31,7 +34,7 @@ _FAILED = dumps("failed")
 class Worker:
     def __init__(self, socket: str, surroundings: Surroundings) -> None:
         process.is_worker = True
-        self._session = Session.worker(socket, self._add_thread)
+        self._session = Session.worker(socket, self._add_thread, self._run_children)
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
 
@@ -47,11 +50,21 @@ class Worker:
                     assert process.actor is not None
                     self._session.checkpoint(process.actor.save())
                 del order  # It may be keeping shared memory on loan.
-        except (SessionLost, SystemExit):
-            os._exit(0)
-        except BaseException:
-            traceback.print_exc(file=sys.__stderr__)
-            os._exit(1)
+        except BaseException as error:
+            _die(error)
+
+    def _run_children(self, children: Iterator[Run]) -> None:
+        """Called inside a `get`, by a thread that is in the middle of their parent, or that their parent started."""
+        parents = dict(vars(thread))
+        vars(thread).clear()
+        try:
+            # A context of their own keeps what each sets, such as a precision or an error state, from the other.
+            context = contextvars.Context()
+            for run in children:
+                context.run(self._run, run)
+        except BaseException as error:
+            _die(error)
+        vars(thread).update(parents)
 
     def _add_thread(self) -> None:
         threading.Thread(target=self.serve, args=(_SPARE_THREAD_IDLE_S,), name="upwell-task", daemon=True).start()
@@ -126,6 +139,13 @@ class Worker:
         self._output.driver, self._output.owner = order.driver, loaded.target.__name__
         process.actor = HostedActor(order, code, loaded)
         return process.actor
+
+
+def _die(error: BaseException) -> NoReturn:
+    if isinstance(error, (SessionLost, SystemExit)):
+        os._exit(0)
+    traceback.print_exception(error, file=sys.__stderr__)
+    os._exit(1)
 
 
 def _results(label: str, returns: int, returned: Any) -> list[Outgoing | Failure]:

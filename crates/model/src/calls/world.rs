@@ -260,7 +260,7 @@ impl World {
         // A worker's ID differs with each failover, so a call that was lost never shares an ID with its replacement.
         let caller = CallerId { shard: id(at), epoch: Epoch(self.left.failovers.into()), serial: 1 };
         let spec = program::call(TaskId { caller, position: position.into() }, TASK_CALLS + position);
-        let slot = Some(Slot { position: position.into(), question: Digest([position; 16]) });
+        let slot = Some(Slot { position: position.into(), question: Digest([position; 16]), is_child: false });
         self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec: spec.into() })
     }
 

@@ -23,7 +23,11 @@ pub(super) struct Attempt {
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
     pub streak: Streak,
+    /// The task that kept this one, and counts as blocked until it is over.
+    pub parent: Option<TaskId>,
     position: usize,
+    /// One more than the highest place of a child that it has submitted.
+    children: usize,
 }
 
 pub(super) enum Verdict {
@@ -39,7 +43,21 @@ impl Attempt {
     pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
         let (began, replaying) = (ledger.appended(), ledger.tables().step(id).is_some_and(Step::has_run));
         let (diverged, blocked, followers, streak, position) = Default::default();
-        Attempt { step: id, session, started_at: now, began, replaying, diverged, blocked, followers, streak, position }
+        let (step, started_at, parent, children) = (id, now, None, 0);
+        Attempt {
+            step,
+            session,
+            started_at,
+            began,
+            replaying,
+            diverged,
+            blocked,
+            followers,
+            streak,
+            parent,
+            position,
+            children,
+        }
     }
 
     /// The recorded answer, if `question` is what was asked next last time.
@@ -55,10 +73,25 @@ impl Attempt {
         }
         // A finished call's effects are final, and declared code promised to have only one history.
         let may_fork = !step.spec.deterministic || self.is_past(step);
-        let slot = Slot { position: self.position, question };
+        let slot = Slot { position: self.position, question, is_child: false };
         self.position += 1;
         self.diverged |= step.progress != Progress::Open || !may_fork;
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
+    }
+
+    /// An earlier attempt may have kept the child at this place, so a gap is no sign of anything.
+    pub fn consult_children(&mut self, step: &Step, position: usize, question: Digest) -> Verdict {
+        self.children = self.children.max(position + 1);
+        match step.children.get(&position) {
+            Some(event) if event.question == question => return Verdict::Known(event.answer.clone()),
+            earlier => self.diverged |= earlier.is_some(),
+        }
+        let slot = Some(Slot { position, question, is_child: true });
+        if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
+    }
+
+    fn is_past_children(&self, step: &Step) -> bool {
+        step.children.last_key_value().is_none_or(|(last, _)| *last < self.children)
     }
 
     /// Whether all of the history has been replayed.
@@ -68,14 +101,14 @@ impl Attempt {
 
     /// Whether a later request may still be given an ID other than the one that it proposes.
     pub fn has_more_to_replay(&self, step: &Step) -> bool {
-        self.diverged || step.progress != Progress::Open || !self.is_past(step)
+        self.diverged || step.progress != Progress::Open || !self.is_past(step) || !self.is_past_children(step)
     }
 
     /// Whether the attempt, now that it is over, did all that the history says and nothing that it forbids.
     pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
         match step.progress {
             Progress::Finished(sealed) => !self.diverged && digest == sealed,
-            _ => !self.diverged && (!step.spec.deterministic || self.is_past(step)),
+            _ => !self.diverged && (!step.spec.deterministic || (self.is_past(step) && self.is_past_children(step))),
         }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Reply};
 use upwell_protocol::{
-    Body, Class, Duration, Failure, Map, Resources, SessionId, Shape, TaskId, Time, UNIT, Value, earliest,
+    Body, Class, Duration, Failure, Map, Resources, SessionId, Set, Shape, TaskId, Time, UNIT, Value, earliest,
 };
-use upwell_scheduler::{Local, Mobility, Pool, RunTimes};
+use upwell_scheduler::{Local, MOST_KEPT_WORK, Mobility, Pool, RunTimes};
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::actor::Host;
@@ -33,6 +33,10 @@ pub(super) struct Executor {
     hosted_by: Map<SessionId, TaskId>,
     /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
     spent: Vec<SessionId>,
+    /// Workers that may be running kept children, which the node does not see.
+    nurseries: Set<SessionId>,
+    /// Kept children that have only just been submitted, and need no placing.
+    pub adopted: Set<TaskId>,
     /// When to look at a job again, for the sake of an actor's checkpoint or a task's booking.
     alarms: BTreeSet<(Time, TaskId)>,
     is_draining: bool,
@@ -68,6 +72,8 @@ impl Executor {
             hosts: Map::default(),
             hosted_by: Map::default(),
             spent: Vec::new(),
+            nurseries: Set::default(),
+            adopted: Set::default(),
             alarms: BTreeSet::new(),
             is_draining: false,
             started_where_made: 0,
@@ -209,6 +215,28 @@ impl Executor {
         self.attempts.insert(id, attempt);
     }
 
+    /// Lets a worker keep further tasks like this one.
+    pub fn tell_if_brief(&mut self, cx: &mut Context, ledger: &Ledger, session: SessionId, task: TaskId) {
+        let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) else { return };
+        let (takes, value) = (self.run_times.expected(Some(code)), ledger.tables().objects().value(code));
+        if let Some((value, _)) = value.filter(|(value, _)| takes <= MOST_KEPT_WORK && value.inline_bytes() > 0) {
+            self.nurseries.insert(session);
+            cx.reply(session, Reply::Brief { code, value: value.clone(), takes });
+        }
+    }
+
+    /// Takes note of a kept child that its worker has begun. It runs in its parent's stead, so it need not wait for a core.
+    pub fn adopt(&mut self, now: Time, ledger: &Ledger, session: SessionId, parent: Option<TaskId>, id: TaskId) {
+        let Some(shape) = ledger.tables().job(id).map(shape_of) else { return };
+        parent.into_iter().for_each(|parent| self.set_blocked(now, session, parent, true));
+        self.local.unblock(&shape);
+        self.taken.insert(id, shape);
+        self.pool.join(now, session);
+        self.adopted.insert(id);
+        self.begin_task(now, ledger, id, session, VecDeque::new());
+        self.attempts.entry(id).and_modify(|attempt| attempt.parent = parent);
+    }
+
     fn watch_booking(&mut self, cx: &mut Context, ledger: &mut Ledger, task: TaskId) {
         let job = ledger.tables().job(task).filter(|job| job.has_booking());
         let Some((attempt, step)) = self.attempts.get_mut(&task).zip(job.and_then(|job| job.step(0))) else { return };
@@ -316,8 +344,7 @@ impl Executor {
         let is_free = |job: &Job| job.actor.is_none() && super::placer::mobility_of(job) != Mobility::Pinned;
         let can_rerun = is_staying && tables.job(attempt.step.job).is_some_and(is_free);
         // Running a step that has a history again would need that history, which ends with the step.
-        let step =
-            tables.step(attempt.step).filter(|step| can_rerun && step.spec.deterministic && step.history.is_empty());
+        let step = tables.step(attempt.step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
         let Some(step) = step else { return };
         for value in results {
             let Body::Blob(blob) = &mut value.body else { continue };
@@ -361,6 +388,7 @@ impl Executor {
             if attempt.blocked > 0 {
                 self.lend(now, attempt.session, task, false);
             }
+            attempt.parent.into_iter().for_each(|parent| self.set_blocked(now, attempt.session, parent, false));
             if let Some(next) = attempt.followers.pop_front() {
                 let taken = self.taken.remove(&task).expect("a running task has started");
                 self.taken.insert(next, taken);
@@ -392,9 +420,11 @@ impl Executor {
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let tasks: BTreeMap<_, _> = on_worker.map(|(task, attempt)| (*task, attempt.blocked > 0)).collect();
         let mut bundled: Vec<TaskId> = Vec::new();
+        let is_nursery = self.nurseries.remove(&session);
         for task in tasks.keys() {
-            let followers = &self.attempts[task].followers;
-            bundled.extend(followers.front().map(|_| task).into_iter().chain(followers));
+            let (followers, job) = (&self.attempts[task].followers, ledger.tables().job(*task));
+            let may_have_kept = is_nursery && job.is_some_and(|job| job.spec().deterministic && job.can_risk_a_crash());
+            bundled.extend((may_have_kept || !followers.is_empty()).then_some(task).into_iter().chain(followers));
             self.take_back(cx.now, ledger, *task);
             self.end_attempt(cx.now, ledger, *task);
         }

@@ -106,6 +106,11 @@ fn blobs_of(request: &Request) -> Vec<BlobId> {
     values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
 }
 
+/// A kept child may be submitted long after it was named, and its ID may have leaked meanwhile.
+fn is_late_child(request: &Request) -> bool {
+    matches!(request.op, Op::Submit { child: Some(_), .. })
+}
+
 /// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it by
 /// its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
 fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
@@ -186,6 +191,7 @@ impl Shard {
         let Shard { ledger, executor, keeper, .. } = self;
         match effect {
             Effect::Sealed(object) => ledger.wake(object),
+            Effect::Ready(job) if executor.adopted.remove(&job) => {}
             Effect::Ready(job) => {
                 if self.intake.admit(cx.now, job) {
                     self.placer.place(cx, ledger, executor, job);
@@ -310,7 +316,7 @@ impl Shard {
         while let Some(caller) = self.callers.get(session) {
             let Shard { ledger, executor, keeper, reads, surveys, .. } = self;
             let Some(request) = caller.backlog.front_mut() else { return };
-            if caller.driver && is_too_late(ledger.tables(), caller.id, request) {
+            if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
             }

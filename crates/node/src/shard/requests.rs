@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{Op, Reply, Request};
+use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::{CallerId, Digest, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record};
 
@@ -60,9 +60,9 @@ impl Desk<'_> {
     fn carry_out(&mut self, cx: &mut Context, asker: Asker, lease: By, op: Op) {
         let Asker { id, reader, by } = asker;
         match op {
-            Op::Submit { spec, digest } => self.submit(cx, asker, spec, digest),
+            Op::Submit { spec, digest, child } => self.submit(cx, asker, spec, digest, child),
             Op::Put { id, value, digest } => {
-                _ = self.make(cx, asker, id, digest, |by, _| Record::Put { by, id, value })
+                _ = self.make(cx, asker, id, digest, None, |by, _| Record::Put { by, id, value })
             }
             Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
             Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
@@ -122,12 +122,19 @@ impl Desk<'_> {
         }
     }
 
-    fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest) {
+    fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest, child: Option<Child>) {
         let (proposed, callee) = (spec.id, if let Kind::Call(actor) = spec.kind { Some(actor) } else { None });
-        let id = self.make(cx, asker, proposed, digest, |by, divergence| match divergence {
-            Some(failure) => Record::Refuse { by, spec, failure },
-            None => Record::Submit { by, spec },
+        let id = self.make(cx, asker, proposed, digest, child.map(|child| child.place as usize), |by, divergence| {
+            match divergence {
+                Some(failure) => Record::Refuse { by, spec, failure },
+                None => Record::Submit { by, spec },
+            }
         });
+        match child.map(|child| child.stage) {
+            Some(Stage::Asking) => self.executor.tell_if_brief(cx, self.ledger, asker.id.session, id),
+            Some(Stage::Begun) => self.executor.adopt(cx.now, self.ledger, asker.id.session, asker.reader.task, id),
+            Some(Stage::Waiting) | None => {}
+        }
         if let Some((actor, attempt)) = callee.zip(self.executor.attempt(asker.id.session, asker.reader.task)) {
             let (tables, lsn) = (self.ledger.tables(), self.ledger.appended());
             let has_joined =
@@ -159,6 +166,7 @@ impl Desk<'_> {
         asker: Asker,
         proposed: TaskId,
         question: Digest,
+        place: Option<usize>,
         record: impl FnOnce(By, Option<Failure>) -> Record,
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
@@ -167,17 +175,21 @@ impl Desk<'_> {
             return proposed;
         };
         let step = self.ledger.tables().step(attempt.step).expect("a reader's step exists");
-        let (id, record) = match attempt.consult(step, question) {
+        let verdict = match place {
+            Some(place) => attempt.consult_children(step, place, question),
+            None => attempt.consult(step, question),
+        };
+        let (id, record) = match verdict {
             Verdict::Known(Answer::Made(id)) => (id, None),
             Verdict::New(by) => (proposed, Some(record(by, None))),
             Verdict::Known(Answer::Ready(_)) | Verdict::Diverged => {
                 (proposed, Some(record(asker.by, Some(Failure::Diverged { function: step.spec.label.clone() }))))
             }
         };
-        let saved_at = record.map_or(attempt.began, |record| {
-            self.ledger.commit(cx, record);
-            self.ledger.appended()
-        });
+        // A child follows from its parent. Were its save awaited, replaying a run of kept ones would take a save each.
+        let is_implied = record.is_none() || (place.is_some() && !attempt.diverged);
+        record.into_iter().for_each(|record| self.ledger.commit(cx, record));
+        let saved_at = if is_implied { attempt.began } else { self.ledger.appended() };
         if attempt.replaying {
             attempt.replaying =
                 self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));

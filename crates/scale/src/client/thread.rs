@@ -119,7 +119,7 @@ impl Thread {
 
     fn submit(&mut self, spec: Spec, caller: &mut Caller, cx: &mut Context) -> Awaited {
         let (id, digest) = (spec.id, digest_of(&spec.args));
-        self.propose(id, Op::Submit { spec: spec.into(), digest }, caller, cx)
+        self.propose(id, Op::Submit { spec: spec.into(), digest, child: None }, caller, cx)
     }
 
     fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller, cx: &mut Context) -> Awaited {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::session::{Op, Request};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Map, ObjectId, TaskId, Value, codec};
+use upwell_scheduler::{News, Nursery};
 
 use super::pipe::{Pipe, Upload};
 use crate::context::Context;
@@ -16,6 +17,7 @@ pub struct Caller {
     pub id: CallerId,
     /// `None` while a driver is between sessions.
     pub pipe: Option<Pipe>,
+    pub nursery: Nursery,
     position: u64,
     number: u64,
     code: Map<usize, ObjectId>,
@@ -36,7 +38,17 @@ pub fn padded(meaning: &impl Serialize, cx: &Context) -> Bytes {
 impl Caller {
     pub fn new(id: CallerId, pipe: Pipe) -> Self {
         let (position, number, code, attachments, unsaved, confirmed) = Default::default();
-        Caller { id, pipe: Some(pipe), position, number, code, attachments, unsaved, confirmed }
+        Caller {
+            id,
+            pipe: Some(pipe),
+            nursery: Nursery::default(),
+            position,
+            number,
+            code,
+            attachments,
+            unsaved,
+            confirmed,
+        }
     }
 
     pub fn name(&mut self) -> TaskId {
@@ -75,10 +87,26 @@ impl Caller {
         }
     }
 
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, cx: &mut Context) -> u64 {
+        let (news, attachments) = (self.nursery.precede(within, &mut op), std::mem::take(&mut self.attachments));
+        self.tell(news, cx);
+        self.write(within, confirm, op, attachments, cx)
+    }
+
+    pub fn tell(&mut self, news: News, cx: &mut Context) {
+        news.into_iter().for_each(|(within, op)| _ = self.write(Some(within), false, op, Vec::new(), cx));
+    }
+
+    fn write(
+        &mut self,
+        within: Option<TaskId>,
+        confirm: bool,
+        op: Op,
+        attachments: Vec<Upload>,
+        cx: &mut Context,
+    ) -> u64 {
         self.number += 1;
         let request = Request { number: self.number, within, confirm, op };
-        let attachments = std::mem::take(&mut self.attachments);
         if request.op.is_logged() {
             self.unsaved.push_back((request.clone(), attachments.clone()));
         }

@@ -125,6 +125,7 @@ impl Driver {
         match thread.run(caller, cx) {
             Pause::Blocked => {}
             Pause::Computing(time) => cx.after(time, Event::Driver(self.id, DriverEvent::Computed)),
+            Pause::Minding(_) => unreachable!("only a task keeps children"),
             Pause::Done | Pause::Crashed => self.leave(true, cx),
         }
     }

@@ -53,6 +53,11 @@ impl Pipe {
 }
 
 impl Delivery {
+    /// For values that came from no node.
+    pub fn bare() -> Self {
+        Delivery { reply: Reply::Saved(0), loans: Vec::new() }
+    }
+
     pub fn payload(&self, value: &Value, oracle: &mut Oracle) -> Result<Bytes, Failure> {
         match &value.body {
             Body::Inline(bytes) => Ok(bytes.clone()),

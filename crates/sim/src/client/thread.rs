@@ -1,5 +1,7 @@
 //! The interpreter: one run of one function, on a driver or a worker.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
@@ -22,6 +24,8 @@ const CRASHER_RETRIES: u32 = 2;
 pub enum Pause {
     Blocked,
     Computing(Duration),
+    /// Until this kept child has run.
+    Minding(Box<Run>),
     Crashed,
     Done,
 }
@@ -50,6 +54,10 @@ pub struct Thread {
     pub memory: Memory,
     /// What a declared step has read. The engine may show it values that are not yet saved.
     pub readings: Vec<Reading>,
+    /// Stands for its refs to kept children.
+    kept: Vec<Arc<Spec>>,
+    /// What its open get asks for, with the values that were kept.
+    getting: Vec<(ObjectId, Option<Value>)>,
     driver: CallerId,
     declared: bool,
     implied: bool,
@@ -62,7 +70,22 @@ pub struct Thread {
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
         let (step, readings, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
-        Thread { function, step, memory, readings, driver, declared, implied, replaying, batch_depth, next, awaited }
+        let (kept, getting) = Default::default();
+        Thread {
+            function,
+            step,
+            memory,
+            readings,
+            kept,
+            getting,
+            driver,
+            declared,
+            implied,
+            replaying,
+            batch_depth,
+            next,
+            awaited,
+        }
     }
 
     pub fn step(function: FunctionId, memory: Memory, run: &Run) -> Self {
@@ -124,12 +147,13 @@ impl Thread {
 
             Instruction::Get(slots) => {
                 let objects = memory.objects(slots);
-                if !objects.is_empty() {
-                    self.ask(Op::Get(objects), false, caller, cx);
-                }
+                return self.get(objects, caller, cx);
             }
             Instruction::Open(slot) => match memory.slots[*slot] {
-                Some(object) => self.ask(Op::Get(vec![object]), true, caller, cx),
+                Some(object) => {
+                    self.getting = vec![(object, None)];
+                    self.ask(Op::Get(vec![object]), true, caller, cx);
+                }
                 None => memory.slots.push(None),
             },
             Instruction::Wait { slots, count, timeout } => {
@@ -167,6 +191,31 @@ impl Thread {
             }
         }
         None
+    }
+
+    fn get(&mut self, objects: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) -> Option<Pause> {
+        if let Some(child) = objects.iter().find_map(|id| caller.nursery.start(cx.agenda.now(), self.step, id.task)) {
+            (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
+            return Some(Pause::Minding(child.into()));
+        }
+        self.getting = objects.iter().map(|id| (*id, caller.nursery.value(self.step, *id).cloned())).collect();
+        let lacking: Vec<_> = self.getting.iter().filter(|(_, kept)| kept.is_none()).map(|(id, _)| *id).collect();
+        if lacking.is_empty() {
+            self.end_get(&[], &Delivery::bare(), cx);
+        } else {
+            self.ask(Op::Get(lacking), false, caller, cx);
+        }
+        None
+    }
+
+    fn end_get(&mut self, fetched: &[Value], delivery: &Delivery, cx: &mut Context) -> Vec<Outcome> {
+        let (objects, kept): (Vec<_>, Vec<_>) = std::mem::take(&mut self.getting).into_iter().unzip();
+        let mut fetched = fetched.iter().cloned();
+        let mut values: Vec<_> = kept.into_iter().filter_map(|kept| kept.or_else(|| fetched.next())).collect();
+        values.extend(fetched);
+        let outcomes = self.read(&objects, &values, delivery, cx);
+        outcomes.iter().for_each(|outcome| self.memory.learn_outcome(outcome));
+        outcomes
     }
 
     fn token(&self) -> u64 {
@@ -223,7 +272,12 @@ impl Thread {
         let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor());
         let (id, digest, creates) = (spec.id, origin.digest, handle.into_iter().chain(spec.results()).collect());
         cx.oracle.submitted(spec.clone(), origin);
-        self.propose(Op::Submit { spec: spec.into(), digest }, id, creates, caller, cx);
+        let (spec, parent) = (Arc::new(spec), self.step.filter(|_| self.implied && !self.replaying));
+        if parent.is_some_and(|parent| caller.nursery.keep(cx.agenda.now(), parent, &spec, digest)) {
+            self.memory.slots.extend(spec.results().map(Some));
+            return self.kept.push(spec);
+        }
+        self.propose(Op::Submit { spec, digest, child: None }, id, creates, caller, cx);
     }
 
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
@@ -271,8 +325,7 @@ impl Thread {
                 Some(Awaited::Answer { number: awaited, question: Op::Get(objects), opens }),
                 Reply::Values { number, values },
             ) if awaited == *number => {
-                let outcomes = self.read(&objects, values, delivery, cx);
-                outcomes.iter().for_each(|outcome| self.memory.learn_outcome(outcome));
+                let outcomes = self.end_get(values, delivery, cx);
                 if opens {
                     self.take_up(objects[0], &outcomes[0], caller, cx);
                 }

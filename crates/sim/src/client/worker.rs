@@ -51,6 +51,8 @@ struct Step {
     /// The failure among its needed values, if there is one. It then ends with that, without running.
     doom: Option<Failure>,
     is_runnable: bool,
+    /// The step that kept it, and is waiting for it.
+    parent: Option<TaskId>,
 }
 
 impl Worker {
@@ -95,7 +97,22 @@ impl Worker {
         }
     }
 
+    /// Some kept children may have waited too long.
+    pub fn wake(&mut self, cx: &mut Context) {
+        if let Some(Work { caller, .. }) = &mut self.work {
+            let news = caller.nursery.poll(cx.agenda.now());
+            caller.tell(news, cx);
+        }
+    }
+
     fn advance(&mut self, cx: &mut Context) {
+        self.run_steps(cx);
+        if let Some(at) = self.work.as_ref().and_then(|work| work.caller.nursery.deadline()) {
+            cx.after(at - cx.agenda.now(), Event::Host(self.life, HostEvent::Alarm(self.session)));
+        }
+    }
+
+    fn run_steps(&mut self, cx: &mut Context) {
         while let Some(work) = &mut self.work {
             let Some(index) = work.steps.iter().position(|step| step.is_runnable) else {
                 match work.orders.pop_front_if(|_| work.steps.is_empty()) {
@@ -118,14 +135,25 @@ impl Worker {
                         return;
                     }
                 }
+                Pause::Minding(child) => {
+                    let parent = Some(step.run.spec.id);
+                    work.hurry(cx);
+                    work.begin(&child, parent, &Delivery::bare(), self.life, cx);
+                }
                 Pause::Crashed => self.crash(cx),
+                // A crash that a kept child may have caused uses up no retry.
+                Pause::Done if step.parent.is_some() && cx.rng.percent(1) => self.crash(cx),
                 // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
                 Pause::Done if work.bundle.is_some() && cx.rng.percent(3) => self.crash(cx),
                 Pause::Done => {
                     let step = work.steps.remove(index);
                     work.pace(&step.run, cx);
-                    let id = step.run.spec.id;
+                    let (id, parent) = (step.run.spec.id, step.parent);
                     work.finish(step, cx);
+                    if let Some(parent) = work.steps.iter_mut().find(|step| Some(step.run.spec.id) == parent) {
+                        parent.thread.computed();
+                        parent.is_runnable = true;
+                    }
                     if let Some(Bundle { followers, delivery, .. }) = work.bundle.take_if(|it| it.current == id) {
                         work.begin_next(followers, delivery, self.life, cx);
                     }
@@ -149,6 +177,7 @@ impl Work {
                 self.write_by = cx.agenda.now() + BUNDLE_LIFE;
                 self.begin_next(runs, delivery, life, cx);
             }
+            Reply::Brief { code, value, takes } => self.caller.nursery.handle_brief(*code, value.clone(), *takes),
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
             reply => {
                 if let Reply::Saved(number) = reply {
@@ -163,7 +192,7 @@ impl Work {
 
     fn begin_next(&mut self, mut followers: VecDeque<Run>, delivery: Delivery, life: Life, cx: &mut Context) {
         let run = followers.pop_front().expect("a bundle is not empty");
-        self.begin(&run, &delivery, life, cx);
+        self.begin(&run, None, &delivery, life, cx);
         self.bundle = (!followers.is_empty()).then_some(Bundle { current: run.spec.id, followers, delivery });
     }
 
@@ -189,7 +218,7 @@ impl Work {
 
     fn obey(&mut self, order: &Delivery, life: Life, cx: &mut Context) {
         match &order.reply {
-            Reply::Run(run) => self.begin(run, order, life, cx),
+            Reply::Run(run) => self.begin(run, None, order, life, cx),
             Reply::Restore { spec, checkpoint, .. } => {
                 let bytes = order.payload(checkpoint, &mut cx.oracle);
                 self.actor = bytes.ok().and_then(|bytes| Some(codec::decode_first(&bytes).ok()?.0));
@@ -204,7 +233,10 @@ impl Work {
         }
     }
 
-    fn begin(&mut self, run: &Run, delivery: &Delivery, life: Life, cx: &mut Context) {
+    fn begin(&mut self, run: &Run, parent: Option<TaskId>, delivery: &Delivery, life: Life, cx: &mut Context) {
+        if parent.is_none() {
+            self.caller.nursery.handle_run(run);
+        }
         let spec = &run.spec;
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
@@ -226,7 +258,15 @@ impl Work {
         let outcomes = thread.read(&spec.needs, &run.values, delivery, cx);
         outcomes.iter().for_each(|outcome| thread.memory.learn_outcome(outcome));
         let doom = outcomes.into_iter().find_map(Result::err);
-        self.steps.push(Step { run: run.clone(), token, began: cx.agenda.now(), thread, doom, is_runnable: true });
+        self.steps.push(Step {
+            run: run.clone(),
+            token,
+            began: cx.agenda.now(),
+            thread,
+            doom,
+            is_runnable: true,
+            parent,
+        });
     }
 
     fn finish(&mut self, step: Step, cx: &mut Context) {
@@ -271,7 +311,10 @@ impl Work {
         let applied = self.actor.as_ref().map(|actor| actor.applied.clone()).unwrap_or_default();
         cx.oracle.finished(spec.id, Product { outcomes, readings, applied });
         let took_us = (cx.agenda.now() - began).as_micros() as u32;
-        self.caller.send(Some(spec.id), false, Op::Finish(Finish { results, digest, checkpoint, took_us }), cx);
+        let finish = Finish { results, digest, checkpoint, took_us };
+        if let Some(finish) = self.caller.nursery.finish(spec.id, finish) {
+            self.caller.send(Some(spec.id), false, Op::Finish(finish), cx);
+        }
     }
 
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {

@@ -37,6 +37,8 @@ pub enum HostEvent {
     FromClient(SessionId, Upload),
     ToWorker(SessionId, Delivery),
     Computed(SessionId, TaskId),
+    /// A worker looks at its kept children.
+    Alarm(SessionId),
 }
 
 enum Client {
@@ -195,6 +197,7 @@ impl Process {
                     worker.hear(delivery, cx);
                 }
             }
+            HostEvent::Alarm(session) => self.worker(session).into_iter().for_each(|worker| worker.wake(cx)),
             HostEvent::Computed(session, step) => {
                 if let Some(worker) = self.worker(session) {
                     worker.computed(step, cx);

@@ -5,7 +5,7 @@
 use upwell_protocol::{Duration, NodeId, Placement};
 
 use super::scenes::{self, Rollout};
-use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot};
+use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
@@ -100,6 +100,12 @@ impl Workload {
         };
         let mut scripts: Vec<_> = (0..generator.rng.within(1..=2)).map(|_| generator.script()).collect();
         scripts.extend((0..generator.rng.within(0..=3)).map(|_| generator.scene(workers_crash)));
+        let (placement, mut rng) = (generator.soft_placement(), Rng::new(seed, "brood"));
+        match rng.below(10) {
+            0..3 => scripts.push(brood::brood(&mut generator.library, &mut rng, placement).script),
+            3 => scripts.push(brood::rewarded_rollout(&mut generator.library, placement).script),
+            _ => {}
+        }
         Workload { library: generator.library, scripts }
     }
 }

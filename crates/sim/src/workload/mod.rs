@@ -1,5 +1,6 @@
 //! The programs that simulated drivers and workers run.
 
+pub mod brood;
 mod datum;
 mod generator;
 mod program;

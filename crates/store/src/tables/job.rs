@@ -44,6 +44,9 @@ pub struct Step {
     pub spec: Arc<Spec>,
     pub progress: Progress,
     pub history: Vec<Event>,
+    /// A declared task's declared children, by their place among those. They are apart from the history because its
+    /// worker submits them in any order, and leaves out those that it keeps to itself.
+    pub children: BTreeMap<usize, Event>,
     /// What the step made or borrowed, on every branch of its history.
     pub(super) held: Vec<ObjectId>,
     /// Once the log is saved this far, the step is sure to be run, and at this place in its actor's order.
@@ -247,17 +250,29 @@ impl Job {
 
 impl Step {
     fn new(spec: Arc<Spec>, rests_on: Lsn) -> Self {
-        Step { spec, progress: Progress::Open, history: Vec::new(), held: Vec::new(), rests_on }
+        Step {
+            spec,
+            progress: Progress::Open,
+            history: Vec::new(),
+            children: BTreeMap::new(),
+            held: Vec::new(),
+            rests_on,
+        }
     }
 
     /// Whether an earlier attempt left anything that the next must repeat.
     pub fn has_run(&self) -> bool {
-        !self.history.is_empty() || self.progress != Progress::Open
+        !self.history.is_empty() || !self.children.is_empty() || self.progress != Progress::Open
     }
 
     pub(super) fn remember(&mut self, slot: Slot, answer: Answer) {
-        self.history.truncate(slot.position);
-        self.history.push(Event { question: slot.question, answer });
+        let event = Event { question: slot.question, answer };
+        if slot.is_child {
+            self.children.insert(slot.position, event);
+        } else {
+            self.history.truncate(slot.position);
+            self.history.push(event);
+        }
     }
 }
 

@@ -123,6 +123,8 @@ pub enum By {
 pub struct Slot {
     pub position: usize,
     pub question: Digest,
+    /// The place is among [`super::Step::children`] instead, where nothing is ever discarded.
+    pub is_child: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

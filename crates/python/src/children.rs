@@ -1,0 +1,39 @@
+//! `Children`.
+
+use std::sync::Arc;
+use std::vec;
+
+use pyo3::prelude::*;
+use upwell_client::{self as client, Interlude};
+use upwell_protocol::ObjectId;
+
+use crate::{host::OrRaise, order};
+
+/// The kept children that a `get` asks for. Each becomes the thread's step as it is yielded.
+#[pyclass(module = "upwell._native")]
+pub struct Children {
+    client: Arc<client::Session>,
+    interlude: Interlude,
+    wanted: vec::IntoIter<ObjectId>,
+}
+
+/// Has `run_children` run those of the objects' tasks that this process has kept.
+pub fn run(run_children: &Bound<PyAny>, client: &Arc<client::Session>, objects: &[ObjectId]) -> PyResult<()> {
+    let Some(interlude) = client::Children(client).enter(objects).or_raise()? else { return Ok(()) };
+    let children = Children { client: client.clone(), interlude, wanted: Vec::from(objects).into_iter() };
+    let outcome = run_children.call1((children,));
+    client::Children(client).leave(interlude);
+    outcome.map(drop)
+}
+
+#[pymethods]
+impl Children {
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let order = client::Children(&self.client).start(self.interlude, &mut self.wanted).or_raise()?;
+        order.map(|order| order::to_python(py, &self.client, order)).transpose()
+    }
+}

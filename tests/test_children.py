@@ -1,0 +1,157 @@
+"""A declared task runs its brief declared children in its own process. A program must not be able to tell."""
+
+import functools
+import os
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import upwell
+from support import PATIENCE_S, attempt, crash, echo, on_node, until
+from upwell.exceptions import WorkerCrashedError
+
+LITTER = 200
+
+
+@functools.cache
+def ran_in():
+    """The threads of this process that have run `child`."""
+    return set()
+
+
+@upwell.remote(deterministic=True)
+def child(number, instead=None, *arguments):
+    ran_in().add(threading.get_ident())
+    return instead(*arguments) if instead else number
+
+
+def runs_here(remote=child.remote):
+    ran_in().clear()
+    assert upwell.get([remote(number) for number in range(LITTER)]) == list(range(LITTER))
+    return threading.get_ident() in ran_in()
+
+
+def never_runs_here(remote):
+    return not any(runs_here(remote) for _ in range(5))
+
+
+@upwell.remote(deterministic=True)
+def parent(then):
+    until(runs_here)
+    return then()
+
+
+def in_parent(then):
+    return upwell.get(parent.remote(then), timeout=PATIENCE_S)
+
+
+# This comes first, since `engine` stays connected until the module ends.
+def test_a_kept_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it_again(own_cluster, tmp_path):
+    own_cluster.up(3, 2)
+    upwell.init(own_cluster.address)
+    here = upwell.get_runtime_context().get_node_id()
+    victim = next(node for node in own_cluster.nodes() if node["id"] != here)
+
+    @upwell.remote(deterministic=True, **on_node(victim["id"], soft=True))
+    def writer():
+        for _ in range(10):
+            runs_here()
+        refs = [child.remote(number) for number in range(LITTER)]
+        total = sum(upwell.get(refs))
+        later, earlier = refs[7].hex(), refs[3].hex()
+        (tmp_path / "draft").write_text(f"{later} {earlier}")
+        (tmp_path / "draft").rename(tmp_path / "ids")
+        until((tmp_path / "go").exists)
+        return total, [later, earlier]
+
+    result = writer.remote()
+    until((tmp_path / "ids").exists)
+    ids = (tmp_path / "ids").read_text().split()
+    os.kill(victim["pid"], signal.SIGKILL)
+    assert upwell.get([upwell.ObjectRef.from_hex(each) for each in ids], timeout=PATIENCE_S) == [7, 3]
+    (tmp_path / "go").touch()
+    assert upwell.get(result, timeout=PATIENCE_S) == (sum(range(LITTER)), ids)
+
+
+@pytest.mark.usefixtures("engine")
+class TestKeptChildren:
+    def test_their_refs_are_good_wherever_they_go(self):
+        def pass_on():
+            read, unread = [child.remote(number) for number in range(4)], child.remote(4)
+            upwell.get(read)
+            assert upwell.wait([read[0]], timeout=PATIENCE_S)[0] == [read[0]]
+            return [echo.remote(read[1]), upwell.get(upwell.put([read[2]]))[0], read[3], unread]
+
+        assert upwell.get(in_parent(pass_on)) == [1, 2, 3, 4]
+
+    def test_one_that_nobody_reads_still_runs_whether_its_parent_ends_or_not(self, tmp_path):
+        def forget_them():
+            child.remote(0, os.mkdir, str(tmp_path / "first"))
+            until((tmp_path / "first").exists)
+            child.remote(0, os.mkdir, str(tmp_path / "second"))
+
+        in_parent(forget_them)
+        until((tmp_path / "second").exists)
+
+    def test_none_waits_behind_a_long_one(self, tmp_path):
+        def meet():
+            flag = tmp_path / "flag"
+            return upwell.get([child.remote(0, until, flag.exists), child.remote(0, flag.touch)])
+
+        assert in_parent(meet) == [True, None]
+
+    def test_they_may_raise_return_anything_and_use_the_engine(self):
+        def surprises():
+            with pytest.raises(ZeroDivisionError):
+                upwell.get(child.remote(0, divmod, 1, 0))
+            until(runs_here)
+            assert upwell.get(child.remote(0, bytes, 1 << 20)) == bytes(1 << 20)
+            until(runs_here)
+            return upwell.get(child.remote(0, lambda: upwell.get(echo.remote(upwell.put(7)))))
+
+        assert in_parent(surprises) == 7
+
+    def test_each_has_its_own_runtime_context(self):
+        def whoami():
+            context = upwell.get_runtime_context()
+            return context.get_task_id(), context.get_task_name()
+
+        before, inner, after = in_parent(lambda: (whoami(), upwell.get(child.remote(0, whoami)), whoami()))
+        assert before == after
+        assert inner[0] != before[0]
+        assert inner[1] == "child"
+
+    def test_a_thread_of_the_parent_can_run_them(self):
+        def read_elsewhere():
+            with ThreadPoolExecutor(1) as pool:
+                thread = pool.submit(threading.get_ident).result()
+                return until(lambda: pool.submit(upwell.get, child.remote(1)).result() and thread in ran_in())
+
+        assert in_parent(read_elsewhere)
+
+    def test_they_leave_a_seeded_parents_random_numbers_alone(self):
+        def draw():
+            random.seed(1)
+            upwell.get([child.remote(0, lambda: random.seed(2)) for _ in range(LITTER)])
+            return random.random()
+
+        assert in_parent(draw) == random.Random(1).random()
+
+    @pytest.mark.parametrize("options", [{"deterministic": False}, {"max_retries": 0}, {"num_cpus": 2}])
+    def test_one_that_asks_for_more_is_not_kept(self, options):
+        assert in_parent(lambda: never_runs_here(child.options(**options).remote))
+
+    def test_a_crash_fails_only_the_child_that_caused_it(self, tmp_path):
+        @upwell.remote(deterministic=True, max_retries=1)
+        def survivor():
+            for _ in range(10):
+                runs_here()
+            with pytest.raises(WorkerCrashedError):
+                upwell.get(child.remote(0, crash))
+            # Its one retry is still there to be used.
+            return attempt(tmp_path / "own") > 1 or crash()
+
+        assert upwell.get(survivor.remote(), timeout=PATIENCE_S)
