@@ -220,7 +220,7 @@ def test_each_actor_has_a_process_and_an_identity():
     actors = [Counter.options(name="identified").remote(), Counter.remote()]
     pids, ids, names = zip(*get([actor.__ray_call__.remote(identify) for actor in actors]), strict=True)
     assert len(set(pids)) == len(set(ids)) == 2
-    assert names == ("identified", None)
+    assert names == ("identified", "")
 
 
 def double(actor, value):

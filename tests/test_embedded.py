@@ -47,10 +47,13 @@ def test_after_a_shutdown_arrays_stay_readable_and_refs_are_refused():
 def test_resources_are_reported_held_and_given_back():
     upwell.init(num_cpus=2, num_gpus=1, resources={"licence": 1})
     total = upwell.cluster_resources()
-    assert total == {"CPU": 2, "GPU": 1, "licence": 1, "memory": total["memory"]}
+    usual = {
+        name: total[name] for name in ("memory", "object_store_memory", "node:127.0.0.1", "node:__internal_head__")
+    }
+    assert total == {"CPU": 2, "GPU": 1, "licence": 1} | usual
     holder = Counter.options(num_gpus=0.5, resources={"licence": 1}).remote()
     get(holder.add.remote())
-    until(lambda: upwell.available_resources() == {"CPU": 1, "GPU": 0.5, "memory": total["memory"]})
+    until(lambda: upwell.available_resources() == {"CPU": 1, "GPU": 0.5} | usual)
     waiting = echo.options(resources={"licence": 1}).remote("my turn")
     assert upwell.wait([waiting], timeout=0.05) == ([], [waiting])
     upwell.kill(holder)
@@ -60,6 +63,7 @@ def test_resources_are_reported_held_and_given_back():
 
 def test_workers_get_the_drivers_path_and_the_programs_environment(tmp_path, monkeypatch):
     monkeypatch.delenv("OMP_NUM_THREADS", raising=False)
+    (tmp_path / "marker").touch()
     upwell.init(num_cpus=1, runtime_env={"env_vars": {"FLAVOUR": "salt"}, "working_dir": str(tmp_path)})
     (tmp_path / "lib").mkdir()
     (tmp_path / "lib" / "only_here.py").write_text("ANSWER = 42")
@@ -67,9 +71,10 @@ def test_workers_get_the_drivers_path_and_the_programs_environment(tmp_path, mon
 
     @remote
     def look():
-        return __import__("only_here").ANSWER, os.environ["FLAVOUR"], os.environ["OMP_NUM_THREADS"], os.getcwd()
+        variables = os.environ["FLAVOUR"], os.environ["OMP_NUM_THREADS"]
+        return __import__("only_here").ANSWER, *variables, os.path.exists("marker")
 
-    assert get(remote(lambda: get(look.remote())).remote()) == (42, "salt", "1", str(tmp_path))
+    assert get(remote(lambda: get(look.remote())).remote()) == (42, "salt", "1", True)
 
 
 def test_ctrl_c_interrupts_a_get_and_spares_the_cluster(tmp_path, request):

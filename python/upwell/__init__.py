@@ -1,9 +1,10 @@
 """Upwell runs Python tasks and actors on a cluster, and keeps their answers right when machines die."""
 
-from upwell import actor, exceptions, remote_function, runtime_context, util
+from upwell import actor, exceptions, job_config, remote_function, runtime_context, runtime_env, util
 from upwell._cluster import available_resources, cluster_resources, nodes
 from upwell._decorator import remote
 from upwell._driver import init, is_initialized, shutdown
+from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
 from upwell._native import ObjectRef
 from upwell._objects import get, put, wait
 from upwell._submission import batch
@@ -13,7 +14,12 @@ from upwell.runtime_context import get_gpu_ids, get_runtime_context
 __version__ = "0.1.0"
 
 __all__ = [
+    "ActorID",
+    "JobID",
+    "NodeID",
     "ObjectRef",
+    "PlacementGroupID",
+    "TaskID",
     "actor",
     "available_resources",
     "batch",
@@ -25,6 +31,7 @@ __all__ = [
     "get_runtime_context",
     "init",
     "is_initialized",
+    "job_config",
     "kill",
     "method",
     "nodes",
@@ -32,6 +39,7 @@ __all__ = [
     "remote",
     "remote_function",
     "runtime_context",
+    "runtime_env",
     "shutdown",
     "util",
     "wait",

@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import re
 from typing import Any
 
+from upwell import _labels
 from upwell._process import attached
+
+_RESERVED_NAME = re.compile(r"_group_(\d+_)?[0-9a-f]{48}$")
 
 
 def nodes() -> list[dict[str, Any]]:
-    """Every node that has ever joined, with Ray's keys."""
+    """Every node that has ever joined to run work, with Ray's keys. The founder comes first."""
     return [
         {
             "NodeID": node["id"],
@@ -18,11 +22,25 @@ def nodes() -> list[dict[str, Any]]:
             "NodeManagerAddress": node["host"],
             "NodeManagerHostname": node["machine"],
             "NodeManagerPort": node["port"],
-            "Resources": _positive(node["resources"]) if node["alive"] else {},
-            "Labels": {label: node[label] for label in ("machine", "rack") if node[label] is not None},
+            "ObjectManagerPort": node["port"],
+            "Resources": _amounts(node, "resources") if node["alive"] else {},
+            "Labels": {key: value for key, value in node["labels"].items() if not key.startswith("upwell/")},
         }
-        for node in attached().session.describe()
+        for node in sorted(_described(), key=lambda node: _labels.FOUNDER not in node["labels"])
     ]
+
+
+def this_node() -> dict[str, Any]:
+    """The entry in `nodes()` of the node that the caller is attached to."""
+    node_id = attached().session.node_id
+    everything = nodes()
+    # A driver whose node has died may be served by one that runs no work.
+    return next((node for node in everything if node["NodeID"] == node_id), everything[0])
+
+
+def get_node_ip_address() -> str:
+    """The address by which the cluster knows the caller's node."""
+    return str(this_node()["NodeManagerAddress"])
 
 
 def cluster_resources() -> dict[str, float]:
@@ -31,18 +49,24 @@ def cluster_resources() -> dict[str, float]:
 
 
 def available_resources() -> dict[str, float]:
-    """What was free a moment ago. Resources that are used up are left out."""
+    """What was free a moment ago. Resources that are used up, or reserved by placement groups, are left out."""
     return _total("free")
+
+
+def _described() -> list[dict[str, Any]]:
+    return [node for node in attached().session.describe() if node["resources"]]
 
 
 def _total(field: str) -> dict[str, float]:
     total: dict[str, float] = {}
-    for node in attached().session.describe():
+    for node in _described():
         if node["alive"]:
-            for name, amount in _positive(node[field]).items():
+            for name, amount in _amounts(node, field).items():
                 total[name] = total.get(name, 0.0) + amount
     return total
 
 
-def _positive(resources: dict[str, float]) -> dict[str, float]:
-    return {name: amount for name, amount in resources.items() if amount > 0}
+def _amounts(node: dict[str, Any], field: str) -> dict[str, float]:
+    amounts = {name: amount for name, amount in node[field].items() if amount > 0 and not _RESERVED_NAME.search(name)}
+    amounts[f"node:{node['host']}"] = 1.0
+    return amounts | ({_labels.HEAD_RESOURCE: 1.0} if _labels.FOUNDER in node["labels"] else {})

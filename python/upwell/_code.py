@@ -13,12 +13,14 @@ from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
 if TYPE_CHECKING:
     from upwell._native import Incoming, Outgoing
 
+_REMEMBERED_PROGRAMS = 16
+
 
 class Code:
     """A user's function or class, shared by all the `.options()` made from one `@remote`."""
 
     _fingerprint: bytes | None = None
-    _stored: tuple[str, ObjectRef[Any]] | None = None
+    _stored: dict[str, ObjectRef[Any]] | None = None
 
     def __init__(self, target: Any) -> None:
         self.target = target
@@ -26,14 +28,16 @@ class Code:
     def ref(self, attachment: Attachment) -> ObjectRef[Any]:
         """Whatever the code captures is snapshotted here, at its first use in a program."""
         session, program = attachment
-        if self._stored is None or self._stored[0] != program.token:
+        stored = self._stored or {}
+        if (ref := stored.get(program.token)) is None:
             try:
                 self.fingerprint()
                 payload = _parcel(self.target, program)
             except Exception as error:
                 raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
-            self._stored = program.token, session.put_code(payload)
-        return self._stored[1]
+            ref = session.put_code(payload)
+            self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
+        return ref
 
     def fingerprint(self) -> bytes:
         """Stands for this code when a replay's submissions are compared with the first run's.
@@ -111,8 +115,8 @@ def _parcel(target: Any, program: Program) -> Outgoing:
     # The list is complete by the time that the pickler comes to it.
     _, pieces, buffers, refs = pickler.payload((target, pickler.classes))
     path = [os.path.abspath(entry) for entry in sys.path]
-    _, header, _, _ = Pickler().payload((program, path))
-    return VALUE_TAG, header, [b"".join(pieces), *buffers], refs
+    _, header, _, packages = Pickler().payload((program, path))
+    return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
 
 
 def name_of(target: Any) -> str:

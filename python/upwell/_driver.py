@@ -7,16 +7,19 @@ import contextlib
 import os
 import sys
 import threading
+from collections.abc import Iterator, Mapping
 from typing import Any
 
-from upwell import _options
-from upwell._embedded import EmbeddedNode
+from upwell import _environments, _options
+from upwell._embedded import EmbeddedNode, Size
 from upwell._native import Session
-from upwell._process import Attachment, Program, attached, process
+from upwell._process import Attachment, Environment, Program, attached, process
+from upwell.job_config import JobConfig
 
 # Ray's settings for parts that we do not have, or that change nothing about what a program computes.
 _IGNORED_KEYWORDS = frozenset(
     {
+        "cgroup_path",
         "configure_logging",
         "dashboard_host",
         "dashboard_port",
@@ -27,18 +30,21 @@ _IGNORED_KEYWORDS = frozenset(
         "logging_format",
         "logging_level",
         "object_spilling_directory",
+        "system_reserved_cpu",
+        "system_reserved_memory",
     }
 )
 
 
-class Driver:
+class Driver(Mapping[str, Any]):
     """What `init()` returns. As a context manager, it shuts down on leaving."""
 
     dashboard_url = None
+    python_version = "{}.{}.{}".format(*sys.version_info)
 
     def __init__(self, address: str, program: Program, node: EmbeddedNode | None, log_to_driver: bool) -> None:
         self.attachment = Attachment(Session.driver(address), program)
-        self.address_info = {"address": address, "node_id": self.attachment.session.node_id}
+        self.address_info = _address_info(address, self.attachment)
         self._node = node
         self._printer = threading.Thread(target=self._print, args=(log_to_driver,), name="upwell-notices", daemon=True)
         self._printer.start()
@@ -64,8 +70,14 @@ class Driver:
     def disconnect(self) -> None:
         shutdown()
 
-    def __getitem__(self, key: str) -> str:
+    def __getitem__(self, key: str) -> Any:
         return self.address_info[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.address_info)
+
+    def __len__(self) -> int:
+        return len(self.address_info)
 
     def __enter__(self) -> Driver:
         return self
@@ -79,9 +91,22 @@ class ScriptConnection(Driver):
 
     def __init__(self, attachment: Attachment) -> None:
         self.attachment = attachment
-        self.address_info = {"address": "auto", "node_id": attachment.session.node_id}
+        self.address_info = _address_info("auto", attachment)
 
 
+def _address_info(address: str, attachment: Attachment) -> dict[str, Any]:
+    node_id = attachment.session.node_id
+    return {"address": address, "gcs_address": address, "redis_address": None, "webui_url": None, "node_id": node_id}
+
+
+def current_address() -> str:
+    """What another driver would connect to. A worker knows only its own node's socket."""
+    attached()
+    return str(_driver["address"]) if _driver else f"unix:{os.environ['UPWELL_SOCKET']}"
+
+
+started_here: list[str] = []
+"""The addresses of this process's `cluster_utils.Cluster`s, the last of which "auto" can stand for."""
 _lock = threading.RLock()
 _driver: Driver | None = None
 
@@ -92,11 +117,13 @@ def init(
     num_cpus: float | None = None,
     num_gpus: float | None = None,
     resources: dict[str, float] | None = None,
+    labels: dict[str, str] | None = None,
     object_store_memory: float | None = None,
+    job_config: JobConfig | None = None,
     namespace: str | None = None,
     runtime_env: dict[str, Any] | None = None,
     ignore_reinit_error: bool = False,
-    log_to_driver: bool = True,
+    log_to_driver: bool | None = True,
     **others: Any,
 ) -> Any:
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
@@ -104,50 +131,58 @@ def init(
     Args:
         address: as printed by `upwell up`. "auto" insists on the one in UPWELL_ADDRESS, which is also the default.
             With neither, or with "local", a one-node cluster is started, which ends with this process.
-        num_cpus, num_gpus, resources, object_store_memory: the size of that one node. By default, the machine's.
+        num_cpus, num_gpus, resources, labels, object_store_memory: what that one node has. By default, the machine's.
         namespace: where this program's actors have their names. By default, one of its own.
-        runtime_env: `env_vars` for the workers, and a `working_dir` that every machine already has.
+        runtime_env: `env_vars` for the workers, and a `working_dir` and `py_modules` that are sent to them.
         ignore_reinit_error: do nothing, rather than raise, if already connected.
         log_to_driver: show what tasks and actors print.
     """
     global _driver
     address = address or others.pop("redis_address", None)
     _check_keywords(others)
-    for name, amount in {
-        "num_cpus": num_cpus,
-        "num_gpus": num_gpus,
-        "object_store_memory": object_store_memory,
-    }.items():
-        _options.check_amount(name, amount or 0)
-    _options.check_resources("resources", resources or {})
-    if address not in (None, "local") and (num_cpus, num_gpus, resources, object_store_memory) != (None,) * 4:
+    size = Size(num_cpus, num_gpus, resources, object_store_memory, labels, others.get("_memory"))
+    size.check()
+    if address not in (None, "local") and any(value is not None for value in size[:5]):
         raise ValueError(
-            "When connecting to an existing cluster, num_cpus, num_gpus, resources and object_store_memory "
+            "When connecting to an existing cluster, num_cpus, num_gpus, resources, labels and object_store_memory "
             "must not be provided."
         )
-    program = _program(namespace, runtime_env or {})
+    if job_config:
+        namespace, runtime_env = namespace or job_config.ray_namespace, runtime_env or job_config.runtime_env
+    runtime_env = {} if runtime_env is None else runtime_env
+    _options.ACTOR.merge({}, {"namespace": namespace, "runtime_env": runtime_env})
     if process.is_script:
-        return _connect_script(program, namespace, runtime_env or {})
+        return _connect_script(namespace, runtime_env)
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
                 return _driver
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
-        address = _resolve(address)
-        if address is not None:
-            _driver = Driver(address, program, None, log_to_driver)
-        else:
-            node = EmbeddedNode(num_cpus, num_gpus, resources, object_store_memory)
-            try:
-                _driver = Driver(node.await_address(log_to_driver), program, node, log_to_driver)
-            except BaseException:
-                node.stop()
-                raise
-        process.attachment = _driver.attachment
+        driver = _connect(_resolve(address), size, namespace, log_to_driver is not False)
+        try:
+            session, program = driver.attachment
+            environment = _environments.extend(program.environment, runtime_env, driver.attachment)._replace(key=0)
+        except BaseException:
+            driver._close()
+            raise
+        _driver, process.attachment = driver, Attachment(session, program.changed(environment=environment))
         return _driver
 
 
-def shutdown() -> None:
+def _connect(address: str | None, size: Size, namespace: str | None, log_to_driver: bool) -> Driver:
+    job = os.urandom(16).hex()
+    program = Program(job, namespace or job, os.getcwd(), Environment(0, {})).changed()
+    if address is not None:
+        return Driver(address, program, None, log_to_driver)
+    node = EmbeddedNode(size)
+    try:
+        return Driver(node.await_address(log_to_driver), program, node, log_to_driver)
+    except BaseException:
+        node.stop()
+        raise
+
+
+def shutdown(_exiting_interpreter: bool = False) -> None:
     """Disconnects, and ends the cluster if `init()` started it. On any other cluster, saved work goes on."""
     global _driver
     with _lock:
@@ -161,13 +196,11 @@ def is_initialized() -> bool:
     return process.attachment is not None
 
 
-def _connect_script(asked: Program, namespace: str | None, runtime_env: dict[str, Any]) -> ScriptConnection:
+def _connect_script(namespace: str | None, runtime_env: dict[str, Any]) -> ScriptConnection:
     """Only the namespace and the runtime environment count. The cluster is the one that the script was sent to."""
-    session, program = attached()
-    if namespace or runtime_env:
-        directory = asked.directory if runtime_env.get("working_dir") else program.directory
-        # Workers tell programs apart by their tokens, and a replay must come to the same one.
-        program = Program(f"{program.token}+", namespace or program.namespace, directory, asked.env_vars)
+    session, program = attachment = attached()
+    environment = _environments.extend(program.environment, runtime_env, attachment)
+    program = program.changed(namespace=namespace or program.namespace, environment=environment)
     process.attachment = Attachment(session, program)
     return ScriptConnection(process.attachment)
 
@@ -182,24 +215,12 @@ def _resolve(address: str | None) -> str | None:
     """None stands for an embedded cluster."""
     if address in (None, "auto"):
         configured = os.environ.get("UPWELL_ADDRESS") or None
+        if address == "auto" and configured is None and started_here:
+            return started_here[-1]
         if address == "auto" and configured is None:
             raise ConnectionError('init(address="auto") needs UPWELL_ADDRESS: set it to what `upwell up` printed.')
         address = configured
     return None if address == "local" else address
-
-
-def _program(namespace: str | None, runtime_env: dict[str, Any]) -> Program:
-    _options.ACTOR.merge({}, {"namespace": namespace})
-    if lacking := [key for key, value in runtime_env.items() if value and key not in ("env_vars", "working_dir")]:
-        raise NotImplementedError(f"Upwell does not support {', '.join(lacking)} in runtime_env.")
-    env_vars = dict(runtime_env.get("env_vars") or {})
-    if not all(isinstance(text, str) for pair in env_vars.items() for text in pair):
-        raise TypeError("runtime_env['env_vars'] must map strings to strings.")
-    directory = os.path.abspath(runtime_env.get("working_dir") or os.curdir)
-    if not os.path.isdir(directory):
-        raise ValueError(f"runtime_env['working_dir'] must be a local directory, and {directory} is not.")
-    token = os.urandom(16).hex()
-    return Program(token, namespace or token, directory, env_vars)
 
 
 def _forget_parent() -> None:

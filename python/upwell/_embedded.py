@@ -10,28 +10,50 @@ import signal
 import subprocess
 import sys
 import threading
-from typing import IO
+from typing import IO, NamedTuple
+
+from upwell import _labels, _options
 
 _STOP_TIMEOUT_S = 2
 _READ_BYTES = 64 << 10
 
 
+class Size(NamedTuple):
+    """What a node has, by `init()`'s names. None stands for the machine's."""
+
+    num_cpus: float | None = None
+    num_gpus: float | None = None
+    resources: dict[str, float] | None = None
+    object_store_memory: float | None = None
+    labels: dict[str, str] | None = None
+    memory: float | None = None
+
+    def check(self) -> None:
+        for name in "num_cpus", "num_gpus", "object_store_memory", "memory":
+            _options.check_amount(name, getattr(self, name) or 0)
+        _options.check_resources("resources", self.resources or {})
+        _labels.check("labels", self.labels or {})
+
+    def node_command(self, *more: str) -> list[str]:
+        """Starts such a node, which ends when this process does."""
+        resources = (self.resources or {}) | ({} if self.memory is None else {"memory": self.memory})
+        flags = {
+            "--die-with": os.getpid(),
+            "--cpus": None if self.num_cpus is None else float(self.num_cpus),
+            "--gpus": None if self.num_gpus is None else float(self.num_gpus),
+            "--resources": json.dumps({name: float(n) for name, n in resources.items()}) if resources else None,
+            "--store-bytes": None if self.object_store_memory is None else int(self.object_store_memory),
+            "--labels": json.dumps(self.labels) if self.labels else None,
+        }
+        words = [str(word) for flag in flags.items() if flag[1] is not None for word in flag]
+        return [sys.executable, "-m", "upwell", "node", *words, *more]
+
+
 class EmbeddedNode:
     """It watches this process, and so ends with it even if `stop` is never called."""
 
-    def __init__(
-        self, cpus: float | None, gpus: float | None, resources: dict[str, float] | None, store_bytes: float | None
-    ) -> None:
-        flags = {
-            "--socket": f"upwell-{os.getpid()}-{os.urandom(8).hex()}",
-            "--die-with": os.getpid(),
-            "--cpus": None if cpus is None else f"{cpus:g}",
-            "--gpus": None if gpus is None else f"{gpus:g}",
-            "--resources": json.dumps({name: float(n) for name, n in resources.items()}) if resources else None,
-            "--store-bytes": None if store_bytes is None else int(store_bytes),
-        }
-        command = [sys.executable, "-m", "upwell", "node", "--embedded"]
-        command += [str(word) for flag in flags.items() if flag[1] is not None for word in flag]
+    def __init__(self, size: Size) -> None:
+        command = size.node_command("--embedded", "--socket", f"upwell-{os.getpid()}-{os.urandom(8).hex()}")
         # In a session of its own, so that Ctrl-C interrupts the script and leaves the cluster to it.
         self._node = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0, start_new_session=True

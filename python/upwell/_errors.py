@@ -22,6 +22,9 @@ _FAILURES: dict[str, type[RayError]] = {
     "Diverged": exceptions.NondeterminismError,
     "Expired": exceptions.ObjectExpiredError,
     "Unschedulable": exceptions.TaskUnschedulableError,
+    "ActorUnschedulable": exceptions.ActorUnschedulableError,
+    "GroupRemoved": exceptions.TaskPlacementGroupRemoved,
+    "ActorGroupRemoved": exceptions.ActorPlacementGroupRemoved,
     "NameTaken": exceptions.ActorAlreadyExistsError,
     "Lost": exceptions.ObjectLostError,
 }

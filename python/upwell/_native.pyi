@@ -20,6 +20,9 @@ from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, o
 
 from typing_extensions import Buffer
 
+from upwell._labels import Constraint
+from upwell._placement import Wishes
+
 _T_co = TypeVar("_T_co", covariant=True)
 
 Outgoing: TypeAlias = bytes | tuple[int, list[Buffer], list[Buffer], list[ObjectRef[Any]]]
@@ -30,9 +33,6 @@ Incoming: TypeAlias = bytes | tuple[int, Buffer, list[Buffer], list[ObjectRef[An
 """(tag, stream, buffers, refs). Buffers are read-only, and aligned well enough for NumPy. Those in shared memory are
 not copies: the loan ends when the last is dropped, and they stay valid after the session closes. If the reader has no
 step, `refs` are already held on its lease. The engine's own `Value::done()` reads as `b""`."""
-
-Placement: TypeAlias = Literal["SPREAD"] | tuple[str, bool] | None
-"""Anywhere, spread, or (node ID in hex, soft)."""
 
 def main(argv: list[str]) -> int:
     """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name."""
@@ -114,7 +114,7 @@ class Recipe:
         code: ObjectRef[Any],
         fingerprint: bytes,
         resources: dict[str, float],
-        placement: Placement,
+        placement: Wishes | None,
         max_retries: int,
         deterministic: bool,
         returns: int,
@@ -125,7 +125,7 @@ class Recipe:
         code: ObjectRef[Any],
         fingerprint: bytes,
         resources: dict[str, float],
-        placement: Placement,
+        placement: Wishes | None,
         max_retries: int,
         deterministic: bool,
         name: tuple[str, bytes] | None,
@@ -136,6 +136,14 @@ class Recipe:
         A named actor's own result 0, its claim to the name, is added to the `needs` of its submission.
         """
 
+    @staticmethod
+    def group(
+        strategy: str,
+        bundles: list[tuple[dict[str, float], list[Constraint]]],
+        name: tuple[str, bytes] | None,
+        detached: bool,
+    ) -> Recipe:
+        """A placement group. It is submitted, named and killed as an actor is."""
     @staticmethod
     def call(label: str, actor: ObjectRef[Any], deterministic: bool, returns: int) -> Recipe: ...
 
@@ -272,8 +280,12 @@ class Session:
     def lookup(self, key: str) -> tuple[ObjectRef[Any], bytes] | Failure:
         """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle."""
 
+    def list_names(self, prefix: str) -> list[str] | Failure: ...
+    def group_layout(self, group: ObjectRef[Any]) -> list[str | None] | Failure:
+        """The node of each bundle, where it has one."""
+
     def describe(self) -> list[dict[str, Any]]:
-        """One dict a node: `id` (hex), `alive`, `host`, `port`, `machine`, `rack`, `resources` and `free`.
+        """One dict a node: `id` (hex), `alive`, `host`, `port`, `machine`, `labels`, `resources` and `free`.
 
         The last two are as in a `Recipe`.
         """

@@ -5,12 +5,10 @@ from __future__ import annotations
 import math
 import numbers
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
-from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
-
-if TYPE_CHECKING:
-    from upwell._native import Placement
+from upwell import _environments, _placement
+from upwell.util.placement_group import PlacementGroup
 
 Options = dict[str, Any]
 _Check = Callable[[str, Any], None]
@@ -67,17 +65,19 @@ def check_resources(name: str, value: Any) -> None:
         _instance(str)(f"{name}' key", resource)
         if resource in ("CPU", "GPU"):
             raise ValueError(f"Use the 'num_cpus' and 'num_gpus' keywords instead of 'CPU' and 'GPU' in '{name}'.")
+        if resource == "bundle":
+            raise ValueError("The resource should not include `bundle`, which is reserved for placement groups.")
         check_amount(resource, amount)
+
+
+def _check_gpus(name: str, value: Any) -> None:
+    check_amount(name, value)
+    if value > 1 and value % 1:
+        raise ValueError(f"GPU resource quantities >1 must be whole numbers. The quantity {value} is invalid.")
 
 
 def _check_returns(name: str, value: Any) -> None:
     (_only() if value in ("dynamic", "streaming") else _at_least(0))(name, value)
-
-
-def _check_strategy(name: str, value: Any) -> None:
-    _instance(str, NodeAffinitySchedulingStrategy)(name, value)
-    if isinstance(value, str):
-        _one_of("DEFAULT", "SPREAD")(name, value)
 
 
 def _check_name(name: str, value: Any) -> None:
@@ -99,6 +99,8 @@ class Vocabulary(NamedTuple):
                 )
             if value is not None:
                 self.checks[name](name, value)
+        if changes.get("placement_group", True) is None:  # Alone among options, it then means more than its default.
+            changes = changes | {"placement_group": PlacementGroup.empty()}
         return {name: value for name, value in (base | changes).items() if value is not None}
 
 
@@ -107,17 +109,18 @@ _PLACED: dict[str, _Check] = _EVERYWHERE | {
     "deterministic": _instance(bool),
     "memory": check_amount,
     "num_cpus": check_amount,
-    "num_gpus": check_amount,
+    "num_gpus": _check_gpus,
     "resources": check_resources,
-    "scheduling_strategy": _check_strategy,
-    "accelerator_type": _only(),
-    "fallback_strategy": _only([]),
-    "label_selector": _only({}),
+    "scheduling_strategy": _placement.check_strategy,
+    "accelerator_type": _instance(str),
+    "fallback_strategy": _placement.check_fallbacks,
+    "label_selector": _placement.check_selector,
     "object_store_memory": _only(0),
-    "placement_group": _only("default"),
-    "placement_group_bundle_index": _only(-1),
-    "placement_group_capture_child_tasks": _only(False),
-    "runtime_env": _only({}),
+    "placement_group": _instance(str, PlacementGroup),
+    "placement_group_bundle_index": _instance(int),
+    "placement_group_capture_child_tasks": _instance(bool),
+    "priority": _placement.check_priority,
+    "runtime_env": _environments.check,
 }
 _CALLED: dict[str, _Check] = _EVERYWHERE | {
     "name": _instance(str),
@@ -151,21 +154,6 @@ ACTOR = Vocabulary(
 )
 
 
-def task_resources(options: Options) -> dict[str, float]:
-    return _resources(options, default_cpus=1)
-
-
-def actor_resources(options: Options) -> dict[str, float]:
-    """An actor holds no CPU, unless it asks for some other resource and does not say how many."""
-    return _resources(options, default_cpus=int("num_gpus" in options or "resources" in options))
-
-
-def _resources(options: Options, default_cpus: int) -> dict[str, float]:
-    # `memory` is left out: nodes do not ration it.
-    asked = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
-    return {name: float(amount) for name, amount in (asked | options.get("resources", {})).items() if amount}
-
-
 def actor_restarts(options: Options) -> int:
     """A restarted actor always repeats the call that it died in, so forbidding that means forbidding restarts."""
     if options.get("max_task_retries") != 0:
@@ -173,10 +161,3 @@ def actor_restarts(options: Options) -> int:
     if options.get("max_restarts", 0) != 0:
         raise NotImplementedError("Upwell does not support max_task_retries=0 for an actor that may restart.")
     return 0
-
-
-def placement(options: Options) -> Placement:
-    strategy = options.get("scheduling_strategy")
-    if isinstance(strategy, NodeAffinitySchedulingStrategy):
-        return strategy.node_id, strategy.soft
-    return "SPREAD" if strategy == "SPREAD" else None

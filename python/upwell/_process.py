@@ -4,23 +4,66 @@ from __future__ import annotations
 
 import os
 import threading
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:
     from collections import Counter
 
-    from upwell._native import Run, Session
+    from upwell._native import ObjectRef, Run, Session
     from upwell._worker.actors import HostedActor
 
 
-class Program(NamedTuple):
-    """One `init()` of one driver, and all the work that follows from it. It travels with code."""
+class Package(NamedTuple):
+    """Files from a `runtime_env`. They are a value like any other, which the code that needs them holds."""
 
-    token: str
+    digest: str
+    archive: ObjectRef[bytes]
+
+    @property
+    def uri(self) -> str:
+        return f"upwell://{self.digest}.zip"
+
+
+class Environment(NamedTuple):
+    key: int
+    """0 for the driver's own, and otherwise a hash of the rest."""
+    env_vars: dict[str, str]
+    working_dir: Package | None = None
+    modules: tuple[Package, ...] = ()
+
+    def describe(self) -> dict[str, Any]:
+        """As a `runtime_env`."""
+        fields = {
+            "env_vars": dict(sorted(self.env_vars.items())),
+            "working_dir": self.working_dir and self.working_dir.uri,
+            "py_modules": [package.uri for package in self.modules],
+        }
+        return {name: value for name, value in fields.items() if value}
+
+
+class Membership(NamedTuple):
+    """The placement group that a job runs in. The job holds it, so this need not."""
+
+    id: bytes
+    listing: tuple[list[dict[str, float]], str, str]
+    captures: bool
+
+
+class Program(NamedTuple):
+    """One `init()` of one driver, and what a task or an actor inherits from whoever made it. It travels with code."""
+
+    job: str
     """Random, since the IDs of an embedded cluster are the same on every run."""
     namespace: str
     directory: str
-    env_vars: dict[str, str]
+    environment: Environment
+    group: Membership | None = None
+    token: str = ""
+    """Tells this from any other, and is the same on a replay."""
+
+    def changed(self, **fields: Any) -> Program:
+        job, namespace, _, environment, group, _ = program = self._replace(**fields)
+        return program._replace(token=repr((job, namespace, environment.key, group and (group.id, group.captures))))
 
 
 class Attachment(NamedTuple):
@@ -47,6 +90,7 @@ class Thread(threading.local):
     attachment: Attachment | None = None
     run: Run | None = None
     label = ""
+    function: Any = None
     classes_named: Counter[str] | None = None
     returning = False
     """The step's own code is over, and its results are being pickled."""

@@ -17,11 +17,10 @@ import pickle
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn, TypeVar
 
-from upwell import _options
+from upwell import _names, _options, _placement
 from upwell._code import Code
-from upwell._errors import exception_of
 from upwell._interface import METHOD_OPTIONS, STREAMING, ActorExit, ActorSettings, Interface, Method, decode
-from upwell._native import Failure, ObjectRef, Recipe
+from upwell._native import ObjectRef, Recipe
 from upwell._process import attached, process
 from upwell._submission import pack, submit_many
 from upwell.exceptions import ActorAlreadyExistsError
@@ -64,27 +63,25 @@ class ActorClass:
         attachment, options = attached(), self._options
         name, deterministic = options.get("name"), options.get("deterministic", False)
         listing = pickle.dumps((self._interface, deterministic))
+        placed = _placement.place_actor(self.__name__, options, attachment)
         recipe = Recipe.actor(
             self.__name__,
-            self._code.ref(attachment),
+            self._code.ref(placed.attachment),
             self._code.fingerprint(),
-            _options.actor_resources(options),
-            _options.placement(options),
+            placed.resources,
+            placed.wishes,
             _options.actor_restarts(options),
             deterministic,
-            (_key(name, options.get("namespace")), listing) if name else None,
+            (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
             options.get("lifetime") == "detached",
         )
         settings = ActorSettings(self._interface, deterministic, name, options.get("checkpoint") == "every_call")
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
-        if claim is not None:
-            (answer,) = attachment.session.get([claim], None)
-            if isinstance(answer, Failure) and answer.kind == "NameTaken":
-                raise ActorAlreadyExistsError(
-                    f"The name {name!r} is already taken. Use another, or get the existing actor with get_actor()."
-                )
-            if isinstance(answer, Failure):
-                raise exception_of(answer)
+        if claim is not None and not _names.is_won(claim):
+            raise ActorAlreadyExistsError(
+                f"The name {name} (namespace={options.get('namespace')}) is already taken. "
+                "Use another, or get the existing actor with get_actor()."
+            )
         return ActorHandle(actor, self._interface, deterministic)
 
     @property
@@ -229,16 +226,6 @@ def exit_actor() -> NoReturn:
     raise ActorExit
 
 
-def _key(name: str, namespace: str | None) -> str:
-    namespace = namespace or attached().program.namespace
-    return f"{len(namespace)}:{namespace}/{name}"
-
-
 def _look_up(name: str, namespace: str | None) -> ActorHandle | None:
-    found = attached().session.lookup(_key(name, namespace))
-    if not isinstance(found, Failure):
-        actor, listing = found
-        return ActorHandle(actor, *pickle.loads(listing))
-    if found.kind == "NameUnknown":
-        return None
-    raise exception_of(found)
+    found = _names.look_up(_names.key(_names.ACTOR, name, namespace))
+    return ActorHandle(found[0], *found[1]) if found else None

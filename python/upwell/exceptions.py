@@ -86,7 +86,23 @@ class WorkerCrashedError(RayError):
 
 
 class TaskUnschedulableError(RayError):
-    """The task or actor is tied to a node that cannot run it."""
+    """The task is tied to a node that cannot run it."""
+
+
+class ActorUnschedulableError(ActorDiedError):
+    """The actor is tied to a node that cannot run it."""
+
+
+class TaskPlacementGroupRemoved(RayError):
+    """The task's placement group was removed before the task had finished."""
+
+
+class ActorPlacementGroupRemoved(ActorDiedError):
+    """The actor's placement group was removed before the actor had been made."""
+
+
+class RuntimeEnvSetupError(RayError):
+    """The files of a `runtime_env` could not be packed or unpacked."""
 
 
 class GetTimeoutError(RayError, TimeoutError):
@@ -110,4 +126,4 @@ class NondeterminismError(RayError):
 
 
 class RaySystemError(RayError):
-    """A value arrived, but could not be unpickled in this process."""
+    """A value could not be unpickled in this process, or the cluster refused a request."""

@@ -6,7 +6,7 @@ import inspect
 from collections.abc import Iterable
 from typing import Any, NoReturn
 
-from upwell import _options
+from upwell import _options, _placement
 from upwell._code import Code, name_of
 from upwell._native import Recipe
 from upwell._process import Attachment, attached
@@ -62,12 +62,13 @@ class RemoteFunction:
             raise NotImplementedError(
                 f"Upwell does not support streaming generators: give {self.__name__} num_returns."
             )
+        placed = _placement.place_task(self.__name__, options, attachment)
         return Recipe.task(
             options.get("name") or self.__name__,
-            self._code.ref(attachment),
+            self._code.ref(placed.attachment),
             self._code.fingerprint(),
-            _options.task_resources(options),
-            _options.placement(options),
+            placed.resources,
+            placed.wishes,
             options.get("max_retries", _options.DEFAULT_RETRIES),
             options.get("deterministic", False),
             options.get("num_returns", 1),

@@ -4,9 +4,13 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import adopt
+from upwell import _cluster, _driver
+from upwell._code import name_of
+from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
+from upwell._native import Run, adopt
 from upwell._process import attached, process, thread
 from upwell.actor import ActorHandle
+from upwell.runtime_env import RuntimeEnv
 
 if TYPE_CHECKING:
     from upwell._worker.actors import HostedActor
@@ -24,24 +28,44 @@ class RuntimeContext:
 
     def get_job_id(self) -> str:
         """The same for a driver and all the work that follows from it."""
-        return attached().program.token
+        return attached().program.job
 
     def get_task_id(self) -> str | None:
         return thread.run.id.hex() if thread.run else None
 
     def get_task_name(self) -> str | None:
+        if thread.run and process.actor:
+            return f"{process.actor.cls.__name__}.{_method_name(thread.run)}"
         return thread.label if thread.run else None
+
+    def get_task_function_name(self) -> str | None:
+        """With its module and class, whatever `name` the task was given."""
+        if not thread.run:
+            return None
+        if process.actor:
+            return f"{_full_name(process.actor.cls)}.{_method_name(thread.run)}"
+        return _full_name(thread.function)
+
+    def get_node_labels(self) -> dict[str, str]:
+        return dict(_cluster.this_node()["Labels"])
+
+    def get_placement_group_id(self) -> str | None:
+        group = attached().program.group
+        return group.id.hex() if group else None
+
+    def get_runtime_env_string(self) -> str:
+        return self.runtime_env.serialize()
 
     def get_actor_id(self) -> str | None:
         return process.actor.id.hex() if process.actor else None
 
     def get_actor_name(self) -> str | None:
-        return process.actor.settings.name if process.actor else None
+        return (process.actor.settings.name or "") if process.actor else None
 
     def get_assigned_resources(self) -> dict[str, float]:
         holder = process.actor or thread.run
         if holder is None:
-            raise RuntimeError("Only tasks and actors are assigned resources.")
+            raise AssertionError("Only tasks and actors are assigned resources.")
         return {name: amount for name, amount in holder.resources.items() if amount}
 
     def get_accelerator_ids(self) -> dict[str, list[str]]:
@@ -52,9 +76,46 @@ class RuntimeContext:
         return attached().program.namespace
 
     @property
-    def runtime_env(self) -> dict[str, Any]:
-        env_vars = attached().program.env_vars
-        return {"env_vars": dict(env_vars)} if env_vars else {}
+    def runtime_env(self) -> RuntimeEnv:
+        return RuntimeEnv(**attached().program.environment.describe())
+
+    @property
+    def gcs_address(self) -> str:
+        """An address that `init()` takes."""
+        return _driver.current_address()
+
+    @property
+    def should_capture_child_tasks_in_placement_group(self) -> bool:
+        group = attached().program.group
+        return bool(group and group.captures)
+
+    @property
+    def current_placement_group_id(self) -> PlacementGroupID:
+        group = attached().program.group
+        return PlacementGroupID(group.id) if group else PlacementGroupID.nil()
+
+    @property
+    def job_id(self) -> JobID:
+        return JobID.from_hex(self.get_job_id())
+
+    @property
+    def node_id(self) -> NodeID:
+        return NodeID.from_hex(self.get_node_id())
+
+    @property
+    def task_id(self) -> TaskID | None:
+        _require_worker()
+        return TaskID(thread.run.id) if thread.run else None
+
+    @property
+    def actor_id(self) -> ActorID | None:
+        _require_worker()
+        return ActorID(process.actor.id) if process.actor else None
+
+    def get(self) -> dict[str, Any]:
+        """The IDs that apply to the caller, and its namespace."""
+        names = ["job_id", "node_id", "namespace", *(["task_id", "actor_id"] if process.is_worker else [])]
+        return {name: value for name in names if (value := getattr(self, name)) is not None}
 
     @property
     def current_actor(self) -> ActorHandle:
@@ -63,12 +124,27 @@ class RuntimeContext:
 
     @property
     def was_current_actor_reconstructed(self) -> bool:
-        return _this_actor().recovered
+        if process.actor is None:
+            raise AssertionError("This method can't be called outside an actor.")
+        return process.actor.recovered
+
+
+def _require_worker() -> None:
+    if not process.is_worker:
+        raise AssertionError("This method is only available when the process is a worker.")
+
+
+def _method_name(run: Run) -> str:
+    return "__init__" if run.kind == "constructor" else thread.label
+
+
+def _full_name(target: Any) -> str:
+    return f"{getattr(target, '__module__', '')}.{name_of(target)}"
 
 
 def _this_actor() -> HostedActor:
     if process.actor is None:
-        raise RuntimeError("This is only available in an actor.")
+        raise RuntimeError("This method is only available in an actor.")
     return process.actor
 
 

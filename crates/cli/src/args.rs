@@ -135,12 +135,18 @@ pub struct Node {
     /// Copies are spread over racks
     #[arg(long, value_name = "LABEL")]
     pub rack: Option<String>,
+    /// For tasks and actors to select nodes by, such as '{"zone": "a"}'
+    #[arg(long, value_name = "JSON", value_parser = labels)]
+    pub labels: Option<Labels>,
     /// The cluster's key. A founder creates it if it is missing [default: looked up in ~/.upwell/keys]
     #[arg(long, value_name = "FILE")]
     pub key_file: Option<PathBuf>,
     /// Eight hexadecimal digits [default: the one that the folder remembers, or a random one]
     #[arg(long)]
     pub id: Option<NodeId>,
+    /// Vote and keep copies, but run no work
+    #[arg(long, conflicts_with_all = ["cpus", "gpus", "resources"])]
+    pub storage_only: bool,
     #[command(flatten)]
     pub size: Size,
     #[command(flatten)]
@@ -160,6 +166,7 @@ pub struct Node {
     pub die_with: Option<u32>,
 }
 
+pub type Labels = BTreeMap<String, String>;
 pub type Amounts = BTreeMap<String, f64>;
 
 #[derive(Args)]
@@ -225,6 +232,10 @@ fn amounts(text: &str) -> Result<Amounts, String> {
         return Err("give CPUs and GPUs with --cpus and --gpus".to_owned());
     }
     amounts.into_iter().map(|(name, amount)| Ok((name, checked(amount)?))).collect()
+}
+
+fn labels(text: &str) -> Result<Labels, String> {
+    serde_json::from_str(text).map_err(|error| format!("expected names and strings: {error}"))
 }
 
 #[cfg(test)]

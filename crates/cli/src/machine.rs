@@ -44,7 +44,11 @@ impl Share {
 
     pub fn to_resources(&self) -> Resources {
         let units = |amount: f64| (amount * UNIT as f64).round() as i64;
-        let named = self.resources.iter().map(|(name, amount)| (name.as_str(), *amount)).chain([("GPU", self.gpus)]);
+        let named = self
+            .resources
+            .iter()
+            .map(|(name, amount)| (name.as_str(), *amount))
+            .chain([("GPU", self.gpus), ("object_store_memory", self.store_bytes as f64)]);
         let other = named.filter(|(_, amount)| *amount > 0.0).map(|(name, amount)| (name.to_owned(), units(amount)));
         Resources { cpu: units(self.cpus), other: other.collect() }
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use upwell_link::{Address, KEY_FILE_VARIABLE, Key, tls::Tls};
-use upwell_protocol::{Charter, Durability};
+use upwell_protocol::{Charter, Durability, Resources};
 use upwell_runtime::{Listening, Options};
 
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
@@ -80,7 +80,8 @@ fn common_options(args: &Node, key: Key, python: &Path) -> Options {
         advertise: None,
         machine: args.machine.clone().unwrap_or_else(machine::host_name),
         rack: args.rack.clone(),
-        resources: share.to_resources(),
+        resources: if args.storage_only { Resources::default() } else { share.to_resources() },
+        labels: args.labels.clone().unwrap_or_default(),
         found: None,
         contacts: Vec::new(),
         key,

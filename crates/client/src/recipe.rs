@@ -1,4 +1,4 @@
-use upwell_protocol::{CallerId, Digest, Kind, ObjectId, Spec, TaskId, codec};
+use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Kind, ObjectId, Spec, TaskId, codec};
 
 use crate::{Ref, digest::Hash};
 
@@ -33,6 +33,15 @@ impl Recipe {
         Self::new("lookup".into(), Kind::Lookup(key), None, 1, false)
     }
 
+    pub fn list_names(prefix: String) -> Self {
+        Self::new("list_names".into(), Kind::ListNames(prefix), None, 1, false)
+    }
+
+    pub fn group(options: ActorOptions) -> Self {
+        let returns = u32::from(options.name.is_some());
+        Self::new("placement group".into(), Kind::Actor(Demand::default(), Box::new(options)), None, returns, false)
+    }
+
     fn new(label: String, kind: Kind, target: Option<Ref>, returns: u32, deterministic: bool) -> Self {
         // A demand is left out: a step that is replayed elsewhere may well ask for its children to be near it there.
         let meaning = match &kind {
@@ -40,7 +49,9 @@ impl Recipe {
             Kind::Actor(_, options) => {
                 codec::encode(&("actor", options.name.as_ref().map(|name| &name.key), options.detached))
             }
-            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) => codec::encode(&("other", &kind)),
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) => {
+                codec::encode(&("other", &kind))
+            }
         };
         let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
         Recipe { label, kind, target, returns, deterministic, digest }

@@ -223,13 +223,18 @@ impl Session {
 
     /// A named actor, and its name's handle.
     pub fn lookup(&self, host: &impl Host, key: String) -> Result<Result<(Ref, Bytes), Failure>, Error> {
-        let result = self.submit(host, &Recipe::lookup(key), &Outgoing::default(), &[])?;
-        let bytes = match self.fetch(host, &[result[0].id()])?.remove(0).body {
+        let bytes = match self.inquire(host, &Recipe::lookup(key))? {
             Ok(bytes) => bytes,
             Err(failure) => return Ok(Err(failure)),
         };
         let actor = ObjectId::from_bytes(*bytes.first_chunk().ok_or(Error::BadPayload)?);
         Ok(Ok((self.hold(actor)?, bytes.slice(ObjectId::BYTES..))))
+    }
+
+    /// Submits a question that the engine answers itself, and waits for the answer.
+    pub fn inquire(&self, host: &impl Host, question: &Recipe) -> Result<Result<Bytes, Failure>, Error> {
+        let result = self.submit(host, question, &Outgoing::default(), &[])?;
+        Ok(self.fetch(host, &[result[0].id()])?.remove(0).body)
     }
 
     /// Takes a value apart. Outside a step its refs are held on the lease, so the value must still be held itself.

@@ -7,7 +7,7 @@ use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
     BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Epoch, Lsn, Map, Message, Peer, PlacementMessage,
-    SessionId, ShardChange, ShardId, Status, Time, View, Volume, earliest,
+    SessionId, ShardChange, ShardId, Status, Time, View, Volume, Want, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -206,11 +206,18 @@ impl Node {
     fn handle_placement(&mut self, now: Time, from: Peer, message: PlacementMessage) {
         let Some(view) = &self.view else { return };
         let mut answer = |message| self.outbox.send(from.address, Message::Placement(message));
-        let total = |node| view.working(node).map(|info| &info.resources);
+        let total = |node| view.working(node).filter(|info| info.takes_work()).map(|info| &info.resources);
         match message {
             PlacementMessage::Report(load) => self.global.handle_report(now, from.node, load),
             PlacementMessage::Overflow { ticket, wants } => {
-                let grants = wants.iter().map(|want| self.global.grant(now, from.node, want, total)).collect();
+                // A shard that is away from home may well need the node that is asking on its behalf.
+                let asker = Ticket::from(ticket).shard.home();
+                let grant = |want: &Want| {
+                    let filter = want.shape.terms.filter(view, &want.shape.resources);
+                    let suits = |node| want.shape.terms.selectors.is_empty() || view.living(node).is_some_and(&filter);
+                    self.global.grant(now, asker, want, total, suits)
+                };
+                let grants = wants.iter().map(grant).collect();
                 answer(PlacementMessage::Credit { ticket, grants });
             }
             PlacementMessage::Survey { ticket } => {

@@ -1,5 +1,6 @@
 //! What the coordinator has agreed on, as every node sees it.
 
+use std::collections::BTreeMap;
 use std::{net::SocketAddr, sync::Arc};
 
 use imbl::{OrdMap, ordmap::DiffItem};
@@ -42,6 +43,15 @@ pub struct NodeInfo {
     pub machine: String,
     pub rack: Option<String>,
     pub resources: Resources,
+    /// What a [`crate::Selector`] looks at.
+    pub labels: BTreeMap<String, String>,
+}
+
+impl NodeInfo {
+    /// A node that has no resources at all only votes and keeps copies.
+    pub fn takes_work(&self) -> bool {
+        self.resources.cpu > 0 || !self.resources.other.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,21 +8,25 @@ pub mod wire;
 
 mod cluster;
 mod disk;
+mod group;
 mod ids;
 mod message;
 mod outage;
 mod resources;
 mod spec;
+mod terms;
 mod time;
 mod value;
 
 pub use cluster::*;
 pub use disk::*;
+pub use group::*;
 pub use ids::*;
 pub use message::*;
 pub use outage::*;
 pub use resources::*;
 pub use spec::*;
+pub use terms::*;
 pub use time::*;
 pub use value::*;
 

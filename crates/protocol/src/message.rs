@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, CallerId, Failure, NodeId, Resources, ShardId, coordination, replication, session::Notice};
+use crate::{BlobId, CallerId, Failure, NodeId, Resources, ShardId, Terms, coordination, replication, session::Notice};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -67,6 +67,24 @@ pub struct Load {
     pub actors: u32,
 }
 
+impl Load {
+    pub fn grow(&mut self, more: &Resources) {
+        self.free.add(more);
+        self.capacity.add(more);
+    }
+
+    pub fn shrink(&mut self, less: &Resources) {
+        self.free.subtract(less);
+        self.capacity.subtract(less);
+    }
+
+    /// The names of a placement group's resources are not worth keeping once it has gone.
+    pub fn drop_zeros(&mut self) {
+        self.free.other.retain(|_, amount| *amount != 0);
+        self.capacity.other.retain(|_, amount| *amount != 0);
+    }
+}
+
 /// Jobs of one shape that a node would like to pass on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {
@@ -77,7 +95,15 @@ pub struct Want {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shape {
     pub class: Class,
+    pub terms: Terms,
+    /// If the terms have a seat, these go by its names.
     pub resources: Resources,
+}
+
+impl Shape {
+    pub fn gpus(&self) -> i64 {
+        self.terms.seat.map_or_else(|| self.resources.gpus(), |seat| seat.amount(&self.resources, "GPU"))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, CallerId, NodeId, ObjectId, Resources, TaskId};
+use crate::{ActorId, CallerId, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId, Terms};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
@@ -40,19 +40,23 @@ pub enum Kind {
     },
     /// Its one result is the actor's [`Name::handle`], or [`crate::Failure::NameUnknown`].
     Lookup(String),
+    /// Its one result is the keys of living actors that begin with this, encoded.
+    ListNames(String),
 }
 
 /// What a task or an actor asks of the node that runs it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
     pub resources: Resources,
     pub placement: Placement,
     /// How often its worker may crash before it fails. Losing a machine never counts.
     pub max_retries: u32,
+    pub terms: Terms,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
+    #[default]
     Anywhere,
     Spread,
     /// A soft affinity gives way when the node is dead or too small; a hard one then fails.
@@ -67,6 +71,8 @@ pub struct ActorOptions {
     pub name: Option<Name>,
     /// Lives until it is killed, with or without handles.
     pub detached: bool,
+    /// Makes this a placement group, which has no code and never runs.
+    pub group: Option<GroupSpec>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +96,12 @@ impl Spec {
 
     /// Every object that must live for as long as this might run.
     pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
-        self.needs.iter().chain(&self.refs).copied()
+        self.needs.iter().chain(&self.refs).copied().chain(self.group())
+    }
+
+    /// The placement group in which this runs.
+    pub fn group(&self) -> Option<GroupId> {
+        Some(self.demand()?.terms.seat?.group)
     }
 
     /// The object that has a task's function.
@@ -105,7 +116,7 @@ impl Spec {
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),
-            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) => None,
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) => None,
         }
     }
 }

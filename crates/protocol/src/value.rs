@@ -49,7 +49,9 @@ pub enum Failure {
     #[error("this ID has expired: nothing held it any longer, or it belongs to another cluster")]
     Expired,
     #[error("{function} cannot be scheduled: {reason}")]
-    Unschedulable { function: String, reason: String },
+    Unschedulable { function: String, reason: String, is_actor: bool },
+    #[error("the placement group of {function} was removed")]
+    GroupRemoved { function: String, is_actor: bool },
     #[error("the name {0:?} is taken by a living actor")]
     NameTaken(String),
     #[error("no living actor has the name {0:?}")]

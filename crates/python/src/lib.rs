@@ -4,6 +4,7 @@ mod children;
 mod host;
 mod order;
 mod payload;
+mod placement;
 mod recipe;
 mod refs;
 mod session;

@@ -114,7 +114,10 @@ pub struct Failure(pub protocol::Failure);
 impl Failure {
     #[getter]
     fn kind(&self) -> String {
-        format!("{:?}", self.0).chars().take_while(char::is_ascii_alphanumeric).collect()
+        use upwell_protocol::Failure::{GroupRemoved, Unschedulable};
+        let is_actors = matches!(self.0, GroupRemoved { is_actor: true, .. } | Unschedulable { is_actor: true, .. });
+        let variant = format!("{}{:?}", if is_actors { "Actor" } else { "" }, self.0);
+        variant.chars().take_while(char::is_ascii_alphanumeric).collect()
     }
 
     #[getter]

@@ -3,19 +3,14 @@
 #![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
 
 use pyo3::prelude::*;
-use upwell_protocol::{ActorOptions, Demand, Kind, Name, Placement};
+use upwell_protocol::{ActorOptions, Demand, Kind, Name};
 
+use crate::placement::{BundleParts, Wishes, group_spec};
 use crate::refs::ObjectRef;
-use crate::text::{Amounts, parse_id, resources_from};
+use crate::text::{Amounts, resources_from};
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Recipe(pub upwell_client::Recipe);
-
-#[derive(FromPyObject)]
-enum Strategy {
-    Node(String, bool),
-    Spread(#[allow(dead_code, reason = "the only strategy that is a string is SPREAD")] String),
-}
 
 #[pymethods]
 impl Recipe {
@@ -25,7 +20,7 @@ impl Recipe {
         code: &ObjectRef,
         fingerprint: &[u8],
         resources: Amounts,
-        placement: Option<Strategy>,
+        placement: Option<Wishes>,
         max_retries: i64,
         deterministic: bool,
         returns: u32,
@@ -40,7 +35,7 @@ impl Recipe {
         code: &ObjectRef,
         fingerprint: &[u8],
         resources: Amounts,
-        placement: Option<Strategy>,
+        placement: Option<Wishes>,
         max_retries: i64,
         deterministic: bool,
         name: Option<(String, Vec<u8>)>,
@@ -48,8 +43,26 @@ impl Recipe {
     ) -> PyResult<Self> {
         let returns = u32::from(name.is_some());
         let name = name.map(|(key, handle)| Name { key, handle: handle.into() });
-        let kind = Kind::Actor(demand(resources, placement, max_retries)?, Box::new(ActorOptions { name, detached }));
+        let kind = Kind::Actor(
+            demand(resources, placement, max_retries)?,
+            Box::new(ActorOptions { name, detached, group: None }),
+        );
         Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
+    }
+
+    #[staticmethod]
+    fn group(
+        strategy: &str,
+        bundles: Vec<BundleParts>,
+        name: Option<(String, Vec<u8>)>,
+        detached: bool,
+    ) -> PyResult<Self> {
+        let name = name.map(|(key, handle)| Name { key, handle: handle.into() });
+        Ok(Recipe(upwell_client::Recipe::group(ActorOptions {
+            name,
+            detached,
+            group: Some(group_spec(strategy, bundles)?),
+        })))
     }
 
     #[staticmethod]
@@ -58,12 +71,7 @@ impl Recipe {
     }
 }
 
-fn demand(resources: Amounts, strategy: Option<Strategy>, max_retries: i64) -> PyResult<Demand> {
-    let placement = match strategy {
-        None => Placement::Anywhere,
-        Some(Strategy::Spread(_)) => Placement::Spread,
-        Some(Strategy::Node(node, soft)) => Placement::Node { node: parse_id(&node)?, soft },
-    };
+fn demand(resources: Amounts, wishes: Option<Wishes>, max_retries: i64) -> PyResult<Demand> {
     let max_retries = u32::try_from(max_retries).unwrap_or(u32::MAX);
-    Ok(Demand { resources: resources_from(resources), placement, max_retries })
+    Ok(Demand { resources: resources_from(resources), max_retries, ..wishes.unwrap_or_default().into_demand()? })
 }

@@ -7,8 +7,8 @@ use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::types::{PyBytes, PyDict, PyList};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
-use upwell_protocol::Set;
 use upwell_protocol::session::NodeReport;
+use upwell_protocol::{Layout, Set, codec};
 
 use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
@@ -45,6 +45,19 @@ impl Session {
 
     pub fn host<'a>(&'a self, py: Python<'a>) -> Interpreter<'a> {
         Interpreter { py, need_thread: self.need_thread.as_ref() }
+    }
+
+    /// The engine's answer, or its failure.
+    fn inquire<'py, T: IntoPyObject<'py>>(
+        &self,
+        py: Python<'py>,
+        question: &client::Recipe,
+        decode: impl FnOnce(&[u8]) -> Result<T, codec::Malformed>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        match self.client.inquire(&self.host(py), question).or_raise()? {
+            Ok(bytes) => decode(&bytes).map_err(|_| Error::BadPayload).or_raise()?.into_bound_py_any(py),
+            Err(failure) => Failure(failure).into_bound_py_any(py),
+        }
     }
 
     fn source<'py>(&self, payload: &Bound<'py, PyAny>) -> PyResult<Source<'py>> {
@@ -157,6 +170,16 @@ impl Session {
         }
     }
 
+    fn list_names<'py>(&self, py: Python<'py>, prefix: String) -> PyResult<Bound<'py, PyAny>> {
+        self.inquire(py, &client::Recipe::list_names(prefix), codec::decode::<Vec<String>>)
+    }
+
+    fn group_layout<'py>(&self, py: Python<'py>, group: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
+        let spell = |layout: Layout| layout.into_iter().map(|node| Some(node?.to_string())).collect::<Vec<_>>();
+        let question = client::Recipe::call("layout".into(), group.0.clone(), 1, false);
+        self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
+    }
+
     fn describe<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyDict>>> {
         self.client.describe(&self.host(py)).or_raise()?.into_iter().map(|node| describe(py, node)).collect()
     }
@@ -220,7 +243,7 @@ fn describe(py: Python<'_>, NodeReport { info, alive, free }: NodeReport) -> PyR
     node.set_item("host", info.peer.address.ip().to_string())?;
     node.set_item("port", info.peer.address.port())?;
     node.set_item("machine", info.machine)?;
-    node.set_item("rack", info.rack)?;
+    node.set_item("labels", info.labels)?;
     node.set_item("resources", amounts_of(&info.resources))?;
     node.set_item("free", amounts_of(&free))?;
     Ok(node)

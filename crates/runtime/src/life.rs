@@ -104,7 +104,7 @@ impl<C: Core> Life<C> {
         let peer = Peer { node: listening.node, incarnation: Incarnation(os::random()?), address: listening.address };
         let (machine, rack, resources) = (options.machine.clone(), options.rack.clone(), options.resources.clone());
         let config = Config {
-            info: NodeInfo { peer, machine, rack, resources },
+            info: NodeInfo { peer, machine, rack, resources, labels: options.labels_of(peer) },
             // A later life that founded a cluster would make a second one.
             found: options.found.take(),
             contacts: options.contacts.clone(),

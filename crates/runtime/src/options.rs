@@ -1,9 +1,9 @@
 //! What a node is started with, and how it can fail.
 
-use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
+use std::{collections::BTreeMap, ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 use upwell_link::Key;
-use upwell_protocol::{Charter, NodeId, Resources};
+use upwell_protocol::{Charter, NodeId, Peer, Resources};
 
 pub struct Options {
     /// `None` for an embedded node, which keeps nothing, spills to the temporary folder and has no TCP port.
@@ -17,6 +17,7 @@ pub struct Options {
     pub machine: String,
     pub rack: Option<String>,
     pub resources: Resources,
+    pub labels: BTreeMap<String, String>,
     /// Founds a cluster with this charter, unless `dir` shows that the node already belongs to one.
     pub found: Option<Charter>,
     /// Any nodes of the cluster to join.
@@ -30,6 +31,15 @@ pub struct Options {
     pub socket: Option<String>,
     /// The node ends when this process does.
     pub die_with: Option<u32>,
+}
+
+impl Options {
+    /// The labels that were given, and those that every node has.
+    pub(crate) fn labels_of(&self, me: Peer) -> BTreeMap<String, String> {
+        let own = [("ray.io/node-id", me.node.to_string()), ("upwell/ip", me.address.ip().to_string())];
+        let own = own.into_iter().chain(self.found.map(|_| ("upwell/founder", "true".to_owned())));
+        self.labels.clone().into_iter().chain(own.map(|(key, value)| (key.to_owned(), value))).collect()
+    }
 }
 
 /// Where a node that has just started can be reached.

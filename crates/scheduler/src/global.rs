@@ -57,36 +57,48 @@ impl Global {
         (100 * free).checked_div(all).unwrap_or(0).min(100) as u8
     }
 
-    /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not working.
+    /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not working,
+    /// and `suits` says whether one has the right labels.
     pub fn grant<'a>(
         &mut self,
         now: Time,
         asker: NodeId,
         want: &Want,
         total: impl Fn(NodeId) -> Option<&'a Resources>,
+        suits: impl Fn(NodeId) -> bool,
     ) -> Vec<(NodeId, u32)> {
         self.heard += 1;
         self.nodes.retain(|node, account| total(*node).is_some() && now - account.reported_at < REPORT_LIFE);
         let needs = &want.shape.resources;
         let (districts, district_size) = (districts(self.pool_size) as u64, self.nodes.len() as u32);
+        // Only a node's reports tell which bundles it has.
+        let is_seated = want.shape.terms.seat.is_some();
+        let asker_has = if is_seated { self.nodes.get(&asker).map(|it| &it.reported.capacity) } else { total(asker) };
+        let asker_slots = asker_has.filter(|_| suits(asker)).map_or(0, |has| slots(has, needs));
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
             if now >= account.credit_ends_at {
                 account.expected.clone_from(&account.reported);
             }
             // An actor has no reason to stay where it was made, but no reason to leave either.
-            if total(*node).is_some_and(|total| total.covers(needs))
+            if total(*node).is_some_and(|total| is_seated || total.covers(needs))
+                && suits(*node)
                 && (*node != asker || want.shape.class != Class::Task)
             {
                 candidates.push(Candidate { node: *node, account, granted: 0 });
             }
+        }
+        // A node is given no CPUs to keep work off it, which an actor that asks for nothing should respect.
+        let has_cpus = |candidate: &Candidate| total(candidate.node).is_some_and(|total| total.cpu > 0);
+        if want.shape.class != Class::Task && *needs == Resources::default() && candidates.iter().any(has_cpus) {
+            candidates.retain(has_cpus);
         }
         // Actors are dealt round the districts, or the first would be filled while others stayed empty.
         let is_dealt = want.shape.class != Class::Task && districts > 1;
         let left =
             fill(&mut candidates, &want.shape, if is_dealt { want.count.min(district_size) } else { want.count });
         if want.shape.class == Class::Task {
-            level(&mut candidates, needs, left, districts, total(asker).map_or(0, |total| slots(total, needs)));
+            level(&mut candidates, needs, left, districts, asker_slots);
         }
         candidates.retain(|candidate| candidate.granted > 0);
         let ends_at = now + if want.shape.class == Class::Task { TASK_CREDIT_LIFE } else { CREDIT_LIFE };
@@ -160,8 +172,15 @@ mod tests {
 
     /// Node 1 asks; each node has four CPUs, of which `free` are free.
     fn grant(global: &mut Global, now: Time, class: Class, count: u32) -> Vec<(u32, u32)> {
-        let (total, want) = (Resources::cpus(4), Want { shape: Shape { class, resources: Resources::cpus(1) }, count });
-        global.grant(now, NodeId(1), &want, |_| Some(&total)).into_iter().map(|(node, n)| (node.0, n)).collect()
+        let (total, want) = (
+            Resources::cpus(4),
+            Want { shape: Shape { class, terms: Default::default(), resources: Resources::cpus(1) }, count },
+        );
+        global
+            .grant(now, NodeId(1), &want, |_| Some(&total), |_| true)
+            .into_iter()
+            .map(|(node, n)| (node.0, n))
+            .collect()
     }
 
     fn cluster(free: &[u32]) -> Global {

@@ -2,17 +2,30 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{TaskId, UNIT};
+use upwell_protocol::{Seat, TaskId, UNIT};
 
 pub(crate) struct Gpus {
-    /// What is left of each device.
-    free: Vec<i64>,
+    /// What is left of each lot.
+    free: BTreeMap<Lot, i64>,
     shares: BTreeMap<TaskId, Vec<Share>>,
 }
 
+/// The part of a device that one bundle has reserved, or that none has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Lot {
+    bundle: Option<Seat>,
+    device: u32,
+}
+
 struct Share {
-    device: usize,
+    lot: Lot,
     amount: i64,
+}
+
+impl Lot {
+    fn is_for(self, seat: Option<Seat>) -> bool {
+        self.bundle == seat || self.bundle.map(|bundle| Seat { bundle: None, ..bundle }) == seat
+    }
 }
 
 /// An amount as whole devices, and then what is over.
@@ -22,39 +35,61 @@ fn split(amount: i64) -> impl Iterator<Item = i64> {
 
 impl Gpus {
     pub fn new(total: i64) -> Self {
-        Gpus { free: split(total).collect(), shares: BTreeMap::new() }
+        let lots = (0..).map(|device| Lot { bundle: None, device });
+        Gpus { free: lots.zip(split(total)).collect(), shares: BTreeMap::new() }
     }
 
     /// A fraction goes to the fullest device that has room, which leaves the others whole.
-    fn choose(&self, amount: i64) -> Option<Vec<Share>> {
+    fn choose(&self, seat: Option<Seat>, amount: i64) -> Option<Vec<Share>> {
         let mut shares: Vec<Share> = Vec::new();
         for amount in split(amount) {
-            let unchosen = (0..self.free.len()).filter(|device| shares.iter().all(|share| share.device != *device));
-            let device =
-                unchosen.filter(|device| self.free[*device] >= amount).min_by_key(|device| self.free[*device])?;
-            shares.push(Share { device, amount });
+            let is_unchosen = |lot: &Lot| shares.iter().all(|share| share.lot.device != lot.device);
+            let roomy = self.free.iter().filter(|(lot, free)| **free >= amount && lot.is_for(seat) && is_unchosen(lot));
+            let (&lot, _) = roomy.min_by_key(|(_, free)| **free)?;
+            shares.push(Share { lot, amount });
         }
         Some(shares)
     }
 
-    pub fn has_room_for(&self, amount: i64) -> bool {
-        self.choose(amount).is_some()
+    fn add(&mut self, lot: Lot, amount: i64) {
+        *self.free.entry(lot).or_default() += amount;
     }
 
-    pub fn take(&mut self, job: TaskId, amount: i64) {
+    pub fn has_room_for(&self, seat: Option<Seat>, amount: i64) -> bool {
+        self.choose(seat, amount).is_some()
+    }
+
+    pub fn take(&mut self, job: TaskId, seat: Option<Seat>, amount: i64) {
         if amount > 0 {
-            let shares = self.choose(amount).expect("a job starts only if there is room");
-            shares.iter().for_each(|share| self.free[share.device] -= share.amount);
+            let shares = self.choose(seat, amount).expect("a job starts only if there is room");
+            shares.iter().for_each(|share| self.add(share.lot, -share.amount));
             self.shares.insert(job, shares);
         }
     }
 
     pub fn give_back(&mut self, job: TaskId) {
-        self.shares.remove(&job).into_iter().flatten().for_each(|share| self.free[share.device] += share.amount);
+        self.shares.remove(&job).into_iter().flatten().for_each(|share| self.add(share.lot, share.amount));
+    }
+
+    /// Sets devices aside for a bundle, if there is room.
+    pub fn reserve(&mut self, bundle: Seat, amount: i64) -> bool {
+        let Some(shares) = self.choose(None, amount) else { return false };
+        for Share { lot, amount } in shares {
+            self.add(lot, -amount);
+            self.add(Lot { bundle: Some(bundle), ..lot }, amount);
+        }
+        true
+    }
+
+    /// What a job still has of the bundle goes to the node when that job ends.
+    pub fn release(&mut self, bundle: Seat) {
+        let lots: Vec<_> = self.free.extract_if(.., |lot, _| lot.bundle == Some(bundle)).collect();
+        lots.into_iter().for_each(|(lot, free)| self.add(Lot { bundle: None, ..lot }, free));
+        self.shares.values_mut().flatten().for_each(|share| _ = share.lot.bundle.take_if(|it| *it == bundle));
     }
 
     pub fn of(&self, job: TaskId) -> Vec<u32> {
-        self.shares.get(&job).into_iter().flatten().map(|share| share.device as u32).collect()
+        self.shares.get(&job).into_iter().flatten().map(|share| share.lot.device).collect()
     }
 }
 
@@ -72,7 +107,7 @@ mod tests {
     fn fractions_share_a_device_and_leave_the_others_whole() {
         let mut gpus = Gpus::new(3 * UNIT);
         for (position, amount) in [UNIT / 2, UNIT / 4, 2 * UNIT].into_iter().enumerate() {
-            gpus.take(job(position as u64), amount);
+            gpus.take(job(position as u64), None, amount);
         }
         assert_eq!([0, 1, 2].map(|position| gpus.of(job(position))), [vec![0], vec![0], vec![1, 2]]);
     }
@@ -80,10 +115,23 @@ mod tests {
     #[test]
     fn a_fraction_is_never_pieced_together_from_two_devices() {
         let (mut gpus, most) = (Gpus::new(2 * UNIT), UNIT * 6 / 10);
-        gpus.take(job(0), most);
-        gpus.take(job(1), most);
-        assert!(!gpus.has_room_for(most));
+        gpus.take(job(0), None, most);
+        gpus.take(job(1), None, most);
+        assert!(!gpus.has_room_for(None, most));
         gpus.give_back(job(1));
-        assert!(gpus.has_room_for(UNIT));
+        assert!(gpus.has_room_for(None, UNIT));
+    }
+
+    #[test]
+    fn jobs_in_different_bundles_get_different_devices() {
+        let (mut gpus, seat) = (Gpus::new(2 * UNIT), |index| Seat { group: job(9).actor(), bundle: Some(index) });
+        for index in 0..2 {
+            assert!(gpus.reserve(seat(index), UNIT));
+            gpus.take(job(index.into()), Some(seat(index)), UNIT / 4);
+        }
+        assert_eq!([gpus.of(job(0)), gpus.of(job(1))], [[0], [1]]);
+        gpus.release(seat(0));
+        gpus.give_back(job(0));
+        assert!(gpus.has_room_for(None, UNIT) && !gpus.has_room_for(None, UNIT + 1));
     }
 }

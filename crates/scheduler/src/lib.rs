@@ -4,6 +4,7 @@
 //! load reports.
 
 mod bundles;
+mod gang;
 mod global;
 mod gpus;
 mod local;
@@ -13,9 +14,10 @@ mod recovery;
 mod uplink;
 
 pub use bundles::RunTimes;
+pub use gang::{Room, arrange};
 pub use global::Global;
 pub use local::{Local, Mobility};
 pub use nursery::{MOST_KEPT_WORK, News, Nursery};
-pub use pool::Pool;
+pub use pool::{Pool, Tenant};
 pub use recovery::{LaneLimits, RecoveryLane};
 pub use uplink::{Asker, Reach, Reporter, own_scheduler};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use upwell_protocol::{Class, Duration, Load, Resources, Shape, TaskId, Time, UNIT, Want};
+use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
 use crate::gpus::Gpus;
 
@@ -112,12 +112,14 @@ impl Local {
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
         };
-        let mut startable =
-            self.queues.iter().filter(|(key, _)| fits(key) && self.gpus.has_room_for(key.0.resources.gpus()));
-        let is_starved = |queue: &Queue| now - queue.shallowest_since() >= STARVATION;
-        let starved = (now >= self.next_starved_turn).then(|| startable.clone().find(|(_, queue)| is_starved(queue)));
-        let starved = starved.flatten();
-        let (key, starved) = (starved.or_else(|| startable.next())?.0.clone(), starved.is_some());
+        let has_gpus = |shape: &Shape| self.gpus.has_room_for(shape.terms.seat, shape.gpus());
+        let mut startable = self.queues.iter().filter(|(key, _)| fits(key) && has_gpus(&key.0)).peekable();
+        let first = startable.peek()?.0;
+        let is_starved = |((shape, _), queue): &(&(Shape, Mobility), &Queue)| {
+            now - queue.shallowest_since() >= STARVATION && shape.terms.priority == first.0.terms.priority
+        };
+        let starved = (now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
+        let (key, starved) = (starved.map_or(first, |(key, _)| key).clone(), starved.is_some());
         if starved {
             self.next_starved_turn = now + STARVED_TURN_GAP;
         }
@@ -129,7 +131,7 @@ impl Local {
             taken.resources.cpu = taken.resources.cpu.min(self.load.capacity.cpu - UNIT).max(0);
         }
         self.load.free.subtract(&taken.resources);
-        self.gpus.take(job, taken.resources.gpus());
+        self.gpus.take(job, taken.terms.seat, taken.gpus());
         if taken.class != Class::Task {
             self.load.capacity.subtract(&taken.resources);
             self.load.actors += 1;
@@ -165,16 +167,56 @@ impl Local {
             self.load.capacity.add(&taken.resources);
             self.load.actors -= 1;
         }
+        if taken.terms.seat.is_some() {
+            self.load.drop_zeros();
+        }
+    }
+
+    /// Sets all of these bundles aside, or none.
+    pub fn reserve<'a>(&mut self, bundles: impl Iterator<Item = (Seat, &'a Resources)> + Clone) -> bool {
+        let mut all = Resources::default();
+        bundles.clone().for_each(|(_, resources)| all.add(resources));
+        if !self.load.free.covers(&all) || !bundles.clone().all(|(seat, it)| self.gpus.reserve(seat, it.gpus())) {
+            bundles.for_each(|(seat, _)| self.gpus.release(seat));
+            return false;
+        }
+        self.load.shrink(&all);
+        true
+    }
+
+    /// Lets jobs into bundles that were reserved.
+    pub fn open<'a>(&mut self, bundles: impl Iterator<Item = (Seat, &'a Resources)>) {
+        bundles.for_each(|(seat, resources)| self.load.grow(&seat.supply(resources)));
+    }
+
+    pub fn release<'a>(&mut self, bundles: impl Iterator<Item = (Seat, &'a Resources)>, were_open: bool) {
+        for (seat, resources) in bundles {
+            self.gpus.release(seat);
+            self.load.grow(resources);
+            if were_open {
+                self.load.shrink(&seat.supply(resources));
+            }
+        }
+        self.load.drop_zeros();
     }
 
     /// A blocked task lends out its CPU.
     pub fn block(&mut self, taken: &Shape) {
-        self.load.free.cpu += taken.resources.cpu;
+        self.lend(taken, 1);
     }
 
     /// It takes the CPU back at once, even if that overcommits the node: it has done part of its work already.
     pub fn unblock(&mut self, taken: &Shape) {
-        self.load.free.cpu -= taken.resources.cpu;
+        self.lend(taken, -1);
+    }
+
+    fn lend(&mut self, taken: &Shape, sign: i64) {
+        self.load.free.cpu += sign * taken.resources.cpu;
+        for name in taken.terms.seat.iter().flat_map(|seat| seat.names("CPU")) {
+            if let Some(amount) = taken.resources.other.get(&name) {
+                *self.load.free.other.entry(name).or_default() += sign * amount;
+            }
+        }
     }
 
     /// Whether this is a task that lacks only CPU, and cannot have it until an actor ends.
@@ -216,7 +258,11 @@ impl Local {
 
     /// Gives up every waiting job that could run elsewhere.
     pub fn surrender_all(&mut self) -> Vec<TaskId> {
-        let queues = self.queues.extract_if(.., |(_, mobility), _| *mobility != Mobility::Pinned);
+        self.surrender_where(|_, mobility| mobility != Mobility::Pinned)
+    }
+
+    pub fn surrender_where(&mut self, unwanted: impl Fn(&Shape, Mobility) -> bool) -> Vec<TaskId> {
+        let queues = self.queues.extract_if(.., |(shape, mobility), _| unwanted(shape, *mobility));
         let jobs: Vec<_> =
             queues.flat_map(|(_, queue)| queue.levels.into_values().flatten()).map(|(job, _)| job).collect();
         self.load.queued -= jobs.len() as u32;
@@ -245,7 +291,7 @@ mod tests {
     }
 
     fn one_cpu(class: Class) -> Shape {
-        Shape { class, resources: Resources::cpus(1) }
+        Shape { class, terms: Default::default(), resources: Resources::cpus(1) }
     }
 
     #[test]

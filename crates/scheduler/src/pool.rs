@@ -21,9 +21,12 @@ pub struct Pool {
     starting: usize,
 }
 
+/// A driver, and one of its program's environments.
+pub type Tenant = (CallerId, u64);
+
 struct Worker {
     /// Whose task it last took. A process has one program's modules, directory and variables at a time.
-    driver: Option<CallerId>,
+    driver: Option<Tenant>,
     tasks: u32,
     blocked: u32,
     active_at: Time,
@@ -50,7 +53,7 @@ impl Pool {
     }
 
     /// The warmest idle worker or, in a full pool, the one of this driver's whose tasks have been blocked for longest.
-    pub fn claim_for_task(&mut self, now: Time, driver: CallerId) -> Option<SessionId> {
+    pub fn claim_for_task(&mut self, now: Time, driver: Tenant) -> Option<SessionId> {
         let session = self.idle.pop_back().or_else(|| {
             let stalled = self.workers.iter().filter(|(_, it)| it.blocked == it.tasks && it.driver == Some(driver));
             self.is_full().then(|| stalled.min_by_key(|(_, worker)| worker.active_at))?.map(|(session, _)| *session)
@@ -126,7 +129,7 @@ mod tests {
 
     use super::*;
 
-    const DRIVER: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
+    const DRIVER: Tenant = (CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, 0);
 
     #[test]
     fn blocked_tasks_stop_costing_processes_once_the_pool_is_full() {
@@ -164,7 +167,7 @@ mod tests {
             pool.claim_for_task(Time(0), DRIVER);
             pool.block(Time(0), session);
         }
-        assert_eq!(pool.claim_for_task(Time(0), CallerId { serial: 2, ..DRIVER }), None);
+        assert_eq!(pool.claim_for_task(Time(0), (CallerId { serial: 2, ..DRIVER.0 }, 0)), None);
         assert_eq!(pool.poll_starts(1), 1);
         assert!(pool.claim_for_task(Time(0), DRIVER).is_some());
     }

@@ -22,6 +22,7 @@ class HostedActor:
     def __init__(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> None:
         assert order.actor_id is not None
         self.id = order.actor_id
+        self.cls = loaded.target
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
         self._driver = order.driver
@@ -32,7 +33,7 @@ class HostedActor:
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
         self.settings = settings
         # An actor without a checkpoint is replayed from here, and must draw the same numbers again.
-        randomness.seed(self._loaded.attachment.program.token.encode() + self.id)
+        randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
         self._instance = self._loaded.target(*args, **kwargs)
 
     def method(self, name: str) -> Callable[..., Any]:

@@ -12,9 +12,9 @@ _NODES_DEVICES = [device for device in os.environ.get(_VARIABLE, "").split(",") 
 def use(indices: list[int]) -> None:
     """The indices count among the devices that the node itself can see. The process ends with this job."""
     process.gpu_ids = [_NODES_DEVICES[index] if index < len(_NODES_DEVICES) else index for index in indices]
-    show()
 
 
 def show() -> None:
-    if process.gpu_ids:
+    """Follows the program's `env_vars`, which may ask to see every device."""
+    if process.gpu_ids and not os.environ.get(f"RAY_EXPERIMENTAL_NOSET_{_VARIABLE}"):
         os.environ[_VARIABLE] = ",".join(map(str, process.gpu_ids))

@@ -57,7 +57,7 @@ class Library:
         return loaded
 
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
-        self._surroundings.enter(attachment.program, path)
+        self._surroundings.enter(attachment, path)
         process.attachment = attachment
 
 

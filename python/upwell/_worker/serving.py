@@ -88,7 +88,8 @@ class Worker:
             else:
                 if kind == "task":
                     loaded = self._library.for_run(run)
-                    function, thread.attachment = loaded.target, loaded.attachment
+                    function = thread.function = loaded.target
+                    thread.attachment = loaded.attachment
                     self._output.driver = run.driver
                 else:
                     assert process.actor is not None

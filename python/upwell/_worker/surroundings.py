@@ -5,11 +5,12 @@ from __future__ import annotations
 import contextlib
 import importlib
 import os
+import re
 import site
 import sys
 from types import ModuleType
 
-from upwell._process import Program
+from upwell._process import Attachment, Package
 from upwell._worker import gpus
 
 _REMEMBERED_PROGRAMS = 8
@@ -18,38 +19,49 @@ _REMEMBERED_PROGRAMS = 8
 class Surroundings:
     def __init__(self) -> None:
         self.token = ""
+        self._setting = ""
         self._own_path = sys.path[:]
         self._own_modules = list(sys.modules)
         self._displaced_variables: dict[str, str | None] = {}
-        self._modules_by_token: dict[str, dict[str, ModuleType]] = {}
+        self._modules_by_setting: dict[str, dict[str, ModuleType]] = {}
 
-    def enter(self, program: Program, path: list[str]) -> None:
-        if program.token == self.token:
+    def enter(self, attachment: Attachment, path: list[str]) -> None:
+        program = attachment.program
+        job, environment = program.job, program.environment
+        if (setting := f"{job}/{environment.key}") == self._setting:
             sys.path[:] = dict.fromkeys([*sys.path, *path])
-            return
-        if self.token:
-            self._swap_modules(program.token)
+        else:
+            folders = _unpack([environment.working_dir, *environment.modules], attachment)
+            if self._setting:
+                self._swap_modules(setting)
+            self._setting = setting
+            sys.path[:] = dict.fromkeys([*folders, *path, program.directory, *self._own_path])
+            with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
+                os.chdir(folders[0] if environment.working_dir else program.directory)
+            self._swap_variables(environment.env_vars, folders)
         self.token = program.token
-        sys.path[:] = dict.fromkeys([*path, program.directory, *self._own_path])
-        with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
-            os.chdir(program.directory)
-        self._swap_variables(program.env_vars)
 
-    def _swap_variables(self, variables: dict[str, str]) -> None:
+    def _swap_variables(self, variables: dict[str, str], folders: list[str]) -> None:
         for name, value in self._displaced_variables.items():
             if value is None:
                 os.environ.pop(name, None)
             else:
                 os.environ[name] = value
+        variables = {name: _expand(value) for name, value in variables.items()}
+        if folders:  # For the sake of subprocesses.
+            inherited = variables.get("PYTHONPATH") or os.environ.get("PYTHONPATH")
+            variables["PYTHONPATH"] = os.pathsep.join(filter(None, [*folders, inherited]))
+        if "PYTHONPATH" in variables:
+            sys.path[:] = dict.fromkeys([*filter(None, variables["PYTHONPATH"].split(os.pathsep)), *sys.path])
         self._displaced_variables = {name: os.environ.get(name) for name in variables}
         os.environ.update(variables)
         gpus.show()
 
-    def _swap_modules(self, token: str) -> None:
+    def _swap_modules(self, setting: str) -> None:
         """Another program may have other files under the same names, or the same files after an edit."""
-        remembered = self._modules_by_token
-        remembered[self.token] = {name: sys.modules.pop(name) for name in self._users_modules()}
-        sys.modules.update(remembered.pop(token, {}))
+        remembered = self._modules_by_setting
+        remembered[self._setting] = {name: sys.modules.pop(name) for name in self._users_modules()}
+        sys.modules.update(remembered.pop(setting, {}))
         if len(remembered) > _REMEMBERED_PROGRAMS:
             del remembered[next(iter(remembered))]
         importlib.invalidate_caches()
@@ -66,3 +78,16 @@ class Surroundings:
                 (fixed if file.startswith(installed) or file.endswith(".so") else own).add(name.partition(".")[0])
         own -= fixed
         return [name for name in names if name.partition(".")[0] in own]
+
+
+def _unpack(packages: list[Package | None], attachment: Attachment) -> list[str]:
+    if not any(packages):
+        return []
+    from upwell._worker.packages import folder_of  # Its imports are slow, and few programs need them.
+
+    return [folder_of(package, attachment.program.job, attachment.session) for package in packages if package]
+
+
+def _expand(value: str) -> str:
+    """`${NAME}` stands for the node's own value of that variable, or for nothing."""
+    return re.sub(r"\$\{[A-Z0-9_]+\}", "", os.path.expandvars(value))

@@ -190,7 +190,13 @@ impl Wire {
 
 pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
     let member = |peer: Peer| {
-        let info = NodeInfo { peer, machine: String::new(), rack: None, resources: Resources::default() };
+        let info = NodeInfo {
+            peer,
+            machine: String::new(),
+            rack: None,
+            labels: Default::default(),
+            resources: Resources::default(),
+        };
         (peer.node, Arc::new(Member { info, alive: true, duty: Default::default() }))
     };
     View {

@@ -3,7 +3,7 @@ use std::{sync::mpsc, thread};
 use upwell_client::{Error, Host, Inputs, Order, Outgoing, Plain, Session, Worker};
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::wire::NodeFrame;
-use upwell_protocol::{Demand, Durability, Kind, Placement, Resources, Spec};
+use upwell_protocol::{Demand, Durability, Kind, Resources, Spec};
 
 use crate::fake::*;
 
@@ -15,7 +15,7 @@ fn start() -> (Node, Session, Wire) {
 }
 
 fn task(position: u64) -> Run {
-    let demand = Demand { resources: Resources::cpus(1), placement: Placement::Anywhere, max_retries: 0 };
+    let demand = Demand { resources: Resources::cpus(1), ..Demand::default() };
     let spec = Spec {
         id: object(position).task,
         driver: CALLER,

@@ -99,6 +99,7 @@ impl Cluster {
         let info = NodeInfo {
             peer: Peer { node, incarnation: Incarnation(0), address: address(index) },
             machine: format!("machine-{machine}"),
+            labels: Default::default(),
             rack: rack.map(|rack| format!("rack-{rack}")),
             resources: Resources::cpus(1),
         };

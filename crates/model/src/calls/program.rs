@@ -3,9 +3,7 @@
 //! Each call has a one-byte name. The actor's state is the names of the calls that it has run, and each reply is that
 //! state, so a reply shows whether any call before it was lost, repeated or out of turn.
 
-use upwell_protocol::{
-    Body, CallerId, Demand, Epoch, Kind, Placement, Resources, ShardId, Spec, TaskId, Value, session::Finish,
-};
+use upwell_protocol::{Body, CallerId, Demand, Epoch, Kind, ShardId, Spec, TaskId, Value, session::Finish};
 use upwell_store::tables::{Answer, By, Event, Job, Progress, Record, StepId};
 
 pub const DRIVER: CallerId = CallerId { shard: ShardId(0), epoch: Epoch(0), serial: 0 };
@@ -32,7 +30,7 @@ fn spec(id: TaskId, kind: Kind, returns: u32) -> Spec {
 }
 
 fn demand() -> Demand {
-    Demand { resources: Resources::default(), placement: Placement::Anywhere, max_retries: 0 }
+    Demand::default()
 }
 
 pub fn actor() -> Spec {

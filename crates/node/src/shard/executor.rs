@@ -53,7 +53,8 @@ pub(super) fn shape_of(job: &Job) -> Shape {
     };
     // Whoever would free a core may be waiting for the actor that the task has booked.
     let resources = if job.has_booking() { Resources::default() } else { job.demand().resources.clone() };
-    Shape { class, resources }
+    let terms = job.demand().terms.clone();
+    Shape { class, resources: terms.seat.map(|seat| seat.needs(&resources)).unwrap_or(resources), terms }
 }
 
 fn is_pinned(ledger: &Ledger, job: TaskId) -> bool {
@@ -172,9 +173,12 @@ impl Executor {
             self.release(id);
             return true;
         };
-        let (driver, gpus) = (job.spec().driver, self.local.gpus_of(id));
+        let (environment, gpus) = (job.demand().terms.environment, self.local.gpus_of(id));
+        let driver = (job.spec().driver, environment);
         if job.actor.is_some() {
-            let session = if gpus.is_empty() { self.pool.claim_for_actor() } else { self.pool.claim_unused() };
+            // Libraries read their variables as they load.
+            let takes_any = gpus.is_empty() && environment == 0;
+            let session = if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() };
             let Some(session) = session else { return false };
             self.hosts.insert(id, Host::new(cx.now, id, session, gpus));
             self.hosted_by.insert(session, id);
@@ -341,7 +345,11 @@ impl Executor {
         let is_staying = !self.is_draining;
         let (tables, Some(attempt)) = (ledger.tables(), self.attempt(session, task)) else { return };
         // A task that may run on one node only could not run again once that node is gone.
-        let is_free = |job: &Job| job.actor.is_none() && super::placer::mobility_of(job) != Mobility::Pinned;
+        let is_free = |job: &Job| {
+            job.actor.is_none()
+                && job.demand().terms.allow_any_node()
+                && super::placer::mobility_of(job) != Mobility::Pinned
+        };
         let can_rerun = is_staying && tables.job(attempt.step.job).is_some_and(is_free);
         // Running a step that has a history again would need that history, which ends with the step.
         let step = tables.step(attempt.step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
@@ -402,9 +410,9 @@ impl Executor {
         attempt
     }
 
-    /// The worker of an actor, if it has one yet.
-    pub fn worker_of(&self, actor: TaskId) -> Option<SessionId> {
-        self.hosts.get(&actor).map(|host| host.session)
+    /// The worker of a job, if it has one yet.
+    pub fn worker_of(&self, job: TaskId) -> Option<SessionId> {
+        self.hosts.get(&job).map(|host| host.session).or_else(|| Some(self.attempts.get(&job)?.session))
     }
 
     /// Has all that the worker was running start again. A crash counts against whatever may have caused it.

@@ -14,9 +14,11 @@ mod ledger;
 mod lookout;
 mod mailer;
 mod placer;
+mod planner;
 mod reads;
 mod requests;
 mod reruns;
+mod seats;
 mod snapshots;
 mod streak;
 mod surveys;
@@ -25,8 +27,8 @@ use bytes::Bytes;
 use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Op, Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Durability, Duration, Duty, Epoch, Lsn, Mail, NodeId, Resources, SessionId, ShardId,
-    Time, Value, earliest,
+    BlobId, CallerId, Counts, Durability, Duration, Duty, Epoch, GroupId, Lsn, Mail, NodeId, Resources, SessionId,
+    ShardId, TaskId, Time, Value, earliest,
 };
 use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 
@@ -39,8 +41,10 @@ use self::ledger::{Deferred, Ledger, Waiter};
 use self::lookout::Lookout;
 use self::mailer::Mailer;
 use self::placer::Placer;
+use self::planner::Planner;
 use self::reads::Reads;
 use self::requests::Desk;
+use self::seats::Seats;
 use self::snapshots::Snapshots;
 use self::surveys::Surveys;
 use crate::Output;
@@ -59,7 +63,9 @@ pub(crate) struct Shard {
     lookout: Lookout,
     mailer: Mailer,
     placer: Placer,
+    planner: Planner,
     reads: Reads,
+    seats: Seats,
     surveys: Surveys,
     drain: Option<Drain>,
     settle_at: Option<Time>,
@@ -151,7 +157,9 @@ impl Shard {
             lookout: Lookout::default(),
             mailer,
             placer: Placer::default(),
+            planner: Planner::default(),
             reads: Reads::default(),
+            seats: Seats::default(),
             surveys: Surveys::default(),
             drain: None,
             settle_at: None,
@@ -194,14 +202,48 @@ impl Shard {
             Effect::Ready(job) if executor.adopted.remove(&job) => {}
             Effect::Ready(job) => {
                 if self.intake.admit(cx.now, job) {
-                    self.placer.place(cx, ledger, executor, job);
+                    self.place(cx, job);
                 }
             }
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => executor.worker_of(actor).into_iter().for_each(|worker| self.close(cx, worker)),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
+            Effect::Reserved(group) => self.settle_seats(cx, group),
+            Effect::Disbanded(group) => self.disband(cx, group),
         }
+    }
+
+    fn place(&mut self, cx: &mut Context, id: TaskId) {
+        let Some(job) = self.ledger.tables().job(id) else { return };
+        if job.group().is_some() {
+            return self.planner.consider(cx.now, &self.ledger, id.actor());
+        }
+        if let Some(group) = job.spec().group() {
+            self.seats.watch(cx, &mut self.ledger, group);
+        }
+        self.placer.place(cx, &mut self.ledger, &mut self.executor, id);
+    }
+
+    fn settle_seats(&mut self, cx: &mut Context, group: GroupId) {
+        self.seats.settle(cx, &mut self.ledger, &mut self.executor.local, group);
+        self.placer.handle_group(cx, &mut self.ledger, &mut self.executor, group);
+    }
+
+    fn disband(&mut self, cx: &mut Context, group: GroupId) {
+        let members = self.ledger.tables().ready_jobs_in(group);
+        for job in &members {
+            self.executor.worker_of(*job).into_iter().for_each(|worker| self.close(cx, worker));
+        }
+        for job in members {
+            if let Some(failure) = self.ledger.tables().job(job).map(seats::eviction) {
+                self.ledger.commit(cx, Record::Fail { job, failure });
+            }
+        }
+        self.executor.local.surrender_where(|shape, _| shape.terms.seat.is_some_and(|seat| seat.group == group));
+        self.seats.forget(group);
+        self.settle_seats(cx, group);
+        self.planner.hurry(cx.now);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -211,7 +253,7 @@ impl Shard {
         self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads);
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
         while let Some(job) = self.intake.poll(cx.now, &self.ledger) {
-            self.placer.place(cx, &mut self.ledger, &mut self.executor, job);
+            self.place(cx, job);
         }
         self.follow_up(cx);
         loop {
@@ -222,12 +264,11 @@ impl Shard {
                 self.close(cx, worker);
             }
             self.placer.poll(cx, &mut self.ledger, &mut self.executor);
+            self.poll_surveys(cx);
             if !self.follow_up(cx) {
                 break;
             }
         }
-        let at_home = self.ledger.shard.home() == cx.me();
-        self.surveys.poll(cx, at_home.then(|| &self.executor.local.load().free));
         self.mailer.poll(cx, &self.ledger);
         self.ledger.poll(cx);
         self.lookout.arm(cx.now, &self.ledger);
@@ -238,6 +279,14 @@ impl Shard {
         }
         if tables.leases().retains_any() {
             self.age_at.get_or_insert(cx.now + retention(cx) / RETENTION_TICKS.into());
+        }
+    }
+
+    fn poll_surveys(&mut self, cx: &mut Context) {
+        self.planner.poll(cx, &self.ledger, &mut self.surveys);
+        let at_home = self.ledger.shard.home() == cx.me();
+        if let Some(free) = self.surveys.poll(cx, at_home.then(|| &self.executor.local.load().free)) {
+            self.planner.handle_survey(cx, &mut self.ledger, &free);
         }
     }
 
@@ -272,6 +321,7 @@ impl Shard {
             self.lookout.deadline(),
             self.mailer.deadline(),
             self.placer.deadline(&self.executor),
+            self.planner.deadline(),
             self.reads.deadline(),
             self.surveys.deadline(),
             self.drain.as_ref().and_then(Drain::deadline),
@@ -376,6 +426,7 @@ impl Shard {
         if self.drain.is_none() && self.ledger.shard.home() == cx.me() && cx.view.duty(cx.me()) == Duty::Draining {
             self.drain = Some(Drain::begin(cx.now, &self.ledger, &mut self.executor));
         }
+        self.planner.hurry(cx.now);
         self.placer.handle_view(cx, &mut self.ledger, &mut self.executor);
     }
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
-    BlobId, CallerId, Demand, Duration, Duty, Failure, Message, NodeId, Placement, PlacementMessage, Resources, Shape,
-    TaskId, Time, Want, earliest,
+    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Message, NodeId, NodeInfo, Placement, PlacementMessage,
+    Resources, Shape, TaskId, Time, Want, WhenBusy, earliest,
 };
-use upwell_scheduler::{Asker, Mobility, Reach, Reporter};
+use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::Ticket;
@@ -19,6 +19,8 @@ use crate::context::Context;
 const MAX_MOVES: u8 = 2;
 /// A job that may run only on a dead node waits this long for it to return, since it may be restarting.
 const AFFINITY_GRACE: Duration = Duration::from_secs(10);
+/// One that has never been heard of gets only the time that news of its joining could take.
+const STRANGER_GRACE: Duration = Duration::from_secs(1);
 /// Moving a task is cheaper than moving an argument of this size.
 const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
 const RECENT_ARGUMENTS: usize = 16;
@@ -27,8 +29,8 @@ const RECENT_ARGUMENTS: usize = 16;
 pub(super) struct Placer {
     /// Jobs that wait for a global scheduler to say where they go.
     outbound: BTreeMap<Shape, VecDeque<TaskId>>,
-    /// Jobs that wait for one particular node, oldest first.
-    stranded: VecDeque<(TaskId, Time)>,
+    /// Jobs that wait for one particular node: until when, and since when.
+    stranded: BTreeSet<(Time, Time, TaskId)>,
     asker: Asker,
     /// The shapes in the open request for credit.
     asked: Vec<Shape>,
@@ -49,7 +51,7 @@ enum Destination {
 pub(super) fn mobility_of(job: &Job) -> Mobility {
     match job.demand().placement {
         Placement::Node { soft: false, .. } => Mobility::Pinned,
-        Placement::Node { soft: true, .. } => Mobility::Settled,
+        Placement::Node { soft: true, .. } if job.demand().terms.when_busy == WhenBusy::Wait => Mobility::Settled,
         _ if job.moves >= MAX_MOVES => Mobility::Reluctant,
         _ => Mobility::Free,
     }
@@ -63,6 +65,14 @@ fn is_bound_here(cx: &Context, job: &Job) -> bool {
         && cx.view.living(cx.me()).is_some_and(|info| info.resources.covers(resources))
 }
 
+/// How long a job waits for the one node that it may run on.
+fn grace(cx: &Context, job: &Job) -> Duration {
+    match job.demand().placement {
+        Placement::Node { node, .. } if !cx.view.members.contains_key(&node) => STRANGER_GRACE,
+        _ => AFFINITY_GRACE,
+    }
+}
+
 impl Placer {
     pub fn place(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) {
         self.place_since(cx, ledger, executor, id, cx.now);
@@ -73,40 +83,66 @@ impl Placer {
         // A node that is draining keeps only what cannot run anywhere else.
         let at_home =
             ledger.shard.home() == cx.me() && (cx.view.duty(cx.me()) == Duty::Working || is_bound_here(cx, job));
-        match self.choose(cx, ledger.tables(), job, at_home, since) {
+        match self.choose(cx, ledger.tables(), &executor.local, job, at_home, since) {
             Destination::Node(node) if node.shard() != ledger.shard => {
                 let reason = if at_home { MoveReason::Preference } else { MoveReason::Rescue };
                 ledger.commit(cx, Record::Move { job: id, to: node.shard(), reason });
             }
             Destination::Node(_) if at_home => executor.enqueue(cx.now, job, mobility_of(job)),
-            Destination::Node(_) | Destination::Stranded => self.stranded.push_back((id, since)),
+            Destination::Node(_) | Destination::Stranded => {
+                _ = self.stranded.insert((since + grace(cx, job), since, id))
+            }
             Destination::Outbound => {
                 self.warn_if_too_large(cx, job);
                 self.outbound.entry(shape_of(job)).or_default().push_back(id);
                 self.asker.hurry();
             }
             Destination::Nowhere(reason) => {
-                let failure = Failure::Unschedulable { function: job.spec().label.clone(), reason };
+                let (function, is_actor) = (job.spec().label.clone(), job.actor.is_some());
+                let failure = Failure::Unschedulable { function, reason, is_actor };
                 ledger.commit(cx, Record::Fail { job: id, failure });
             }
         }
     }
 
-    fn choose(&mut self, cx: &Context, tables: &Tables, job: &Job, at_home: bool, since: Time) -> Destination {
-        let (view, needs) = (cx.view, &job.demand().resources);
-        let fits = |node: &NodeId| view.working(*node).is_some_and(|info| info.resources.covers(needs));
+    fn choose(
+        &mut self,
+        cx: &Context,
+        tables: &Tables,
+        local: &Local,
+        job: &Job,
+        at_home: bool,
+        since: Time,
+    ) -> Destination {
+        let (view, Demand { resources: needs, terms, .. }) = (cx.view, job.demand());
+        if terms.seat.is_some() {
+            // Only the global schedulers know where the other bundles are.
+            let is_here = at_home && local.load().capacity.covers(&shape_of(job).resources);
+            return if is_here { Destination::Node(cx.me()) } else { Destination::Outbound };
+        }
+        let suits = terms.filter(view, needs);
+        let fits = |node: &NodeId| view.working(*node).is_some_and(|info| info.resources.covers(needs) && suits(info));
         let is_fresh = job.moves == 0 || !at_home;
         match job.demand().placement {
+            Placement::Node { node, .. }
+                if terms.when_busy == WhenBusy::Fail
+                    && at_home
+                    && node == cx.me()
+                    && !local.load().free.covers(needs) =>
+            {
+                return Destination::Nowhere(format!("node {node} does not have {needs} free"));
+            }
             Placement::Node { node, soft } if fits(&node) && (!soft || job.last_move != Some(MoveReason::Overflow)) => {
                 return Destination::Node(node);
             }
             Placement::Node { node, .. } if at_home && is_bound_here(cx, job) => return Destination::Node(node),
             Placement::Node { node, soft: false } => {
                 return match view.working(node) {
+                    Some(info) if !suits(info) => Destination::Nowhere(format!("node {node} has the wrong labels")),
                     Some(info) => {
                         Destination::Nowhere(format!("it needs {needs}, and node {node} has {}", info.resources))
                     }
-                    None if cx.now - since < AFFINITY_GRACE => Destination::Stranded,
+                    None if cx.now - since < grace(cx, job) => Destination::Stranded,
                     None => Destination::Nowhere(format!("it may run only on node {node}, which is not alive")),
                 };
             }
@@ -145,11 +181,14 @@ impl Placer {
     }
 
     fn warn_if_too_large(&mut self, cx: &mut Context, job: &Job) {
-        let (spec, needs) = (job.spec(), &job.demand().resources);
-        let could_fit = cx.view.members.values().any(|member| member.alive && member.info.resources.covers(needs));
+        let (spec, Demand { resources: needs, terms, .. }) = (job.spec(), job.demand());
+        let suits = terms.filter(cx.view, needs);
+        let fits = |info: &NodeInfo| info.resources.covers(needs) && suits(info);
+        let could_fit = cx.view.members.values().any(|member| member.alive && fits(&member.info));
         if !could_fit && self.warned.insert((spec.driver, needs.clone())) {
+            let (label, such) = (&spec.label, if terms.selectors.is_empty() { "" } else { " with the right labels" });
             let text =
-                format!("{} needs {needs}, which no node has. It waits for a node that does to join.", spec.label);
+                format!("{label} needs {needs}, which no node{such} has. It waits for a node that does to join.");
             cx.notify(spec.driver, Notice::Warning(text));
         }
     }
@@ -157,9 +196,27 @@ impl Placer {
     pub fn handle_view(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
         self.reporter.reset();
         self.asker.hurry();
-        for (job, since) in std::mem::take(&mut self.stranded) {
+        for (_, since, job) in std::mem::take(&mut self.stranded) {
             self.place_since(cx, ledger, executor, job, since);
         }
+        // A global scheduler never tells a task to stay, but its selector may have fallen back on this node.
+        self.reconsider(cx, ledger, executor, |shape| shape.terms.selectors.len() > 1);
+    }
+
+    /// A bundle of the group has opened here, or the group has ended.
+    pub fn handle_group(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, group: GroupId) {
+        self.reconsider(cx, ledger, executor, |shape| shape.terms.seat.is_some_and(|seat| seat.group == group));
+    }
+
+    fn reconsider(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        executor: &mut Executor,
+        which: impl Fn(&Shape) -> bool,
+    ) {
+        let jobs: Vec<_> = self.outbound.extract_if(.., |shape, _| which(shape)).flat_map(|(_, jobs)| jobs).collect();
+        jobs.into_iter().for_each(|job| self.place(cx, ledger, executor, job));
     }
 
     pub fn handle_credit(
@@ -215,7 +272,8 @@ impl Placer {
     }
 
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
-        while let Some((job, since)) = self.stranded.pop_front_if(|(_, since)| *since + AFFINITY_GRACE <= cx.now) {
+        while let Some(&(_, since, job)) = self.stranded.first().filter(|(until, ..)| *until <= cx.now) {
+            self.stranded.pop_first();
             self.place_since(cx, ledger, executor, job, since);
         }
         let (load, view) = (executor.local.load(), cx.view);
@@ -252,7 +310,7 @@ impl Placer {
     }
 
     pub fn deadline(&self, executor: &Executor) -> Option<Time> {
-        let stranded = self.stranded.front().map(|(_, since)| *since + AFFINITY_GRACE);
+        let stranded = self.stranded.first().map(|(until, ..)| *until);
         earliest([stranded, self.ask_at(executor), Some(self.reporter.deadline(executor.local.load()))])
     }
 }

@@ -94,7 +94,7 @@ impl Desk<'_> {
             // This ends no streak: it has a time limit, and a re-run in another process may ask at another point.
             Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
-            Op::Describe => self.surveys.start(cx, self.ledger.shard, id),
+            Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id)),
 
             Op::Finish(finish) => {
                 if let Some(task) = reader.task {

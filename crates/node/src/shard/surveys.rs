@@ -1,4 +1,4 @@
-//! Asks the global schedulers what is free, for a client that wants the cluster described.
+//! Asks the global schedulers what is free, for a client that wants the cluster described or for the planner.
 
 use std::collections::BTreeMap;
 
@@ -18,14 +18,15 @@ pub(super) struct Surveys {
 }
 
 struct Survey {
-    asker: ReadId,
+    /// `None` for the planner.
+    asker: Option<ReadId>,
     unanswered: usize,
     timeout_at: Time,
     free: Map<NodeId, Resources>,
 }
 
 impl Surveys {
-    pub fn start(&mut self, cx: &mut Context, shard: ShardId, asker: ReadId) {
+    pub fn start(&mut self, cx: &mut Context, shard: ShardId, asker: Option<ReadId>) {
         self.last_number = self.last_number.wrapping_add(1);
         let (ticket, schedulers) = (Ticket { shard, number: self.last_number }.into(), &cx.view.schedulers);
         schedulers.iter().for_each(|node| cx.send(*node, Message::Placement(PlacementMessage::Survey { ticket })));
@@ -41,12 +42,16 @@ impl Surveys {
         }
     }
 
-    /// `free_here` is fresher than any report.
-    pub fn poll(&mut self, cx: &mut Context, free_here: Option<&Resources>) {
-        let now = cx.now;
+    /// `free_here` is fresher than any report. Returns what the planner asked for, once that is known.
+    pub fn poll(&mut self, cx: &mut Context, free_here: Option<&Resources>) -> Option<Map<NodeId, Resources>> {
+        let (now, mut for_planner) = (cx.now, None);
         for (_, mut survey) in self.open.extract_if(.., |_, survey| survey.unanswered == 0 || survey.timeout_at <= now)
         {
             survey.free.extend(free_here.map(|free| (cx.me(), free.clone())));
+            let Some(asker) = survey.asker else {
+                for_planner = Some(survey.free);
+                continue;
+            };
             let report = |Member { info, alive, .. }: &Member| {
                 let free = survey.free.get(&info.peer.node).unwrap_or(&info.resources);
                 NodeReport {
@@ -56,8 +61,9 @@ impl Surveys {
                 }
             };
             let nodes = cx.view.members.values().map(|member| report(member)).collect();
-            cx.reply(survey.asker.session, Reply::Cluster { number: survey.asker.number, nodes });
+            cx.reply(asker.session, Reply::Cluster { number: asker.number, nodes });
         }
+        for_planner
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -53,6 +53,7 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         advertise: None,
         machine: "here".into(),
         rack: None,
+        labels: Default::default(),
         resources: Resources::cpus(1),
         found: Some(Charter { durability: Durability::Disk, copies: 1, retention_s: 1 }),
         contacts: Vec::new(),

@@ -92,7 +92,12 @@ impl Caller {
             needs.insert(0, self.code(&function, cx));
         }
         let id = self.name();
-        let demand = |cores| Demand { resources: Resources::cpus(cores), placement, max_retries: MAX_RETRIES };
+        let demand = |cores| Demand {
+            resources: Resources::cpus(cores),
+            placement,
+            max_retries: MAX_RETRIES,
+            ..Demand::default()
+        };
         let (kind, returns) = match (callee, function.role()) {
             (Some(actor), _) => (Kind::Call(actor), 1),
             (None, Role::Task { cores }) => (Kind::Task(demand(cores)), 1),

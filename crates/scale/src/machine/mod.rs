@@ -68,7 +68,7 @@ impl Machine {
         let peer = Peer { node: node_on(index), incarnation: Incarnation(self.rng.word()), address: address_of(index) };
         let (machine, rack) = (format!("machine-{index}"), Some(format!("rack-{}", index / shape.rack_size)));
         let config = Config {
-            info: NodeInfo { peer, machine, rack, resources: Resources::cpus(shape.cores) },
+            info: NodeInfo { peer, machine, rack, resources: Resources::cpus(shape.cores), labels: Default::default() },
             found: founds.then(|| shape.charter()),
             contacts: (0..CONTACTS.min(shape.nodes)).map(address_of).collect(),
             seed: self.rng.word(),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Finish, Op, Run, Stage};
 use upwell_protocol::{
-    Demand, Digest, Duration, Kind, Map, ObjectId, Placement, Resources, Spec, TaskId, Time, Value, earliest,
+    Demand, Digest, Duration, Kind, Map, ObjectId, Placement, Resources, Spec, TaskId, Terms, Time, Value, earliest,
 };
 
 pub use self::pace::MOST_KEPT_WORK;
@@ -75,8 +75,9 @@ struct Backlog {
 /// Whether the task asks for nothing that running in its parent's stead could not give it.
 fn is_keepable(spec: &Spec) -> bool {
     let Spec { kind, needs, refs, deterministic, id: _, driver: _, label: _, args: _, returns: _ } = spec;
-    let Kind::Task(Demand { resources, placement, max_retries }) = kind else { return false };
-    let is_plain = *placement == Placement::Anywhere && Resources::cpus(1).covers(resources);
+    let Kind::Task(Demand { resources, placement, max_retries, terms }) = kind else { return false };
+    let is_plain =
+        *placement == Placement::Anywhere && *terms == Terms::default() && Resources::cpus(1).covers(resources);
     is_plain && *deterministic && *max_retries > 0 && needs.len() == 1 && refs.is_empty()
 }
 

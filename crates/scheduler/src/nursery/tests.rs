@@ -11,7 +11,7 @@ const fn id(position: u64) -> TaskId {
 }
 
 fn spec(id: TaskId) -> Arc<Spec> {
-    let kind = Kind::Task(Demand { resources: Resources::cpus(1), placement: Placement::Anywhere, max_retries: 3 });
+    let kind = Kind::Task(Demand { resources: Resources::cpus(1), max_retries: 3, ..Demand::default() });
     let (label, args, refs) = Default::default();
     let needs = vec![CODE.result(0)];
     Arc::new(Spec { id, driver: CALLER, kind, label, args, needs, refs, returns: 1, deterministic: true })

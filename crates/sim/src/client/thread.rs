@@ -1,11 +1,13 @@
 //! The interpreter: one run of one function, on a driver or a worker.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Demand, Duration, Kind, Name, ObjectId, Placement, Resources, Spec, TaskId, UNIT, Value,
+    ActorOptions, CallerId, Conditions, Demand, Duration, Kind, Name, ObjectId, Placement, Resources, Seat, Spec,
+    TaskId, UNIT, Value,
 };
 
 use super::caller::{Caller, padded};
@@ -14,6 +16,7 @@ use super::pipe::Delivery;
 use crate::context::Context;
 use crate::oracle::{Origin, Promise, Reading};
 use crate::rng::mix;
+use crate::workload::groups::{Wish, desks};
 use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, Outcome, digest_of};
 
 /// Small enough that a run's actors can never take the last core from its tasks.
@@ -63,6 +66,7 @@ pub struct Thread {
     implied: bool,
     replaying: bool,
     batch_depth: u32,
+    wish: Wish,
     next: usize,
     awaited: Option<Awaited>,
 }
@@ -70,7 +74,7 @@ pub struct Thread {
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
         let (step, readings, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
-        let (kept, getting) = Default::default();
+        let (kept, getting, wish) = Default::default();
         Thread {
             function,
             step,
@@ -83,6 +87,7 @@ impl Thread {
             implied,
             replaying,
             batch_depth,
+            wish,
             next,
             awaited,
         }
@@ -126,13 +131,14 @@ impl Thread {
                 self.put(inner, *large, caller, cx);
             }
             Instruction::Task(invocation, placement) => {
-                let kind = Kind::Task(demand(UNIT, *placement, invocation.function, cx));
+                let kind = Kind::Task(self.demand(UNIT, *placement, invocation.function, cx));
                 self.invoke(Some(kind), invocation, cx.library[invocation.function].returns(), caller, cx);
             }
             Instruction::Actor(invocation, placement, name) => {
                 let name = name.clone().map(|key| Name { key, handle: Bytes::new() });
-                let (returns, options) = (u32::from(name.is_some()), ActorOptions { detached: name.is_some(), name });
-                let kind = Kind::Actor(demand(ACTOR_CPU, *placement, invocation.function, cx), Box::new(options));
+                let (returns, options) =
+                    (u32::from(name.is_some()), ActorOptions { detached: name.is_some(), name, group: None });
+                let kind = Kind::Actor(self.demand(ACTOR_CPU, *placement, invocation.function, cx), Box::new(options));
                 self.invoke(Some(kind), invocation, returns, caller, cx);
             }
             Instruction::Call(actor, invocation) => {
@@ -143,6 +149,11 @@ impl Thread {
                 Some(actor) => self.order(Kind::Kill { actor, restart: *restart }, caller, cx),
                 None => memory.slots.push(None),
             },
+            Instruction::Group(spec) => {
+                let options = ActorOptions { group: Some(spec.clone()), ..ActorOptions::default() };
+                self.order(Kind::Actor(Demand::default(), Box::new(options)), caller, cx);
+            }
+            Instruction::Ask(wish) => self.wish = *wish,
             Instruction::Lookup(name) => self.order(Kind::Lookup(name.clone()), caller, cx),
 
             Instruction::Get(slots) => {
@@ -218,6 +229,15 @@ impl Thread {
         outcomes
     }
 
+    fn demand(&self, cpu: i64, placement: Placement, function: FunctionId, cx: &Context) -> Demand {
+        let max_retries = if cx.library[function].crashes() { CRASHER_RETRIES } else { cx.library.max_retries };
+        let seat = self.wish.seat.and_then(|(group, bundle)| Some(Seat { group: self.memory.slots[group]?, bundle }));
+        let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
+        let (priority, selectors) = (Reverse(self.wish.priority), self.wish.selectors());
+        let terms = Conditions { priority, seat, selectors, ..Conditions::default() }.into();
+        Demand { resources, placement, max_retries, terms }
+    }
+
     fn token(&self) -> u64 {
         mix(self.memory.number, self.next as u64)
     }
@@ -263,8 +283,9 @@ impl Thread {
         let origin =
             Origin { step: self.step, digest: digest_of(&(&kind, self.token())), token: self.token(), function: None };
         let (label, args, needs, refs, deterministic) = Default::default();
+        let returns = u32::from(!matches!(kind, Kind::Actor(..)));
         let spec =
-            Spec { id: caller.name(), driver: self.driver, kind, label, args, needs, refs, returns: 1, deterministic };
+            Spec { id: caller.name(), driver: self.driver, kind, label, args, needs, refs, returns, deterministic };
         self.submit(spec, origin, caller, cx);
     }
 
@@ -379,11 +400,6 @@ impl Thread {
 
 fn kind_has_code(kind: &Kind) -> bool {
     matches!(kind, Kind::Task(_) | Kind::Actor(..))
-}
-
-fn demand(cpu: i64, placement: Placement, function: FunctionId, cx: &Context) -> Demand {
-    let max_retries = if cx.library[function].crashes() { CRASHER_RETRIES } else { cx.library.max_retries };
-    Demand { resources: Resources { cpu, ..Resources::default() }, placement, max_retries }
 }
 
 fn answers(indices: &[u32], question: &Op) -> bool {

@@ -149,6 +149,7 @@ impl Worker {
                     let step = work.steps.remove(index);
                     work.pace(&step.run, cx);
                     let (id, parent) = (step.run.spec.id, step.parent);
+                    cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.agenda.now());
                     work.finish(step, cx);
                     if let Some(parent) = work.steps.iter_mut().find(|step| Some(step.run.spec.id) == parent) {
                         parent.thread.computed();

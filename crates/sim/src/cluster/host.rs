@@ -12,6 +12,7 @@ use crate::client::DriverEvent;
 use crate::context::{Context, DriverId, Event, HostId, Life};
 use crate::setup::Setup;
 use crate::trace::Detail;
+use crate::workload::groups::{DESKS_PER_NODE, SIDE_LABEL, desks, side_of};
 
 /// How long a driver takes to give up on a machine that has fallen silent.
 const DRIVER_PATIENCE: Duration = Duration::from_secs(1);
@@ -110,8 +111,11 @@ impl Host {
         let incarnation = Incarnation(cx.rng.word());
         let peer = Peer { node: NodeId(self.id as u32), incarnation, address: address_of(self.id) };
         let machine = format!("machine-{}", self.machine);
+        let labels = [(SIDE_LABEL.to_owned(), side_of(self.id).to_owned())].into();
+        let mut resources = Resources::cpus(self.cpus);
+        resources.add(&desks(DESKS_PER_NODE));
         let config = Config {
-            info: NodeInfo { peer, machine, rack: None, resources: Resources::cpus(self.cpus) },
+            info: NodeInfo { peer, machine, rack: None, labels, resources },
             found: (self.id == 0 && self.lives == 1).then_some(self.charter),
             contacts: self.others().take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Kind, Map, Set, Spec, TaskId};
+use upwell_protocol::{ActorId, GroupId, Kind, Map, Set, Spec, TaskId};
 
 use super::{Origin, Promise, Violation};
 
@@ -27,6 +27,8 @@ pub struct Actors {
     /// Someone has tried to end these.
     doomed: Set<ActorId>,
     all_doomed: bool,
+    /// An actor ends with its placement group.
+    groups: Map<ActorId, GroupId>,
     claims: BTreeMap<ActorId, String>,
     winners: Map<String, Vec<ActorId>>,
     /// The actors that were known to have won the name when each lookup was made.
@@ -35,6 +37,7 @@ pub struct Actors {
 
 impl Actors {
     pub fn submitted(&mut self, spec: &Spec, step: Option<TaskId>) {
+        self.groups.extend(spec.group().map(|group| (spec.id.actor(), group)));
         match &spec.kind {
             Kind::Call(actor) => {
                 let earlier = step.and_then(|step| self.saved_calls.get(&(step, *actor)));
@@ -43,7 +46,7 @@ impl Actors {
             Kind::Actor(_, options) => self.claims.extend(options.name.clone().map(|name| (spec.id.actor(), name.key))),
             Kind::Kill { actor, restart: false } => self.doom(*actor),
             Kind::Lookup(name) => self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone()))),
-            Kind::Task(_) | Kind::Kill { .. } => {}
+            Kind::Task(_) | Kind::Kill { .. } | Kind::ListNames(_) => {}
         }
     }
 
@@ -102,7 +105,9 @@ impl Actors {
     }
 
     fn may_be_dead(&self, actor: ActorId) -> bool {
-        self.all_doomed || self.doomed.contains(&actor)
+        self.all_doomed
+            || self.doomed.contains(&actor)
+            || self.groups.get(&actor).is_some_and(|group| self.doomed.contains(group))
     }
 
     pub fn is_doomed(&self, actor: ActorId) -> bool {

@@ -6,29 +6,33 @@
 
 mod actors;
 mod ledger;
+mod seats;
 mod violation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 
 use upwell_protocol::session::Run;
 use upwell_protocol::{
-    ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, ShardId, Spec, TaskId, Time,
+    ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, ShardId, Spec, Strategy, TaskId, Time,
 };
 
 pub use actors::Applied;
 pub use ledger::{Origin, Product, Reading};
 pub use violation::{Promise, Violation};
 
-use crate::context::HostId;
+use crate::context::{HostId, Life};
 use crate::workload::{Checkpoints, Datum, FunctionId, Library, Outcome};
 use actors::Actors;
 use ledger::{Entry, Ledger};
+use seats::{Seats, Stay};
 
 pub struct Oracle {
     library: Rc<Library>,
     ledger: Ledger,
     actors: Actors,
+    seats: Seats,
     callers: Set<CallerId>,
     shown: Map<ObjectId, Outcome>,
     /// What each declared step's first attempt got from each of its reads.
@@ -55,6 +59,7 @@ impl Oracle {
             library,
             ledger,
             actors,
+            seats: Seats::default(),
             callers,
             shown,
             first_glimpses: Map::default(),
@@ -166,6 +171,20 @@ impl Oracle {
         self.ledger.finished(id, product);
     }
 
+    /// A step has run from start to finish.
+    pub(crate) fn stayed(&mut self, spec: &Spec, life: Life, during: Range<Time>) {
+        let Some(seat) = spec.demand().and_then(|demand| demand.terms.seat) else { return };
+        let Some(Kind::Actor(_, options)) = self.ledger.kind(seat.group.task) else { return };
+        let is_spread = options.group.as_ref().is_some_and(|group| group.strategy == Strategy::StrictSpread);
+        let counts = |stay: &Stay| !self.actors.is_doomed(stay.seat.group);
+        let verdict = self.seats.admit(life, Stay { task: spec.id, seat, during }, is_spread, counts);
+        self.judge(verdict);
+    }
+
+    fn has_doomed_group(&self, kind: &Kind) -> bool {
+        matches!(kind, Kind::Task(demand) if demand.terms.seat.is_some_and(|seat| self.actors.is_doomed(seat.group)))
+    }
+
     pub(crate) fn doom(&mut self, actor: ActorId) {
         self.actors.doom(actor);
     }
@@ -210,7 +229,10 @@ impl Oracle {
             (Failure::Diverged { .. }, _) => self.has_liar || !self.lost.is_empty(),
             (Failure::WorkerCrashed { .. }, _) => self.crashes(object.task),
             (Failure::Unschedulable { .. }, Some(kind)) => has_hard_affinity(kind),
-            (Failure::ActorDied { .. }, Some(Kind::Call(actor))) => self.actors.is_doomed(*actor),
+            (Failure::GroupRemoved { is_actor: false, .. }, Some(kind)) => self.has_doomed_group(kind),
+            (Failure::ActorDied { .. } | Failure::GroupRemoved { .. }, Some(Kind::Call(actor))) => {
+                self.actors.is_doomed(*actor)
+            }
             (Failure::NameTaken(name), Some(Kind::Actor(..))) => self.actors.has_rival(object.task.actor(), name),
             (Failure::NameUnknown(_), Some(Kind::Lookup(_))) => self.actors.may_find_nothing(object.task),
             _ => false,
@@ -284,9 +306,11 @@ impl Oracle {
     /// Saved tasks and calls that have not run to their end, and have no excuse.
     pub(crate) fn outstanding(&self) -> impl Iterator<Item = &Spec> {
         self.ledger.saved_but_unfinished().filter(|spec| match &spec.kind {
-            Kind::Task(_) => !has_hard_affinity(&spec.kind) && !self.crashes(spec.id),
+            Kind::Task(_) => {
+                !has_hard_affinity(&spec.kind) && !self.has_doomed_group(&spec.kind) && !self.crashes(spec.id)
+            }
             Kind::Call(actor) => !self.actors.is_doomed(*actor),
-            Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_) => false,
+            Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) => false,
         })
     }
 }

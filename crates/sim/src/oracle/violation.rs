@@ -12,6 +12,8 @@ pub enum Promise {
     NeverDropped,
     #[error("a name has one living actor")]
     Names,
+    #[error("what is reserved has one holder")]
+    Reservations,
     #[error("nothing is collected while it is held")]
     HeldValues,
     #[error("all is collected in the end")]

@@ -4,6 +4,7 @@
 
 use upwell_protocol::{Duration, NodeId, Placement};
 
+use super::groups;
 use super::scenes::{self, Rollout};
 use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood};
 use crate::rng::Rng;
@@ -106,6 +107,9 @@ impl Workload {
             3 => scripts.push(brood::rewarded_rollout(&mut generator.library, placement).script),
             _ => {}
         }
+        let mut rng = Rng::new(seed, "groups");
+        scripts
+            .extend((0..rng.pick(&[0, 0, 0, 1, 3])).map(|_| groups::script(&mut rng, &mut generator.library, nodes)));
         Workload { library: generator.library, scripts }
     }
 }

@@ -3,6 +3,7 @@
 pub mod brood;
 mod datum;
 mod generator;
+pub mod groups;
 mod program;
 pub mod scenes;
 

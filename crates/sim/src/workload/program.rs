@@ -4,7 +4,9 @@
 //! Its submissions and its result depend on that number, so a difference anywhere shows in everything downstream.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Duration, ObjectId, Placement};
+use upwell_protocol::{Duration, GroupSpec, ObjectId, Placement};
+
+use super::groups::Wish;
 
 /// A task's first slots are the refs nested in its arguments. A method's are those that its constructor was given,
 /// and then the one that it last kept. An instruction that names an empty slot does nothing, and fills none.
@@ -73,6 +75,10 @@ pub enum Instruction {
     },
     /// Adds a slot, which can be opened to give the handle.
     Lookup(String),
+    /// Adds a slot for the handle of a placement group.
+    Group(GroupSpec),
+    /// Applies to the tasks and actors that follow.
+    Ask(Wish),
 
     Get(Vec<Slot>),
     /// Gets a value, and adds a slot for the ref inside it.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use upwell_protocol::{ActorId, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
 use super::booking;
+use super::groups;
 use super::job::Call;
 use super::lanes::completion;
 use super::loss::{self, Leg};
@@ -100,6 +101,7 @@ impl Delivery<'_> {
                 }
             }
             Letter::Value(_) => {}
+            Letter::Group(group, note) => groups::read(self, from, group, note),
             Letter::Claim { actor, name } => {
                 let holder = tables.names.entry(name.key.clone()).or_insert((actor, name.handle)).0;
                 self.answer(
@@ -110,6 +112,11 @@ impl Delivery<'_> {
             Letter::Lookup { task, key } => {
                 let found = tables.names.get(&key).map(|(actor, handle)| [&actor.to_bytes()[..], handle].concat());
                 self.answer(task, found.map_or_else(|| Failure::NameUnknown(key).into(), Value::inline));
+            }
+            Letter::ListNames { task, prefix } => {
+                let keys = tables.names.range(prefix.clone()..).map(|(key, _)| key);
+                let keys = codec::encode(&keys.take_while(|key| key.starts_with(&prefix)).collect::<Vec<_>>());
+                self.answer(task, Value::inline(keys));
             }
             Letter::Unname { actor, key, killer } => {
                 if tables.names.get(&key).is_some_and(|(holder, _)| *holder == actor) {
@@ -192,6 +199,7 @@ impl Delivery<'_> {
                 }
             }
             (errand, Some(death)) => self.turn_away(actor, errand, &death),
+            (Errand::Call(call), None) if job.group().is_some() => groups::describe(self, actor, call.spec.id),
             (Errand::Call(call), None) => {
                 self.tables.objects.hold_all(call.spec.holds());
                 job.accept(call, self.lsn);
@@ -228,6 +236,7 @@ impl Delivery<'_> {
         self.tables.lacking.remove(&id);
         self.tables.objects.release_all(holds);
         self.effects.push(Effect::Stopped(id));
+        groups::disband(self, id.actor());
         match key {
             Some(key) => self.send(self.tables.registry, Letter::Unname { actor: id.actor(), key, killer }),
             None => self.answer_killer(killer),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{
-    ActorId, ActorOptions, Demand, Digest, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value,
+    ActorId, ActorOptions, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value,
 };
 
 use super::booking::{Partner, Service};
@@ -131,6 +131,11 @@ impl Job {
 
     pub fn demand(&self) -> &Demand {
         self.spec().demand().expect("only tasks and actors become jobs")
+    }
+
+    /// What this job reserves, if it is a placement group.
+    pub fn group(&self) -> Option<&GroupSpec> {
+        self.actor.as_ref()?.options().group.as_ref()
     }
 
     /// The indices of the steps that a fresh worker must run.
@@ -306,6 +311,7 @@ impl Actor {
 
     fn holds(&self) -> impl Iterator<Item = ObjectId> {
         // A detached actor outlives its handles by being one of them.
-        self.checkpoint.iter().flat_map(Value::holds).chain(self.options().detached.then(|| self.spec.id.actor()))
+        let own = self.options().detached.then(|| self.spec.id.actor());
+        self.checkpoint.iter().flat_map(Value::holds).chain(own).chain(self.spec.group())
     }
 }

@@ -84,7 +84,7 @@ impl Jobs {
     pub fn insert(&mut self, id: TaskId, job: Job) {
         let is_crowded = self.max_open.is_some_and(|max_open| self.open.len() >= max_open);
         let is_shelved = self.find(id).is_some();
-        let is_here = if is_crowded && job.is_untouched_task() {
+        let is_here = if is_crowded && job.is_untouched_task() && job.spec().group().is_none() {
             self.shelve(id, job);
             self.open.contains_key(&id)
         } else {
@@ -97,7 +97,7 @@ impl Jobs {
         self.open.remove(id).or_else(|| self.take_down(*id))
     }
 
-    /// Every actor and every task that has left a trace, among others. In no particular order.
+    /// Every actor, and every task that has left a trace or is in a placement group, among others. In no particular order.
     pub fn open(&self) -> impl Iterator<Item = (&TaskId, &Job)> {
         self.open.iter()
     }

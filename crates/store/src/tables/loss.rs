@@ -11,6 +11,7 @@ use upwell_protocol::{ActorId, Failure, Map, ObjectId, ShardId, TaskId, codec};
 
 use super::Tables;
 use super::delivery::Delivery;
+use super::groups::{self, Note};
 use super::job::Job;
 use super::objects::Marks;
 use super::record::{Envelope, Errand, Letter};
@@ -106,7 +107,9 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         Letter::Claim { actor, .. } => fail(d, actor.task),
         Letter::ToActor { errand: Errand::Kill { task, .. }, .. }
         | Letter::Lookup { task, .. }
+        | Letter::ListNames { task, .. }
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
+        Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
         Letter::ToActor { errand: Errand::End | Errand::Unbook { .. }, .. }
         | Letter::Unname { killer: None, .. }
@@ -116,6 +119,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::ActorLost(_)
         | Letter::Hosting(_)
         | Letter::Forget(_)
+        | Letter::Group(..)
         | Letter::Lent(_)
         | Letter::Release(_)
         | Letter::Value(_) => {}

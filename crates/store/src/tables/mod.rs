@@ -6,6 +6,7 @@
 
 mod booking;
 mod delivery;
+mod groups;
 mod job;
 mod jobs;
 mod lanes;
@@ -23,13 +24,14 @@ use std::hash::Hash;
 
 pub use booking::MAX_UNSAVED_CALLS;
 use bytes::Bytes;
+pub use groups::{Decision, Groups, Reservation, Round, Stage};
 pub use job::{Actor, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};
 pub use record::{By, MoveReason, Record, Slot};
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, BlobId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
+use upwell_protocol::{ActorId, BlobId, GroupId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tables {
@@ -47,6 +49,7 @@ pub struct Tables {
     leases: Leases,
     /// Only in the registry.
     names: BTreeMap<String, (ActorId, Bytes)>,
+    groups: Groups,
     post: Post,
     expectations: loss::Expectations,
 }
@@ -64,6 +67,10 @@ pub enum Effect {
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
     BlobFreed(BlobId),
+    /// What this shard's node is to reserve for the group has changed.
+    Reserved(GroupId),
+    /// The group has ended, and its jobs here must too.
+    Disbanded(GroupId),
 }
 
 /// A hash table never shrinks by itself, so one burst would set a node's memory for the rest of its life.
@@ -87,6 +94,7 @@ impl Tables {
             forwards: Map::default(),
             leases: Leases::default(),
             names: BTreeMap::new(),
+            groups: Groups::default(),
             post: Post::default(),
             expectations: loss::Expectations::default(),
         }
@@ -124,6 +132,10 @@ impl Tables {
         &self.leases
     }
 
+    pub fn groups(&self) -> &Groups {
+        &self.groups
+    }
+
     pub fn post(&self) -> &Post {
         &self.post
     }
@@ -158,6 +170,14 @@ impl Tables {
         let mut ready: Vec<_> = all.filter(|(_, id)| !self.lacking.contains_key(id)).collect();
         ready.sort_unstable();
         ready.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Those of one placement group. Any other finds out about its group when it becomes ready.
+    pub fn ready_jobs_in(&self, group: GroupId) -> Vec<TaskId> {
+        let members = self.jobs.open().filter(|(_, job)| !job.is_dead() && job.spec().group() == Some(group));
+        let mut ready: Vec<_> = members.map(|(id, _)| *id).filter(|id| !self.lacking.contains_key(id)).collect();
+        ready.sort_unstable();
+        ready
     }
 
     /// The one task from which this actor's latest calls have all come, and the record of the first.

@@ -5,8 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Finish;
-use upwell_protocol::{ActorId, BlobId, CallerId, Digest, Failure, Name, ObjectId, ShardId, Spec, TaskId, Value};
+use upwell_protocol::{
+    ActorId, BlobId, CallerId, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value,
+};
 
+use super::groups::{Decision, Note};
 use super::job::{Call, Job, StepId};
 
 /// One input to the tables. Their whole state follows from these, in order.
@@ -73,6 +76,8 @@ pub enum Record {
         to: ShardId,
         reason: MoveReason,
     },
+
+    Group(GroupId, Decision),
 
     /// A blob that had only lineage now has copies.
     Copied(BlobId),
@@ -182,6 +187,8 @@ pub(super) enum Letter {
     /// Answers a want, in its envelope.
     Value(ObjectId),
 
+    Group(GroupId, Note),
+
     Claim {
         actor: ActorId,
         name: Name,
@@ -189,6 +196,10 @@ pub(super) enum Letter {
     Lookup {
         task: TaskId,
         key: String,
+    },
+    ListNames {
+        task: TaskId,
+        prefix: String,
     },
     /// `killer` is answered once the name is free.
     Unname {

@@ -8,6 +8,7 @@ use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskI
 use super::Tables;
 use super::booking;
 use super::delivery::Delivery;
+use super::groups;
 use super::job::{Answer, Job, Progress, Step, StepId};
 use super::lanes::{Unsent, completion};
 use super::loss::{self, Leg};
@@ -51,6 +52,8 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Fail { job, failure } => fail_job(d, job, failure),
         Record::Move { job, to, reason } => move_job(d, job, to, reason),
 
+        Record::Group(group, decision) => groups::decide(d, group, decision),
+
         Record::Copied(blob) => tables.objects.set_custody(blob, Custody::Copied),
         Record::Broken { blob, failure } => tables.objects.set_custody(blob, Custody::Broken(failure)),
 
@@ -59,8 +62,12 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Lost(shard) => {
             booking::end_all(d);
             loss::record(d, shard);
+            groups::mourn(d, shard);
         }
-        Record::Resume => booking::book_streaks(tables),
+        Record::Resume => {
+            booking::book_streaks(tables);
+            groups::lapse(d);
+        }
         Record::Unbook(task) => booking::end(d, task),
         Record::Settle => tables.objects.settle(),
         Record::Age => tables.leases.age(&mut tables.objects),
@@ -143,6 +150,7 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             tables.expectations.expect_kill(id, actor);
             d.send_to_actor(actor, Errand::Kill { task: id, restart });
         }
+        Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
         Kind::Lookup(key) => ask_registry(d, id, Letter::Lookup { task: id, key: key.clone() }),
     }
 }

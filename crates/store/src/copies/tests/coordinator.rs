@@ -33,7 +33,13 @@ impl Coordinator {
 
     pub fn view(&self) -> Arc<View> {
         let member = |&peer: &Peer| {
-            let info = NodeInfo { peer, machine: peer.node.to_string(), rack: None, resources: Default::default() };
+            let info = NodeInfo {
+                peer,
+                machine: peer.node.to_string(),
+                rack: None,
+                labels: Default::default(),
+                resources: Default::default(),
+            };
             (peer.node, Arc::new(Member { info, alive: true, duty: Default::default() }))
         };
         Arc::new(View {

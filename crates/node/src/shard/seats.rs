@@ -1,0 +1,69 @@
+//! Keeps the bundles that this node has reserved in step with its shard's tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::{Failure, GroupId, Resources, Seat};
+use upwell_scheduler::Local;
+use upwell_store::tables::{Decision, Job, Record, Reservation, Round, Stage};
+
+use super::ledger::Ledger;
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct Seats {
+    /// What has been taken from the local scheduler.
+    held: BTreeMap<GroupId, BTreeMap<Round, Reservation>>,
+    /// The groups whose owners will say when they end.
+    watched: BTreeSet<GroupId>,
+}
+
+fn seats(group: GroupId, reservation: &Reservation) -> impl Iterator<Item = (Seat, &Resources)> + Clone {
+    reservation.bundles.iter().map(move |(index, resources)| (Seat { group, bundle: Some(*index) }, resources))
+}
+
+/// How a job ends when its group does.
+pub(super) fn eviction(job: &Job) -> Failure {
+    match &job.actor {
+        Some(actor) if job.has_state() => actor.died("its placement group was removed"),
+        actor => Failure::GroupRemoved { function: job.spec().label.clone(), is_actor: actor.is_some() },
+    }
+}
+
+impl Seats {
+    pub fn watch(&mut self, cx: &mut Context, ledger: &mut Ledger, group: GroupId) {
+        if self.watched.insert(group) {
+            ledger.commit(cx, Record::Group(group, Decision::Watch));
+        }
+    }
+
+    pub fn forget(&mut self, group: GroupId) {
+        self.watched.remove(&group);
+    }
+
+    /// Answers what has been asked, opens what is to be opened, and lets go of the rest.
+    pub fn settle(&mut self, cx: &mut Context, ledger: &mut Ledger, local: &mut Local, group: GroupId) {
+        let mut held = self.held.remove(&group).unwrap_or_default();
+        let due: BTreeMap<_, _> = ledger.tables().groups().reservations(group).map(|(n, it)| (n, it.clone())).collect();
+        for (_, gone) in held.extract_if(.., |round, _| !due.contains_key(round)) {
+            local.release(seats(group, &gone), gone.stage == Stage::Open);
+        }
+        let is_willing = ledger.shard.home() == cx.me() && cx.view.working(cx.me()).is_some();
+        for (round, due) in due {
+            match (held.get(&round).map(|held| held.stage), due.stage) {
+                (None, _) if is_willing && local.reserve(seats(group, &due)) => {
+                    ledger.commit(cx, Record::Group(group, Decision::Grant(round)));
+                }
+                (None, _) => {
+                    ledger.commit(cx, Record::Group(group, Decision::Refuse(round)));
+                    continue;
+                }
+                (Some(Stage::Asked | Stage::Granted), Stage::Open) => local.open(seats(group, &due)),
+                (Some(_), _) => {}
+            }
+            held.insert(round, due);
+        }
+        if !held.is_empty() {
+            self.held.insert(group, held);
+        }
+    }
+}

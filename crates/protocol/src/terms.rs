@@ -1,0 +1,101 @@
+//! The rarer things that a job may ask of the node that runs it.
+
+use std::cmp::{Ordering, Reverse};
+use std::{ops::Deref, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeInfo, Resources, Seat, View};
+
+/// [`Conditions`] that cost a job one pointer, and its record one byte, unless it has any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms(Option<Arc<Conditions>>);
+
+/// The order is that in which queues are served.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Conditions {
+    /// Of the jobs that could start on a node, those with the highest go first.
+    pub priority: Reverse<i8>,
+    pub seat: Option<Seat>,
+    /// The first that some node satisfies is the one that counts.
+    pub selectors: Vec<Selector>,
+    /// Tasks share a process only if they have the same. It is 0 for their driver's own.
+    pub environment: u64,
+    pub when_busy: WhenBusy,
+}
+
+/// What a job does if the node that it named has no room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WhenBusy {
+    #[default]
+    Wait,
+    Leave,
+    Fail,
+}
+
+/// Picks the nodes whose labels meet every constraint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Selector(pub Vec<Constraint>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Constraint {
+    pub key: String,
+    /// `None` stands for any value.
+    pub values: Option<Vec<String>>,
+    pub negated: bool,
+}
+
+static USUAL: Conditions =
+    Conditions { priority: Reverse(0), seat: None, selectors: Vec::new(), environment: 0, when_busy: WhenBusy::Wait };
+
+impl Selector {
+    pub fn matches(&self, node: &NodeInfo) -> bool {
+        self.0.iter().all(|Constraint { key, values, negated }| {
+            let label = node.labels.get(key);
+            label.is_some_and(|label| values.as_ref().is_none_or(|values| values.contains(label))) != *negated
+        })
+    }
+}
+
+impl Conditions {
+    /// Which nodes suit a job with these needs, as the cluster is now.
+    pub fn filter<'a>(&'a self, view: &View, needs: &Resources) -> impl Fn(&NodeInfo) -> bool + use<'a> {
+        let can_be_met = |selector: &&Selector| {
+            let mut nodes = view.members.keys().filter_map(|node| view.working(*node));
+            nodes.any(|node| selector.matches(node) && node.resources.covers(needs))
+        };
+        let selector = self.selectors.split_last().map(|(last, better)| better.iter().find(can_be_met).unwrap_or(last));
+        move |node| node.takes_work() && selector.is_none_or(|selector| selector.matches(node))
+    }
+
+    /// Whether the job could run wherever there are the resources, now or later.
+    pub fn allow_any_node(&self) -> bool {
+        self.seat.is_none() && self.selectors.is_empty()
+    }
+}
+
+impl From<Conditions> for Terms {
+    fn from(conditions: Conditions) -> Self {
+        Terms((conditions != USUAL).then(|| Arc::new(conditions)))
+    }
+}
+
+impl Deref for Terms {
+    type Target = Conditions;
+
+    fn deref(&self) -> &Conditions {
+        self.0.as_deref().unwrap_or(&USUAL)
+    }
+}
+
+impl Ord for Terms {
+    fn cmp(&self, other: &Self) -> Ordering {
+        if std::ptr::eq::<Conditions>(&**self, &**other) { Ordering::Equal } else { Conditions::cmp(self, other) }
+    }
+}
+
+impl PartialOrd for Terms {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,87 @@
+//! Scripts that use placement groups, labels and priorities.
+
+use upwell_protocol::{Bundle, Constraint, GroupSpec, Placement, Resources, Selector, Strategy, UNIT};
+
+use super::Instruction::*;
+use super::{Function, FunctionId, Library, Slot};
+use crate::rng::Rng;
+
+/// Bundles are made of a resource of their own, so that they can never take the last core from other scripts.
+const DESK: &str = "desk";
+/// Few enough that two groups often compete.
+pub const DESKS_PER_NODE: usize = 2;
+pub const SIDE_LABEL: &str = "side";
+
+/// What a script asks for the tasks and actors that it submits next.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wish {
+    /// A group, and perhaps one bundle. The job takes a desk there, and nothing else.
+    pub seat: Option<(Slot, Option<u32>)>,
+    /// Whether it would rather be on the left.
+    pub left: bool,
+    pub priority: i8,
+}
+
+pub fn desks(count: usize) -> Resources {
+    Resources { cpu: 0, other: [(DESK.to_owned(), count as i64 * UNIT)].into() }
+}
+
+pub fn side_of(host: usize) -> &'static str {
+    ["left", "right"][host % 2]
+}
+
+impl Wish {
+    /// With a fallback, since every node on the left may have gone for good.
+    pub fn selectors(self) -> Vec<Selector> {
+        let left = Constraint { key: SIDE_LABEL.to_owned(), values: Some(vec![side_of(0).to_owned()]), negated: false };
+        if self.left { vec![Selector(vec![left]), Selector::default()] } else { Vec::new() }
+    }
+}
+
+/// Makes a group, runs two waves of tasks in it and perhaps an actor, and then removes it or just lets go.
+pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId {
+    let strategy = rng.pick(&[Strategy::Pack, Strategy::Spread, Strategy::StrictPack, Strategy::StrictSpread]);
+    // It must fit what is left of the cluster.
+    let bundles = match strategy {
+        Strategy::StrictSpread if nodes < 4 => 1,
+        Strategy::Pack | Strategy::Spread if nodes >= 4 => 3,
+        _ => 2,
+    };
+    let spec = GroupSpec { strategy, bundles: vec![Bundle { resources: desks(1), ..Bundle::default() }; bundles] };
+    let (declared, large) = (rng.percent(50), rng.percent(30));
+    let task = library.add(Function { declared, large, ..Function::of([Compute(rng.span_ms(5..=400))]) });
+    let (class, method) = (library.add(Function::default()), library.add(Function::default()));
+
+    let has_actor = bundles > 1 && rng.percent(50);
+    let mut body = vec![Compute(rng.span_ms(1..=2_000)), Group(spec)];
+    if has_actor {
+        let wish = Wish { seat: Some((0, Some(0))), ..Wish::default() };
+        body.extend([Ask(wish), Actor(class.with(&[], &[]), Placement::Anywhere, None)]);
+    }
+    let first = 1 + usize::from(has_actor);
+    let mut slots = first;
+    for _ in 0..2 {
+        body.extend([Get((first..slots).collect()), Compute(rng.span_ms(20..=4_000))]);
+        for _ in 0..rng.within(2..=8) {
+            let bundle = rng.percent(60).then(|| rng.within(usize::from(has_actor)..=bundles - 1) as u32);
+            let (seat, priority) = (rng.percent(80).then_some((0, bundle)), rng.pick(&[-1, 0, 0, 1]));
+            body.extend([
+                Ask(Wish { seat, left: seat.is_none(), priority }),
+                Task(task.with(&[], &[]), Placement::Anywhere),
+            ]);
+            slots += 1;
+        }
+        body.extend(has_actor.then(|| Call(1, method.with(&[], &[]))));
+        slots += usize::from(has_actor);
+    }
+    if rng.percent(50) {
+        body.extend([Compute(rng.span_ms(1..=500)), Kill { actor: 0, restart: false }]);
+        body.extend([
+            Ask(Wish { seat: Some((0, None)), ..Wish::default() }),
+            Task(task.with(&[], &[]), Placement::Anywhere),
+        ]);
+        slots += 2;
+    }
+    body.push(Get((first..slots).collect()));
+    library.add(Function::of(body))
+}

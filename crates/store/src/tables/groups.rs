@@ -1,0 +1,224 @@
+//! Placement groups: what their owners have asked for, and what this shard's node has promised.
+//!
+//! A group never leaves its owner, which reserves its vacant bundles in *rounds* of two phases. It asks each chosen node,
+//! and opens the bundles to jobs once all have agreed. If one refuses, the others let go, so two groups cannot each hold
+//! half of what both need. A promise lasts for one primary of the node's shard, as its workers do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{GroupId, GroupSpec, Layout, NodeId, Resources, ShardId, TaskId, Value, codec};
+
+use super::delivery::Delivery;
+use super::record::Letter;
+use super::{Effect, Tables};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Groups {
+    plans: BTreeMap<GroupId, Plan>,
+    reservations: BTreeMap<(GroupId, Round), Reservation>,
+}
+
+pub type Round = u32;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Plan {
+    round: Round,
+    /// By bundle. Those that are missing are vacant.
+    sites: BTreeMap<u32, Site>,
+    /// The shards that have had jobs in the group.
+    watchers: BTreeSet<ShardId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Site {
+    node: NodeId,
+    round: Round,
+    stage: Stage,
+}
+
+/// The bundles that one round put on one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    pub bundles: Vec<(u32, Resources)>,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Asked,
+    Granted,
+    Open,
+}
+
+/// What a shard's primary decides about a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Decision {
+    /// The owner begins a round, with a node for each vacant bundle.
+    Try(Vec<(u32, NodeId)>),
+    Grant(Round),
+    Refuse(Round),
+    /// There are jobs in the group here, so this shard must hear of its end.
+    Watch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Note {
+    Reserve(Round, Vec<(u32, Resources)>),
+    Granted(Round),
+    /// The node has refused, or its promise has lapsed.
+    Vacated(Round),
+    Open(Round),
+    Release(Round),
+    Watch,
+    Ended,
+}
+
+impl Groups {
+    pub fn reservations(&self, group: GroupId) -> impl Iterator<Item = (Round, &Reservation)> {
+        self.reservations.range((group, 0)..=(group, Round::MAX)).map(|((_, round), it)| (*round, it))
+    }
+
+    /// Where the open bundles are, of a group that this shard owns.
+    pub fn layout(&self, group: GroupId, spec: &GroupSpec) -> Layout {
+        let site = |index| self.plans.get(&group)?.sites.get(&index).filter(|site| site.stage == Stage::Open);
+        (0..spec.bundles.len() as u32).map(|index| Some(site(index)?.node)).collect()
+    }
+
+    pub fn has_tried(&self, group: GroupId) -> bool {
+        self.plans.get(&group).is_some_and(|plan| plan.round > 0)
+    }
+
+    /// Whether a bundle is vacant, and no round is under way.
+    pub fn needs_round(&self, group: GroupId, spec: &GroupSpec) -> bool {
+        self.plans.get(&group).is_none_or(|plan| {
+            plan.sites.len() < spec.bundles.len() && plan.sites.values().all(|site| site.stage == Stage::Open)
+        })
+    }
+}
+
+impl Plan {
+    fn shards(&self, round: Round) -> BTreeSet<ShardId> {
+        self.sites.values().filter(|site| site.round == round).map(|site| site.node.shard()).collect()
+    }
+}
+
+fn tell(d: &mut Delivery, shards: impl IntoIterator<Item = ShardId>, group: GroupId, note: Note) {
+    shards.into_iter().for_each(|shard| d.send(shard, Letter::Group(group, note.clone())));
+}
+
+fn spec(tables: &Tables, group: GroupId) -> Option<&GroupSpec> {
+    tables.job(group.task)?.group()
+}
+
+pub(super) fn decide(d: &mut Delivery, group: GroupId, decision: Decision) {
+    let reservations = &mut d.tables.groups.reservations;
+    let note = match decision {
+        Decision::Try(nodes) => return begin_round(d, group, nodes),
+        Decision::Grant(round) => {
+            reservations.get_mut(&(group, round)).expect("only what was asked for is granted").stage = Stage::Granted;
+            Note::Granted(round)
+        }
+        Decision::Refuse(round) => {
+            reservations.remove(&(group, round));
+            Note::Vacated(round)
+        }
+        Decision::Watch => Note::Watch,
+    };
+    tell(d, [group.owner()], group, note);
+}
+
+fn begin_round(d: &mut Delivery, group: GroupId, nodes: Vec<(u32, NodeId)>) {
+    let mut requests: BTreeMap<ShardId, Vec<_>> = BTreeMap::new();
+    for (index, node) in &nodes {
+        let bundle = &spec(d.tables, group).expect("only a living group is planned").bundles[*index as usize];
+        requests.entry(node.shard()).or_default().push((*index, bundle.resources.clone()));
+    }
+    if requests.keys().any(|shard| d.tables.post.is_closed(*shard)) {
+        return d.effects.push(Effect::Ready(group.task));
+    }
+    let plan = d.tables.groups.plans.entry(group).or_default();
+    plan.round += 1;
+    let round = plan.round;
+    plan.sites.extend(nodes.into_iter().map(|(index, node)| (index, Site { node, round, stage: Stage::Asked })));
+    requests.into_iter().for_each(|(shard, bundles)| tell(d, [shard], group, Note::Reserve(round, bundles)));
+}
+
+pub(super) fn read(d: &mut Delivery, from: ShardId, group: GroupId, note: Note) {
+    let is_alive = spec(d.tables, group).is_some();
+    let Groups { plans, reservations } = &mut d.tables.groups;
+    match note {
+        Note::Granted(round) => return granted(d, group, from, round),
+        Note::Vacated(round) => return vacate(d, group, from, round),
+        Note::Watch if is_alive => return plans.entry(group).or_default().watchers.extend([from]),
+        Note::Watch => return tell(d, [from], group, Note::Ended),
+        Note::Ended => return ended(d, group),
+        Note::Reserve(round, bundles) => {
+            _ = reservations.insert((group, round), Reservation { bundles, stage: Stage::Asked })
+        }
+        Note::Open(round) => _ = reservations.entry((group, round)).and_modify(|it| it.stage = Stage::Open),
+        Note::Release(round) => _ = reservations.remove(&(group, round)),
+    }
+    d.effects.push(Effect::Reserved(group));
+}
+
+fn granted(d: &mut Delivery, group: GroupId, by: ShardId, round: Round) {
+    let Some(plan) = d.tables.groups.plans.get_mut(&group) else { return };
+    let mut sites: Vec<_> = plan.sites.values_mut().filter(|site| site.round == round).collect();
+    sites.iter_mut().filter(|site| site.node.shard() == by).for_each(|site| site.stage = Stage::Granted);
+    if sites.iter().all(|site| site.stage == Stage::Granted) {
+        sites.into_iter().for_each(|site| site.stage = Stage::Open);
+        let shards = plan.shards(round);
+        tell(d, shards, group, Note::Open(round));
+        // Another bundle may have fallen vacant meanwhile.
+        d.effects.push(Effect::Ready(group.task));
+    }
+}
+
+/// Bundles that are open elsewhere stay, with their jobs. A round that is still under way is called off.
+fn vacate(d: &mut Delivery, group: GroupId, shard: ShardId, round: Round) {
+    let Some(plan) = d.tables.groups.plans.get_mut(&group) else { return };
+    let is_affected = |site: &Site| site.round == round && (site.node.shard() == shard || site.stage != Stage::Open);
+    let affected = plan.sites.extract_if(.., |_, site| is_affected(site)).map(|(_, site)| site.node.shard());
+    let others: BTreeSet<_> = affected.filter(|other| *other != shard).collect();
+    tell(d, others, group, Note::Release(round));
+    d.effects.push(Effect::Ready(group.task));
+}
+
+/// The owner tells all concerned that the group is no more.
+pub(super) fn disband(d: &mut Delivery, group: GroupId) {
+    let Some(Plan { sites, mut watchers, .. }) = d.tables.groups.plans.remove(&group) else { return };
+    watchers.extend(sites.values().map(|site| site.node.shard()));
+    tell(d, watchers, group, Note::Ended);
+}
+
+pub(super) fn ended(d: &mut Delivery, group: GroupId) {
+    d.tables.groups.reservations.retain(|(reserver, _), _| *reserver != group);
+    d.effects.push(Effect::Disbanded(group));
+}
+
+/// Answers a call to a living group.
+pub(super) fn describe(d: &mut Delivery, group: GroupId, call: TaskId) {
+    let layout = d.tables.groups.layout(group, spec(d.tables, group).expect("the group is alive"));
+    d.send(call.owner(), Letter::Results { task: call, values: vec![Value::inline(codec::encode(&layout))] });
+}
+
+/// The node that made this shard's promises has gone, or has started afresh.
+pub(super) fn lapse(d: &mut Delivery) {
+    for (group, round) in std::mem::take(&mut d.tables.groups.reservations).into_keys() {
+        tell(d, [group.owner()], group, Note::Vacated(round));
+    }
+}
+
+/// Bundles in a lost shard are made anew, and the groups that it owned end.
+pub(super) fn mourn(d: &mut Delivery, lost: ShardId) {
+    let Tables { groups, jobs, .. } = &*d.tables;
+    let sites = groups.plans.iter().flat_map(|(group, plan)| plan.sites.values().map(move |site| (*group, site)));
+    let vacated: BTreeSet<_> =
+        sites.filter(|(_, site)| site.node.shard() == lost).map(|(group, site)| (group, site.round)).collect();
+    let seated = jobs.open().filter_map(|(_, job)| job.spec().group());
+    let known = groups.reservations.keys().map(|(group, _)| *group).chain(seated);
+    let orphans: BTreeSet<_> = known.filter(|group| group.owner() == lost).collect();
+    vacated.into_iter().for_each(|(group, round)| vacate(d, group, lost, round));
+    orphans.into_iter().for_each(|group| ended(d, group));
+}

@@ -1,0 +1,88 @@
+"""Unpacks a `runtime_env`'s files, once for each program on each machine.
+
+A worker that uses a folder has a shared lock on it until it ends, and whoever unpacks one removes those left unused.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import io
+import os
+import shutil
+import tempfile
+import time
+import zipfile
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from upwell._objects import value_of
+from upwell.exceptions import RuntimeEnvSetupError
+
+if TYPE_CHECKING:
+    from upwell._native import Session
+    from upwell._process import Package
+
+_UNUSED_LIFE_S = 600
+
+_in_use: set[Path] = set()
+
+
+def folder_of(package: Package, job: str, session: Session) -> str:
+    try:
+        folder = _shelf() / f"{job}-{package.digest}"
+        while folder not in _in_use and not _lock(folder):
+            (payload,) = session.get([package.archive], None)
+            _sweep(folder.parent)
+            _unpack(value_of(payload), folder)
+    except (OSError, zipfile.BadZipFile) as error:
+        raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
+    _in_use.add(folder)
+    return str(folder)
+
+
+def _shelf() -> Path:
+    shelf = Path(tempfile.gettempdir(), f"upwell-packages-{os.getuid()}")
+    shelf.mkdir(mode=0o700, exist_ok=True)
+    if shelf.lstat().st_uid != os.getuid():
+        raise PermissionError(f"{shelf} belongs to another user")
+    return shelf
+
+
+def _lock(folder: Path) -> bool:
+    """Whether the folder is there. If so, it stays."""
+    try:
+        descriptor = os.open(folder, os.O_RDONLY)
+    except FileNotFoundError:
+        return False
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    if not (is_there := folder.exists() and os.path.samestat(os.fstat(descriptor), folder.stat())):
+        os.close(descriptor)
+    return is_there
+
+
+def _unpack(data: bytes, folder: Path) -> None:
+    draft = tempfile.mkdtemp(dir=folder.parent)
+    try:
+        with zipfile.ZipFile(io.BytesIO(data)) as archive:
+            for info in archive.infolist():
+                path = archive.extract(info, draft)
+                if info.external_attr >> 16 & 0o100:
+                    os.chmod(path, 0o700)
+        os.rename(draft, folder)
+    except OSError:
+        if not folder.exists():  # Or else another worker was quicker.
+            raise
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+
+
+def _sweep(shelf: Path) -> None:
+    for folder in shelf.iterdir():
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            if time.time() - folder.stat().st_mtime > _UNUSED_LIFE_S:
+                descriptor = os.open(folder, os.O_RDONLY)
+                stack.callback(os.close, descriptor)
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # Renamed first, so that a sweep that is cut short leaves nothing that looks whole.
+                shutil.rmtree(folder.rename(folder.with_suffix(".gone")))

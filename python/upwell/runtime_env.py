@@ -1,0 +1,50 @@
+"""The `runtime_env` option as a class. A plain dict does as well."""
+
+from __future__ import annotations
+
+import json
+from typing import Any
+
+from upwell import _environments
+
+
+class RuntimeEnvConfig(dict[str, Any]):
+    """Accepted and ignored: it concerns installers, and nothing is installed."""
+
+
+class RuntimeEnv(dict[str, Any]):
+    """Takes `env_vars`, `working_dir`, `py_modules` and `excludes`. Any other of Ray's keys raises an error."""
+
+    def __init__(self, **fields: Any) -> None:
+        super().__init__({key: value for key, value in fields.items() if value is not None})
+        _environments.check("runtime_env", self)
+
+    def env_vars(self) -> dict[str, str]:
+        return dict(self.get("env_vars", {}))
+
+    def has_working_dir(self) -> bool:
+        return "working_dir" in self
+
+    def working_dir(self) -> str:
+        return str(self.get("working_dir", ""))
+
+    def working_dir_uri(self) -> str | None:
+        return self.working_dir() or None
+
+    def py_modules(self) -> list[str]:
+        return list(self.get("py_modules", []))
+
+    py_modules_uris = py_modules
+
+    def set(self, name: str, value: Any) -> None:
+        self[name] = value
+
+    def to_dict(self) -> dict[str, Any]:
+        return dict(self)
+
+    def serialize(self) -> str:
+        return json.dumps(self, sort_keys=True)
+
+    @classmethod
+    def deserialize(cls, serialized_runtime_env: str) -> RuntimeEnv:
+        return cls(**json.loads(serialized_runtime_env))

@@ -1,0 +1,121 @@
+"""What a task or an actor finds around it: its `runtime_env`, its context, its namespace and its turn."""
+
+import importlib
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+import upwell
+from support import Counter, attempt, on_node, once_exists, until
+from upwell.cluster_utils import Cluster
+from upwell.util import list_named_actors
+
+pytestmark = pytest.mark.usefixtures("disconnected")
+
+
+@pytest.fixture
+def project(tmp_path):
+    files = {"work/data.txt": "data", "work/beside.py": "X = 1", "work/big.bin": "", "tool/__init__.py": "X = 2"}
+    for name, text in (files | {"work/.gitignore": "*.log", "work/run.log": ""}).items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(text)
+    return {"working_dir": str(tmp_path / "work"), "py_modules": [str(tmp_path / "tool")], "excludes": ["*.bin"]}
+
+
+def findings(*_):
+    modules = [importlib.import_module(name).X for name in ("beside", "tool")]
+    return sorted(name for name in os.listdir() if name != "__pycache__"), Path("data.txt").read_text(), modules
+
+
+FOUND = [".gitignore", "beside.py", "data.txt"], "data", [1, 2]
+
+
+def test_variables_are_inherited_and_merged_and_never_leak():
+    @upwell.remote
+    def variables(*overrides):
+        below = [upwell.get(variables.options(runtime_env={"env_vars": each}).remote()) for each in overrides]
+        return "".join(os.environ.get(name, "-") for name in "ABC") + "".join(f" {each}" for each in below)
+
+    upwell.init(num_cpus=1, runtime_env={"env_vars": {"A": "a", "B": "b"}})
+    own = variables.options(runtime_env={"env_vars": {"B": "2"}})
+    refs = [task.remote({}, {"C": "3${NO_SUCH_VARIABLE}"}) for task in [own, variables] * 20]
+    assert upwell.get(refs) == ["a2- a2- a23", "ab- ab- ab3"] * 20
+
+
+def test_files_are_sent_for_one_task_alone(project):
+    upwell.init(num_cpus=1)
+    assert upwell.get(upwell.remote(runtime_env=project)(findings).remote()) == FOUND
+    with pytest.raises(ModuleNotFoundError):
+        upwell.get(upwell.remote(findings).remote())
+
+
+def test_files_outlive_their_driver_their_folder_and_a_node(project, tmp_path):
+    cluster = Cluster()
+    try:
+        temporary = {name: tmp_path / name for name in ("head", "doomed")}
+        nodes = {}
+        for name, folder in temporary.items():
+            folder.mkdir()
+            nodes[name] = cluster.add_node(env_vars={"TMPDIR": str(folder)})
+        with upwell.init(cluster.address, namespace="team", runtime_env=project):
+            shutil.rmtree(project["working_dir"])
+            actor = Counter.options(name="kept", lifetime="detached", **on_node(nodes["doomed"].node_id, soft=True))
+            assert upwell.get(actor.remote().__ray_call__.remote(findings)) == FOUND
+        cluster.remove_node(nodes["doomed"])
+        upwell.init("auto")
+        assert upwell.get(upwell.get_actor("kept", "team").__ray_call__.remote(findings)) == FOUND
+    finally:
+        cluster.shutdown()
+
+
+def test_what_cannot_be_provided_is_named():
+    with pytest.raises(NotImplementedError, match="pip"):
+        Counter.options(runtime_env={"pip": ["numpy"]})
+    with pytest.raises(TypeError):
+        Counter.options(runtime_env={"env_vars": {"A": 1}})
+    with pytest.raises(ValueError):
+        upwell.init(num_cpus=1, runtime_env={"working_dir": "/no/such/folder"})
+    assert not upwell.is_initialized()
+
+
+def test_waiting_tasks_start_in_order_of_priority(tmp_path):
+    upwell.init(num_cpus=1)
+    blocker = once_exists.options(num_cpus=1).remote(tmp_path / "go")
+    until(lambda: "CPU" not in upwell.available_resources())
+    turn = upwell.remote(attempt)
+    refs = [turn.options(priority=priority).remote(tmp_path / "tally") for priority in (0, -5, 7, 0, 1)]
+    upwell.nodes()  # Its answer follows the submissions.
+    (tmp_path / "go").touch()
+    assert upwell.get([blocker, *refs])[1:] == [3, 5, 1, 4, 2]
+
+
+def test_memory_and_accelerators_are_resources():
+    upwell.init(num_cpus=1, resources={"accelerator_type:T4": 1}, _memory=1000)
+    actor = Counter.options(memory=600, accelerator_type="T4").remote()
+    upwell.get(actor.add.remote())
+    free = upwell.available_resources()
+    assert (free["memory"], free["accelerator_type:T4"], "CPU" in free) == (400, 0.999, False)
+
+
+def test_names_are_listed_by_namespace():
+    upwell.init(num_cpus=1, namespace="a:1/")
+    actors = [Counter.options(name="x/y").remote(), Counter.options(name="z", namespace="b").remote()]
+    assert list_named_actors() == ["x/y"]
+    upwell.kill(actors[0])
+    assert list_named_actors(all_namespaces=True) == [{"name": "z", "namespace": "b"}]
+
+
+def test_the_context_describes_the_caller():
+    def describe(*_):
+        context = upwell.get_runtime_context()
+        return context.get(), context.get_task_name(), context.get_node_labels()["zone"], context.runtime_env
+
+    connection = upwell.init(num_cpus=1, labels={"zone": "a"})
+    own = upwell.get_runtime_context().get()
+    assert own["node_id"].hex() == dict(connection)["node_id"] == upwell.nodes()[0]["NodeID"]
+    actor = Counter.options(runtime_env={"env_vars": {"A": "1"}}).remote()
+    ids, *rest = upwell.get(actor.__ray_call__.remote(describe))
+    assert ids.items() > own.items() and ids.keys() - own.keys() == {"task_id", "actor_id"}
+    assert rest == ["Counter.__ray_call__", "a", {"env_vars": {"A": "1"}}]
