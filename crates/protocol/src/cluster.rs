@@ -58,6 +58,8 @@ impl NodeInfo {
 pub struct Member {
     /// The node's latest life. An incarnation that has been declared dead never comes back.
     pub info: NodeInfo,
+    /// How many nodes joined before this one first did. IDs are random, so what must come out even goes by this.
+    pub seniority: usize,
     pub alive: bool,
     pub duty: Duty,
 }
@@ -164,6 +166,10 @@ impl View {
 
     pub fn is_lost(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_some_and(|config| config.lost)
+    }
+
+    pub fn seniority(&self, node: NodeId) -> usize {
+        self.members.get(&node).map_or(0, |member| member.seniority)
     }
 
     pub fn duty(&self, node: NodeId) -> Duty {

@@ -20,4 +20,4 @@ pub use local::{Local, Mobility};
 pub use nursery::{MOST_KEPT_WORK, News, Nursery};
 pub use pool::{Pool, Tenant};
 pub use recovery::{LaneLimits, RecoveryLane};
-pub use uplink::{Asker, Reach, Reporter, own_scheduler};
+pub use uplink::{Asker, Reach, Reporter, Schedulers};

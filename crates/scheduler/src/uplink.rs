@@ -1,6 +1,6 @@
 //! A node's dealings with the pool of global schedulers.
 
-use upwell_protocol::{Duration, Load, NodeId, Time};
+use upwell_protocol::{Duration, Load, NodeId, Time, View};
 
 /// A changing load is reported at most this often.
 const REPORT_GAP: Duration = Duration::from_millis(10);
@@ -22,13 +22,21 @@ pub(crate) fn districts(pool_size: usize) -> usize {
     pool_size.div_ceil(2).max(1)
 }
 
-/// The `nth` global scheduler in a node's own order. It reports to the first two.
-fn scheduler(pool: &[NodeId], node: NodeId, nth: usize) -> Option<NodeId> {
-    Some(pool[(node.0 as usize + nth).checked_rem(pool.len())?])
+/// The pool of global schedulers, in one node's own order. It reports to the first two.
+#[derive(Clone, Copy)]
+pub struct Schedulers<'a> {
+    pool: &'a [NodeId],
+    first: usize,
 }
 
-pub fn own_scheduler(pool: &[NodeId], node: NodeId) -> Option<NodeId> {
-    scheduler(pool, node, 0)
+impl<'a> Schedulers<'a> {
+    pub fn of(view: &'a View, node: NodeId) -> Self {
+        Schedulers { pool: &view.schedulers, first: view.seniority(node) }
+    }
+
+    pub fn nth(self, nth: usize) -> Option<NodeId> {
+        Some(self.pool[(self.first + nth).checked_rem(self.pool.len())?])
+    }
 }
 
 #[derive(Default)]
@@ -52,13 +60,10 @@ impl Reporter {
         }
     }
 
-    /// The schedulers to send `load` to now.
-    pub fn poll(&mut self, now: Time, load: &Load, pool: &[NodeId], me: NodeId) -> Vec<NodeId> {
-        if now < self.deadline(load) {
-            return Vec::new();
-        }
+    /// Call at the deadline. Returns the schedulers to send `load` to.
+    pub fn report(&mut self, now: Time, load: &Load, schedulers: Schedulers) -> Vec<NodeId> {
         self.last = Some((load.clone(), now));
-        (0..pool.len().min(2)).filter_map(|nth| scheduler(pool, me, nth)).collect()
+        (0..schedulers.pool.len().min(2)).filter_map(|nth| schedulers.nth(nth)).collect()
     }
 }
 
@@ -89,10 +94,10 @@ impl Asker {
     }
 
     /// Whom to ask, and the number by which to know the answer.
-    pub fn ask(&mut self, now: Time, pool: &[NodeId], me: NodeId, reach: Reach) -> Option<(NodeId, u32)> {
+    pub fn ask(&mut self, now: Time, schedulers: Schedulers, reach: Reach) -> Option<(NodeId, u32)> {
         self.asked = self.asked.wrapping_add(1);
         self.next_at = now + ANSWER_TIMEOUT;
-        let lap = districts(pool.len());
+        let lap = districts(schedulers.pool.len());
         let (within, excused) = match reach {
             Reach::Nearby { jobs, waited } => {
                 let further = u128::from(jobs / JOBS_PER_DISTRICT) + waited.as_micros() / WAIT_PER_DISTRICT.as_micros();
@@ -104,7 +109,7 @@ impl Asker {
         self.district = Some(self.district + 1).filter(|next| *next < within.min(2 * lap)).unwrap_or(0);
         // Neighbours in the pool would grant the same room, so one lap takes every other one, and the next the rest.
         let nth = 2 * (self.district % lap) + self.district / lap;
-        Some((scheduler(pool, me, nth)?, self.asked))
+        Some((schedulers.nth(nth)?, self.asked))
     }
 
     pub fn is_current(&self, number: u32) -> bool {
@@ -139,8 +144,9 @@ mod tests {
     /// The schedulers that one node asks in the long run, and the number of nodes that report to those.
     fn asked(pool_size: u32, reach: Reach) -> (usize, usize) {
         let (pool, mut asker): (Vec<_>, _) = ((0..pool_size).map(NodeId).collect(), Asker::default());
-        let asked: BTreeSet<_> = (0..1000).map(|_| asker.ask(Time(0), &pool, NodeId(7), reach).unwrap().0).collect();
-        let reports = |node| Reporter::default().poll(Time(0), &Load::default(), &pool, NodeId(node));
+        let of = |first| Schedulers { pool: &pool, first };
+        let asked: BTreeSet<_> = (0..1000).map(|_| asker.ask(Time(0), of(7), reach).unwrap().0).collect();
+        let reports = |node| Reporter::default().report(Time(0), &Load::default(), of(node as usize));
         (asked.len(), (0..8 * pool_size).filter(|node| reports(*node).iter().any(|to| asked.contains(to))).count())
     }
 

@@ -197,7 +197,7 @@ pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
             labels: Default::default(),
             resources: Resources::default(),
         };
-        (peer.node, Arc::new(Member { info, alive: true, duty: Default::default() }))
+        (peer.node, Arc::new(Member { info, seniority: 0, alive: true, duty: Default::default() }))
     };
     View {
         version,

@@ -50,7 +50,10 @@ impl<'a> Draft<'a> {
     /// Supersedes any earlier life of the same node.
     pub fn admit(&mut self, info: NodeInfo) {
         if !topology::is_living(&self.view, info.peer) {
-            self.view.members.insert(info.peer.node, Arc::new(Member { info, alive: true, duty: Duty::Working }));
+            let seniority = self.view.members.get(&info.peer.node).map_or(self.view.members.len(), |it| it.seniority);
+            self.view
+                .members
+                .insert(info.peer.node, Arc::new(Member { info, seniority, alive: true, duty: Duty::Working }));
         }
     }
 

@@ -7,7 +7,7 @@ use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Message, NodeId, NodeInfo, Placement, PlacementMessage,
     Resources, Shape, TaskId, Time, Want, WhenBusy, earliest,
 };
-use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter};
+use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::Ticket;
@@ -276,10 +276,12 @@ impl Placer {
             self.stranded.pop_first();
             self.place_since(cx, ledger, executor, job, since);
         }
-        let (load, view) = (executor.local.load(), cx.view);
-        for scheduler in self.reporter.poll(cx.now, load, &view.schedulers, cx.me()) {
-            if ledger.shard.home() == cx.me() {
-                cx.send(scheduler, Message::Placement(PlacementMessage::Report(load.clone())));
+        let load = executor.local.load();
+        if self.reporter.deadline(load) <= cx.now {
+            for scheduler in self.reporter.report(cx.now, load, Schedulers::of(cx.view, cx.me())) {
+                if ledger.shard.home() == cx.me() {
+                    cx.send(scheduler, Message::Placement(PlacementMessage::Report(load.clone())));
+                }
             }
         }
         if self.ask_at(executor).is_some_and(|at| at <= cx.now) {
@@ -297,7 +299,7 @@ impl Placer {
                 }
                 None => Reach::Everywhere,
             };
-            if let Some((scheduler, number)) = self.asker.ask(cx.now, &view.schedulers, cx.me(), reach) {
+            if let Some((scheduler, number)) = self.asker.ask(cx.now, Schedulers::of(cx.view, cx.me()), reach) {
                 let ticket = Ticket { shard: ledger.shard, number }.into();
                 cx.send(scheduler, Message::Placement(PlacementMessage::Overflow { ticket, wants }));
             }

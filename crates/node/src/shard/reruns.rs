@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use upwell_protocol::{BlobId, CallerId, Duration, Map, Message, PlacementMessage, ShardId, Spec, TaskId, Time};
-use upwell_scheduler::{LaneLimits, RecoveryLane, own_scheduler};
+use upwell_scheduler::{LaneLimits, RecoveryLane, Schedulers};
 use upwell_store::tables::{By, Custody, Objects, Record};
 
 use super::ledger::Ledger;
@@ -68,7 +68,7 @@ impl Reruns {
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<Vec<BlobId>> {
         let Some(maker) = self.lane.admit(cx.now) else {
             if self.lane.poll_gauge(cx.now)
-                && let Some(scheduler) = own_scheduler(&cx.view.schedulers, cx.me())
+                && let Some(scheduler) = Schedulers::of(cx.view, cx.me()).nth(0)
             {
                 cx.send(scheduler, Message::Placement(PlacementMessage::Gauge(ledger.shard)));
             }
