@@ -7,7 +7,7 @@ use upwell_protocol::{Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, Sh
 
 use crate::outbox::{Event, Outbox};
 use crate::{clock::Clock, council::Seat, disk::Record, joining::Joining, leader::Leader, ledger::Ledger};
-use crate::{random::Random, recovery::Recovery, topology, watch::Watch};
+use crate::{petitions::Petitions, random::Random, recovery::Recovery, topology, watch::Watch};
 
 /// The version of a cluster that has been founded, but that not even its founder has joined.
 const GENESIS: u64 = 1;
@@ -39,6 +39,7 @@ pub struct Coordinator {
     /// Since when requests have gone out with no new view, and no detour, to follow them.
     unanswered_since: Option<Time>,
     refusals_reported: BTreeMap<SocketAddr, Time>,
+    petitions: Petitions,
     /// When `poll` next has work to do, on the coordinator's own clock.
     due: Option<Time>,
 }
@@ -81,6 +82,7 @@ impl Coordinator {
             view: None,
             unanswered_since: None,
             refusals_reported: BTreeMap::new(),
+            petitions: Petitions::default(),
             due: Some(now),
         };
         coordinator.work(now);
@@ -107,7 +109,12 @@ impl Coordinator {
             leader.handle_refused(now, address);
         }
         self.refusals_reported.retain(|_, at| now - *at < REFUSAL_REPORT_INTERVAL);
-        if self.view.is_some() && !self.refusals_reported.contains_key(&address) {
+        // Any number of nodes may have been talking to the dead one, but its neighbours were for certain.
+        let is_watched = matches!(&self.life, Life::Member(watch) if watch.includes(peer));
+        if (is_watched || self.leader.is_some())
+            && self.view.is_some()
+            && !self.refusals_reported.contains_key(&address)
+        {
             self.refusals_reported.insert(address, now);
             self.request(now, Request::Suspect(peer));
         }
@@ -129,7 +136,9 @@ impl Coordinator {
     /// Best effort: repeat it until the view shows its outcome.
     pub fn propose(&mut self, now: Time, change: ShardChange) {
         let now = self.stir(now);
-        self.request(now, Request::Change(change));
+        if self.petitions.admit(now, &change, self.leader_peer(), self.members()) {
+            self.request(now, Request::Change(change));
+        }
     }
 
     /// Asks that this node's duty advance. Like a proposal, it must be repeated.
@@ -169,6 +178,12 @@ impl Coordinator {
 
     fn is_founding(&self) -> bool {
         self.ledger.position().version == GENESIS && self.seat.is_some()
+    }
+
+    /// With those that this node, if it leads, is about to admit.
+    fn members(&self) -> usize {
+        let joining = self.leader.as_ref().map_or(0, Leader::joining);
+        joining + self.ledger.state().map_or(0, |state| state.roll.len())
     }
 
     fn member_at(&self, address: SocketAddr) -> Option<Peer> {
@@ -216,13 +231,15 @@ impl Coordinator {
             Body::Knock => {
                 let member = self.ledger.state().and_then(|state| state.view.members.get(&from.node));
                 let known_as = member.map(|member| member.info.peer.incarnation);
-                self.outbox.send(from.address, Body::Referral { leader: self.leader_peer(), known_as });
+                let referral = Body::Referral { leader: self.leader_peer(), known_as, members: self.members() };
+                self.outbox.send(from.address, referral);
             }
-            Body::Referral { leader, known_as } => {
+            Body::Referral { leader, known_as, members } => {
                 if let Life::Joining(joining) = &mut self.life {
                     if position.version <= self.ledger.position().version {
                         joining.note_agreement(from.address);
                     }
+                    joining.note_crowd(members);
                     joining.handle_referral(from, leader, known_as, &mut self.outbox);
                 }
             }

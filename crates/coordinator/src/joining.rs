@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use upwell_protocol::coordination::{Body, State};
 use upwell_protocol::{Duration, Incarnation, NodeInfo, Peer, Time};
 
-use crate::outbox::Outbox;
+use crate::{outbox::Outbox, petitions};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
@@ -18,10 +18,11 @@ pub(crate) struct Joining {
     /// The contacts that may know of a later state.
     doubters: Vec<SocketAddr>,
     knocked_this_round: Vec<SocketAddr>,
+    last_round: Time,
     next_round: Time,
     retry: Duration,
-    /// The end of the round in which a contact first said that this life has been admitted.
-    admitted_before: Option<Time>,
+    /// The round in which a contact first said that this life has been admitted.
+    admitted_in: Option<Time>,
 }
 
 impl Joining {
@@ -35,15 +36,20 @@ impl Joining {
             doubters: contacts.clone(),
             contacts,
             knocked_this_round: Vec::new(),
+            last_round: Time::default(),
             next_round: Time::default(),
             retry: FIRST_RETRY,
-            admitted_before: None,
+            admitted_in: None,
         }
     }
 
     /// This contact knows of no later state than this node does.
     pub fn note_agreement(&mut self, contact: SocketAddr) {
         self.doubters.retain(|other| *other != contact);
+    }
+
+    pub fn note_crowd(&mut self, members: usize) {
+        self.next_round = self.next_round.max(self.last_round + petitions::pause(members));
     }
 
     pub fn all_contacts_agree(&self) -> bool {
@@ -55,7 +61,7 @@ impl Joining {
     pub fn should_pull(&mut self, known_as: Option<Incarnation>) -> bool {
         match known_as {
             Some(life) if life == self.info.peer.incarnation => {
-                *self.admitted_before.get_or_insert(self.next_round) < self.next_round
+                *self.admitted_in.get_or_insert(self.last_round) < self.last_round
             }
             earlier => earlier.is_some(),
         }
@@ -82,7 +88,7 @@ impl Joining {
         if now < self.next_round {
             return;
         }
-        self.next_round = now + self.retry;
+        (self.last_round, self.next_round) = (now, now + self.retry);
         self.retry = (self.retry * 2).min(SLOWEST_RETRY);
         self.knocked_this_round.clear();
         for _ in 0..CONTACTS_PER_ROUND.min(self.contacts.len()) {

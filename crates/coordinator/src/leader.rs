@@ -63,6 +63,10 @@ impl Leader {
         }
     }
 
+    pub fn joining(&self) -> usize {
+        self.joins.len()
+    }
+
     pub fn handle_request(&mut self, now: Time, view: &View, request: Request) {
         match request {
             Request::Suspect(peer) => self.inquest.open(now, peer),

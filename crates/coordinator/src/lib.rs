@@ -16,6 +16,7 @@ mod joining;
 mod leader;
 mod ledger;
 mod outbox;
+mod petitions;
 mod plan;
 mod random;
 mod recovery;

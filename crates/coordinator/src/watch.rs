@@ -29,10 +29,14 @@ impl Watch {
             neighbour.suspect_at = now;
         }
         for peer in peers {
-            if self.neighbours.iter().all(|neighbour| neighbour.peer != peer) {
+            if !self.includes(peer) {
                 self.neighbours.push(Neighbour { peer, last_beat: now, suspect_at: now + SUSPECT_AFTER });
             }
         }
+    }
+
+    pub fn includes(&self, peer: Peer) -> bool {
+        self.neighbours.iter().any(|neighbour| neighbour.peer == peer)
     }
 
     pub fn handle_beat(&mut self, now: Time, from: Peer, heard: bool) {

@@ -89,6 +89,7 @@ pub enum Body {
     Referral {
         leader: Option<Peer>,
         known_as: Option<Incarnation>,
+        members: usize,
     },
     /// Ignored unless `replaces` is still on record, so a late join from an earlier life changes nothing.
     Join {
