@@ -15,8 +15,6 @@ const TASK_CREDIT_LIFE: Duration = Duration::from_millis(4);
 const REPORT_LIFE: Duration = Duration::from_secs(3);
 /// The longest queue that credit builds on another node, in jobs for each that can run there at once.
 const MAX_BACKLOG_PER_SLOT: u64 = 32;
-/// Reports lag behind a flood of actors, so the node that looks emptiest gets no more than this while others have room.
-const DEALT_AT_ONCE: u32 = 2;
 
 #[derive(Default)]
 pub struct Global {
@@ -96,10 +94,9 @@ impl Global {
             candidates.retain(has_cpus);
         }
         // Actors are dealt round the districts, or the first would be filled while others stayed empty.
-        let left = match want.shape.class != Class::Task && districts > 1 {
-            true => fill(&mut candidates, &want.shape, want.count.min(district_size), DEALT_AT_ONCE),
-            false => fill(&mut candidates, &want.shape, want.count, u32::MAX),
-        };
+        let is_dealt = want.shape.class != Class::Task && districts > 1;
+        let count = if is_dealt { want.count.min(district_size) } else { want.count };
+        let left = fill(&mut candidates, &want.shape, count, is_dealt);
         if want.shape.class == Class::Task {
             level(&mut candidates, needs, left, districts, asker_slots);
         }
@@ -119,8 +116,9 @@ struct Candidate<'a> {
     granted: u32,
 }
 
-/// Grants room that is free now. Returns how many jobs are left.
-fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, plenty: u32) -> u32 {
+/// Grants room that is free now. Returns how many jobs are left. Reports lag behind a flood of actors, so when those
+/// are dealt, each node gets one before the one that looks emptiest gets more.
+fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, is_dealt: bool) -> u32 {
     let fits = |load: &Load| match shape.class {
         Class::DisplacedActor => load.free.covers_other(&shape.resources),
         Class::Actor | Class::Task => load.free.covers(&shape.resources),
@@ -133,9 +131,9 @@ fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, plenty: u32) ->
     for placed in 0..count {
         let roomy = candidates.iter_mut().filter(|candidate| fits(&candidate.account.expected));
         // Equals take turns, or the first of them would get every small overflow.
-        let Some(best) =
-            roomy.min_by_key(|c| (c.granted >= plenty, crowding(&c.account.expected), c.granted, c.account.granted_at))
-        else {
+        let Some(best) = roomy.min_by_key(|c| {
+            (is_dealt && c.granted > 0, crowding(&c.account.expected), c.granted, c.account.granted_at)
+        }) else {
             return count - placed;
         };
         best.granted += 1;

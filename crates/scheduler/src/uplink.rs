@@ -106,7 +106,7 @@ impl Asker {
             Reach::Everywhere => (usize::MAX, lap as u32 - 1),
         };
         self.excused = excused;
-        self.district = Some(self.district + 1).filter(|next| *next < within.min(2 * lap)).unwrap_or(0);
+        self.district = Some(self.district + 1).filter(|next| *next < within.min(schedulers.pool.len())).unwrap_or(0);
         // Neighbours in the pool would grant the same room, so one lap takes every other one, and the next the rest.
         let nth = 2 * (self.district % lap) + self.district / lap;
         Some((schedulers.nth(nth)?, self.asked))
