@@ -138,6 +138,13 @@ def test_work_lost_is_what_the_survivors_failed_to_do():
     assert lost["longest_stall_s"] == pytest.approx(2)
 
 
+def test_bystanders_are_the_calls_just_after_a_fault_of_simulators_that_stayed_on_spared_nodes():
+    calls = steps((0, 0, 0, 9.0, 1), (0, 0, 1, 10.1, 2), (0, 0, 2, 15.0, 3), (1, 0, 0, 9.0, 4), (1, 0, 1, 11.0, 5))
+    calls["node"] = [trace.node_code(node) for node in "aaaba"]
+    window = Window(0, 20, fault_s=10, surviving_share=0.5)
+    assert list(figures.bystanders(calls, calls[:0], window, spared={"a"})["overhead_ms"]) == [2]
+
+
 def test_simulators_leave_a_cpu_for_tasks_even_after_a_node_is_lost():
     nodes = dict.fromkeys("abcd", 8.0)
     assert reserved_cpus(12, nodes) == 1

@@ -64,7 +64,8 @@ def parse_arguments() -> argparse.Namespace:
     return args
 
 
-def kill_node(cluster: Cluster, engine: Engine, which: str, seed: int, progress: Progress) -> float:
+def kill_node(cluster: Cluster, engine: Engine, which: str, seed: int, spared: set[str], progress: Progress) -> float:
+    """Adds to `spared` the nodes that have nothing to do with the victim."""
     nodes, attached = cluster.nodes(), engine.api.get_runtime_context().get_node_id()
     candidates = {
         "any": nodes,
@@ -75,6 +76,7 @@ def kill_node(cluster: Cluster, engine: Engine, which: str, seed: int, progress:
     if not candidates:
         raise SystemExit(f"--kill {which} fits none of the nodes {', '.join(node.id for node in nodes)}")
     victim = random.Random(seed).choice(candidates)
+    spared.update(cluster.spared_by(victim))
     clusters.kill(victim)
     killed_s = time.monotonic()
     roles = [", the leader"] * victim.leader + [", the driver's node"] * (victim.id == attached)
@@ -105,9 +107,9 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
     cores = min(cpus, CORES) if cluster else cpus  # a small machine's nodes share its cores
     simulators = args.simulators or max(1, round(args.share * cores))
 
-    fault = None
+    fault, spared = None, set[str]()
     if cluster and args.kill:
-        fault = functools.partial(kill_node, cluster, engine, args.kill, args.seed, progress)
+        fault = functools.partial(kill_node, cluster, engine, args.kill, args.seed, spared, progress)
     elif args.fault:
         fault = functools.partial(run_command, args.fault, progress)
 
@@ -121,7 +123,7 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
     return {
         **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared")},
         **{"nodes": len(nodes), "cores": cores, "simulators": simulators},
-        **figures(outcome, verdict, cores),
+        **figures(outcome, verdict, cores, spared),
         "right": not verdict.problems,
         "problems": verdict.problems,
     }

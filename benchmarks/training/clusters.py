@@ -55,6 +55,11 @@ class UpwellCluster:
     def nodes(self) -> list[Node]:
         return [Node(node["id"], node["pid"], "leader" in node["roles"]) for node in self.status()]
 
+    def spared_by(self, victim: Node) -> set[str]:
+        """The nodes whose shards have no copy on `victim`."""
+        shards = json.loads(self._command("status", "--json"))["shards"]
+        return {shard["home"] for shard in shards if victim.id not in (shard["primary"], *shard["backups"])}
+
     def revive(self) -> None:
         """Restarts the nodes that are down, and waits until they have caught up."""
         self._command("up")
@@ -85,6 +90,9 @@ class RayCluster:
 
     def nodes(self) -> list[Node]:
         return [Node(m.node_id, m.all_processes["raylet"][0].process.pid, m.head) for m in self._members]
+
+    def spared_by(self, victim: Node) -> set[str]:
+        return {node.id for node in self.nodes()} - {victim.id}
 
     def close(self, keep_logs: bool) -> None:
         self._cluster.shutdown()

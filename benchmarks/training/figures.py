@@ -1,20 +1,23 @@
 """Turns a run's samples into its figures. README.md defines them."""
 
 import math
+from collections.abc import Collection
 
 import numpy as np
 
 from . import model
 from .check import Verdict
 from .driver import Outcome, Window
-from .trace import ACTOR_CALLS, TASKS, Kind, split_call_id
+from .trace import ACTOR_CALLS, TASKS, Kind, node_code, split_call_id
 
 # Calls that were due this shortly before a fault may have waited for the recovery, which is not scheduling.
 FAULT_MARGIN_S = 0.5
 WORK_LOST_STEP_S = 0.05
+# Bystanders are timed for this long after a fault. The calm that follows would only dilute their tail.
+AFTERMATH_S = 2.0
 
 
-def figures(outcome: Outcome, verdict: Verdict, cores: int) -> dict:
+def figures(outcome: Outcome, verdict: Verdict, cores: int, spared: Collection[str] = ()) -> dict:
     """With a fault, all figures but the fault's own are of the time before it."""
     record, samples, window = outcome
     calls = count_handovers(first_attempts(samples[samples["ran"] == 0]))
@@ -39,6 +42,7 @@ def figures(outcome: Outcome, verdict: Verdict, cores: int) -> dict:
         "tasks_placed_locally": _local_share(calls[timed & np.isin(kind, TASKS)], ran),
         "steps_called_locally": _local_share(calls[timed & (kind == Kind.STEP)], ran),
         "fault": None if window.fault_s is None else fault_figures(useful, window, busy_cores),
+        "bystander_overhead": summary(bystanders(calls, ran, window, spared)["overhead_ms"], 0) if spared else None,
         "episodes": sum(map(len, record.episodes)),
         "updates": len(record.updates),
     }
@@ -90,6 +94,17 @@ def fault_figures(useful: np.ndarray, window: Window, busy_cores_before: float) 
         if busy_cores_before
         else None,
     }
+
+
+def bystanders(calls: np.ndarray, ran: np.ndarray, window: Window, spared: Collection[str]) -> np.ndarray:
+    """The steps and tasks, just after the fault, of simulators that only ever ran and were called on spared nodes."""
+    assert window.fault_s is not None
+    seen = np.concatenate([calls, ran])
+    kind, simulator, _, _ = split_call_id(seen["call"])
+    involved = simulator[(kind == Kind.STEP) & ~np.isin(seen["node"], [node_code(node) for node in spared])]
+    kind, simulator, _, _ = split_call_id(calls["call"])
+    in_aftermath = (calls["at_s"] >= window.fault_s) & (_due_s(calls) < window.fault_s + AFTERMATH_S)
+    return calls[in_aftermath & np.isin(kind, (Kind.STEP, *TASKS)) & ~np.isin(simulator, involved)]
 
 
 def _due_s(calls: np.ndarray) -> np.ndarray:

@@ -56,6 +56,8 @@ def render(result: dict) -> str:
             _row("longest simulator stall", f"{fault['longest_stall_s']:.2f} s"),
             _row("useful rate, of before", _percent(fault["rate_after_over_before"])),
         ]
+    if (bystanders := result["bystander_overhead"]) and bystanders["calls"]:
+        lines += [_row("overhead in ms", "mean", "p50", "p99", "p99.9", "calls"), _overhead("  bystanders", bystanders)]
     checked = f"{result['episodes']:,} episodes, {result['updates']:,} updates and the actors' final states"
     if problems:
         lines += ["", f"WRONG: a serial replay of {checked} found {len(problems)} problems"]

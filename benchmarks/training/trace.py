@@ -57,6 +57,10 @@ def split_call_id(call):
     )
 
 
+def node_code(node_id: str) -> int:
+    return zlib.crc32(node_id.encode())
+
+
 def _node_id(engine: str) -> str:
     return importlib.import_module(engine).get_runtime_context().get_node_id()
 
@@ -69,7 +73,7 @@ class Writer:
         path = Path(folder, "samples") if folder else os.devnull
         # Unbuffered, so that a killed worker's samples survive it. Small appends are atomic.
         self._file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-        self._node = zlib.crc32(_node_id(engine).encode())
+        self._node = node_code(_node_id(engine))
 
     def returned(self, call: int, due_s: float, nominal_ms: float) -> float:
         """Notes that the caller has the call's result now, and returns the time."""
