@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build test lint test-rust test-python chaos demo rust-tools
+.PHONY: build test lint test-rust test-python chaos demo bench rust-tools
 .NOTPARALLEL:
 
 build: .venv/built
@@ -41,6 +41,16 @@ chaos: build
 
 demo: build
 	$(BIN)/python -m benchmarks.training --nodes 4 --seconds 45 --kill any
+
+# The main job on Upwell and on Ray, in turn. Ray gets an environment of its own, and runs where only loopback exists.
+BENCH_SECONDS ?= 20
+bench: build .venv-ray/tools
+	.venv-ray/bin/python -m benchmarks.versus --upwell $(BIN)/python --seconds $(BENCH_SECONDS)
+
+.venv-ray/tools: .venv/build-tools
+	$(BIN)/python -m venv .venv-ray
+	.venv-ray/bin/pip install --quiet ray numpy psutil matplotlib
+	touch $@
 
 rust-tools:
 	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy

@@ -1,0 +1,1 @@
+"""The main job on Upwell and on Ray, side by side."""
