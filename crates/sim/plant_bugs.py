@@ -82,6 +82,17 @@ BUGS = {
     "hide-a-read-from-a-streak": ("scheduler/src/nursery/mod.rs", " && !self.parents[&reader].has_called", ""),
     "forget-revealed-children": ("store/src/tables/job.rs", "self.children.insert(slot.position, event);", ""),
     "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),
+    "let-others-past-a-hotline": (
+        "store/src/tables/booking.rs",
+        "Service::Hotline { task, .. } if *task == caller => Some(spec)",
+        "Service::Hotline { .. } => Some(spec)",
+    ),
+    "kill-across-a-hotline": ("store/src/tables/booking.rs", "= self { Some(kills) }", "= self { None }"),
+    "drop-what-a-dead-actor-answered": (
+        "node/src/shard/mod.rs",
+        "Standing::Early => caller.closed = Some(for_good)",
+        "Standing::Early => self.detach(cx, session, for_good)",
+    ),
     "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
 }
 

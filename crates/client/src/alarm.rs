@@ -1,7 +1,7 @@
 //! Ways to sleep on a socket and still be woken. Neither takes a lock, so any destructor may use them.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -24,6 +24,7 @@ pub struct Interest {
 pub struct Woken {
     pub readable: bool,
     pub writable: bool,
+    pub by_hotline: bool,
     pub by_signal: bool,
     rung: bool,
 }
@@ -42,12 +43,15 @@ impl Bell {
         _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
-    pub fn sleep(&self, interest: Option<Interest>, timeout: Option<Duration>) -> Woken {
+    /// `hotline` is watched only together with the socket.
+    pub fn sleep(&self, interest: Option<&Interest>, hotline: Option<BorrowedFd>, timeout: Option<Duration>) -> Woken {
         let bell = || PollFd::new(&self.0, PollFlags::IN);
-        let socket = interest.as_ref().map(|interest| PollFd::new(&*interest.socket, interest.events));
-        let mut watched = [bell(), socket.unwrap_or_else(bell)];
+        let socket = interest.map(|interest| PollFd::new(&*interest.socket, interest.events));
+        let hotline = hotline.map(|end| PollFd::from_borrowed_fd(end, PollFlags::IN));
+        let count = if socket.is_some() { 2 + usize::from(hotline.is_some()) } else { 1 };
+        let mut watched = [bell(), socket.unwrap_or_else(bell), hotline.unwrap_or_else(bell)];
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        if poll(&mut watched[..1 + usize::from(interest.is_some())], timeout.as_ref()).is_err() {
+        if poll(&mut watched[..count], timeout.as_ref()).is_err() {
             return Woken { by_signal: true, ..Woken::default() };
         }
         let rung = !watched[0].revents().is_empty();
@@ -55,19 +59,26 @@ impl Bell {
             _ = rustix::io::read(&self.0, &mut [0; 8]);
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
-        Woken { readable: happened(PollFlags::IN), writable: happened(PollFlags::OUT), by_signal: false, rung }
+        let (readable, writable) = (happened(PollFlags::IN), happened(PollFlags::OUT));
+        Woken { readable, writable, by_hotline: !watched[2].revents().is_empty(), by_signal: false, rung }
     }
 
     /// As [`Bell::sleep`], but until `awake_until` the thread keeps its core, unless another wants it.
-    pub fn doze(&self, interest: Option<Interest>, awake_until: Option<Instant>, timeout: Option<Duration>) -> Woken {
+    pub fn doze(
+        &self,
+        interest: Option<Interest>,
+        hotline: Option<BorrowedFd>,
+        awake_until: Option<Instant>,
+        timeout: Option<Duration>,
+    ) -> Woken {
         while awake_until.is_some_and(|until| Instant::now() < until) {
-            let woken = self.sleep(interest.clone(), Some(Duration::ZERO));
+            let woken = self.sleep(interest.as_ref(), hotline, Some(Duration::ZERO));
             if woken != Woken::default() {
                 return woken;
             }
             std::thread::yield_now();
         }
-        self.sleep(interest, timeout)
+        self.sleep(interest.as_ref(), hotline, timeout)
     }
 }
 
@@ -104,8 +115,11 @@ impl Alarm {
                 self.due_us.store(NEVER, SeqCst);
                 return;
             }
-            let woken =
-                self.bell.sleep(interest.clone(), (due_us != NEVER).then(|| Duration::from_micros(due_us - now_us)));
+            let woken = self.bell.sleep(
+                interest.as_ref(),
+                None,
+                (due_us != NEVER).then(|| Duration::from_micros(due_us - now_us)),
+            );
             if woken.readable || woken.writable {
                 return;
             }

@@ -118,7 +118,12 @@ impl Author {
 
         let id = self.next_id();
         let within = step.map(|step| step.id);
-        let number = state.send(within, confirm, op(id, step.map_or(self.caller, |step| step.driver)), blobs);
+        let op = op(id, step.map_or(self.caller, |step| step.driver));
+        let unhindered = within.filter(|_| !needs_save && replaying.is_none());
+        if let Some(number) = unhindered.and_then(|task| state.call_directly(task, &op)) {
+            return Ok(Made { id, step: within, number, needs_save });
+        }
+        let number = state.send(within, confirm, op, blobs);
         let made = Made { id, step: within, number, needs_save };
         let Some(step) = replaying else {
             // A thread that is about to wait writes then, once it has let go of the host's lock.

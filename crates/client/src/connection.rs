@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rustix::event::PollFlags;
 use rustix::net::{RecvFlags, SendFlags, sockopt};
 use upwell_link::frame::{self, FrameReader};
-use upwell_link::{Error, rustls::ClientConnection, tls::Tls, unix};
+use upwell_link::{Error, rustls::ClientConnection, tls::Tls, tray::Tray, unix, unix::Enclosure};
 use upwell_protocol::session::Reply;
-use upwell_protocol::wire::{Chunk, Hello, NodeFrame};
+use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Body, CallerId, Map, NodeId, Value};
 
 use crate::alarm::{Alarm, Interest};
@@ -29,7 +30,12 @@ pub struct Connection {
     pub memory: Option<Arc<Memory>>,
     /// Counts the frames that show the node to be getting work done.
     pub signs_of_life: u64,
-    socket: Socket,
+    pub tray: Option<Tray>,
+    /// For the reply that follows it.
+    pub hotline: Option<OwnedFd>,
+    /// Descriptors that await the frames that speak of them.
+    enclosures: VecDeque<Enclosure>,
+    socket: Socket<Arc<Uninherited>>,
     tls: Option<Box<ClientConnection>>,
     reader: FrameReader,
     partial_blobs: Map<BlobId, Vec<u8>>,
@@ -79,6 +85,9 @@ impl Connection {
             outbox: Outbox::default(),
             memory: None,
             signs_of_life: 0,
+            tray: None,
+            hotline: None,
+            enclosures: VecDeque::new(),
             socket: Socket(socket),
             tls: None,
             reader,
@@ -113,10 +122,19 @@ impl Connection {
         Ok(())
     }
 
+    /// Moves the request that was just queued to the tray, if it can, where the node will find it a few milliseconds later.
+    pub fn leave_in_tray(&mut self) {
+        let Some(tray) = self.tray.as_mut().filter(|_| !crate::knob("NO_TRAY")) else { return };
+        if self.outbox.divert(|frame| tray.leave(frame)) && !tray.is_watched() {
+            self.outbox.push(&ClientFrame::Knock);
+        }
+    }
+
     /// Reads what the socket has just now. Even after an error there may be something to hear.
     pub fn read(&mut self) -> Result<(), Error> {
         let Some(tls) = &mut self.tls else {
-            return unless_blocked(self.reader.read_from(&mut self.socket).and_then(not_ended)).map(drop);
+            let mut socket = WithEnclosures(&self.socket.0, &mut self.enclosures);
+            return unless_blocked(self.reader.read_from(&mut socket).and_then(not_ended)).map(drop);
         };
         let mut moved_bytes = 0;
         loop {
@@ -145,6 +163,8 @@ impl Connection {
                     self.blobs.push_back((blob, loan.ok_or_else(|| breach("lent memory that it has not shared"))?));
                 }
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
+                NodeFrame::Tray => self.tray = self.enclosures.pop_front().flatten().and_then(|it| Tray::map(it).ok()),
+                NodeFrame::Hotline => self.hotline = self.enclosures.pop_front().flatten(),
                 NodeFrame::Status { .. } => return Err(breach("sent its status in a session")),
             }
         }
@@ -203,11 +223,11 @@ pub fn breach(what: &str) -> Error {
     Error::Io(io::Error::other(format!("the node {what}")))
 }
 
-fn not_ended(count: usize) -> io::Result<usize> {
+pub fn not_ended(count: usize) -> io::Result<usize> {
     if count == 0 { Err(io::Error::other("it hung up")) } else { Ok(count) }
 }
 
-fn unless_blocked<T>(result: io::Result<T>) -> Result<Option<T>, Error> {
+pub fn unless_blocked<T>(result: io::Result<T>) -> Result<Option<T>, Error> {
     match result {
         Ok(value) => Ok(Some(value)),
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
@@ -216,17 +236,28 @@ fn unless_blocked<T>(result: io::Result<T>) -> Result<Option<T>, Error> {
 }
 
 /// Never blocks, and never raises SIGPIPE.
-struct Socket(Arc<Uninherited>);
+pub struct Socket<T>(pub T);
 
-impl Read for Socket {
+/// As [`Socket`], but it keeps the descriptors that come.
+struct WithEnclosures<'a>(&'a Uninherited, &'a mut VecDeque<Enclosure>);
+
+impl<T: AsFd> Read for Socket<T> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        Ok(rustix::net::recv(&*self.0, bytes, RecvFlags::DONTWAIT)?.0)
+        Ok(rustix::net::recv(&self.0, bytes, RecvFlags::DONTWAIT)?.0)
     }
 }
 
-impl Write for Socket {
+impl Read for WithEnclosures<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let (count, enclosure) = unix::receive(self.0, bytes, RecvFlags::DONTWAIT)?;
+        self.1.extend(enclosure);
+        Ok(count)
+    }
+}
+
+impl<T: AsFd> Write for Socket<T> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(&*self.0, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?)
+        Ok(rustix::net::send(&self.0, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {

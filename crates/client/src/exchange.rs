@@ -1,5 +1,6 @@
 //! How threads wait. Whichever comes first sleeps on the socket, so a lone thread never needs another's help.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -7,11 +8,12 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use upwell_protocol::session::Op;
 
+use crate::hotline::Answering;
 use crate::ledger::{Answer, Ticket};
 use crate::{Ending, Error, Host, alarm::Alarm, fork::Birthplace, state::State, waiters::Want};
 
 /// The longest that an interrupt goes unnoticed, if its signal does not end the sleep by itself.
-const INTERRUPT_TICK: Duration = Duration::from_millis(100);
+pub const INTERRUPT_TICK: Duration = Duration::from_millis(100);
 
 pub type Locked<'a> = MutexGuard<'a, State>;
 
@@ -109,9 +111,14 @@ fn lead(state: &mut Locked, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
     let awake_until = state.work.expects_call_by();
-    let woken = MutexGuard::unlocked(state, || bell.doze(interest, awake_until, timeout));
+    let hotline = state.answering.as_ref().and_then(Answering::end);
+    let hotline = hotline.as_ref().map(|end| end.as_fd());
+    let woken = MutexGuard::unlocked(state, || bell.doze(interest, hotline, awake_until, timeout));
     if woken.readable {
         state.read();
+    }
+    if woken.by_hotline {
+        state.read_hotline();
     }
     if woken.writable {
         state.write();

@@ -115,6 +115,11 @@ impl Ledger {
         Some(step)
     }
 
+    /// Whether the question with this number has been neither answered nor abandoned.
+    pub fn is_open(&self, number: u64) -> bool {
+        self.questions.contains_key(&number)
+    }
+
     pub fn is_answered(&self, ticket: Ticket) -> bool {
         self.answers.contains_key(&ticket)
     }

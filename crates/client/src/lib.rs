@@ -15,6 +15,7 @@ mod error;
 mod exchange;
 mod fork;
 mod host;
+mod hotline;
 mod keeper;
 mod lease;
 mod ledger;
@@ -44,3 +45,10 @@ pub use session::{RECONNECT_TIMEOUT, Session};
 pub use status::{Report, command, local_status, status, survey};
 pub use work::Order;
 pub use worker::{Inputs, Worker};
+
+/// Switches for an experiment.
+fn knob(name: &str) -> bool {
+    static KNOBS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("UPWELL_KNOBS").unwrap_or_default());
+    KNOBS.split(',').any(|knob| knob == name)
+}

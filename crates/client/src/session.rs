@@ -20,7 +20,7 @@ use crate::exchange::Exchange;
 use crate::ledger::Answer;
 use crate::payload::ARGS_ELSEWHERE;
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
-use crate::{alarm::Bell, fork::Birthplace, keeper, lease::Lease, state::State, waiters::Want};
+use crate::{alarm::Bell, fork::Birthplace, hotline, keeper, lease::Lease, state::State, waiters::Want};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -163,6 +163,10 @@ impl Session {
     }
 
     fn fetch(&self, host: &impl Host, objects: &[ObjectId]) -> Result<Vec<Delivery>, Error> {
+        if let Some(deliveries) = hotline::fetch(host, &self.author.exchange, self.author.contexts.get().step, objects)?
+        {
+            return Ok(deliveries);
+        }
         match self.ask(host, Op::Get(objects.to_vec()), None)? {
             Some(Answer::Values(deliveries)) if deliveries.len() == objects.len() => Ok(deliveries),
             _ => Err(breach("gave a get the wrong answer").into()),

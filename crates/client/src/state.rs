@@ -5,13 +5,15 @@ use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply, Run};
+use upwell_protocol::hotline::Response;
+use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Op, Reply, Run};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Digest, Map, NodeId, ObjectId, Spec, TaskId, Time};
 use upwell_scheduler::{News, Nursery};
 
 use crate::alarm::{Alarm, Bell};
 use crate::connection::{Connection, Heard, breach};
+use crate::hotline::{Answering, Calling, End};
 use crate::ledger::{Answer, Ledger, Ticket};
 use crate::pacing::{BATCH_HINT, Streak, Stride};
 use crate::waiters::{Waiters, Want};
@@ -67,6 +69,10 @@ pub struct State {
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
     pub stride: Stride,
+    pub calling: Option<Calling>,
+    pub answering: Option<Answering>,
+    /// The last request that had blobs, and so may hold up later ones, until an actor has allowed for that.
+    last_with_blobs: Option<u64>,
     streak: Streak,
     /// When the last submission was made, and how many came just before it.
     burst: (Instant, u32),
@@ -90,6 +96,9 @@ impl State {
             allocations: Map::default(),
             is_busy: false,
             stride: Stride::default(),
+            calling: None,
+            answering: None,
+            last_with_blobs: None,
             streak: Streak::default(),
             burst: (Instant::now(), 0),
             lease,
@@ -104,7 +113,8 @@ impl State {
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
         self.begin_write();
         self.precede(within, &mut op);
-        let mut kept = None;
+        self.calling.take_if(|calling| !blobs.is_empty() || !calling.outlasts(within, &op));
+        let (mut kept, has_blobs) = (None, !blobs.is_empty());
         for Staged { id, placed_in, bytes } in blobs {
             if let Some(Connection { outbox, memory, .. }) = &mut self.connection {
                 if placed_in.zip(memory.as_ref()).is_some_and(|(theirs, ours)| Arc::ptr_eq(&theirs, ours)) {
@@ -115,7 +125,79 @@ impl State {
             }
             kept = bytes.map(|bytes| (id, bytes));
         }
-        self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), within, confirm, op, kept)
+        let number = self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), within, confirm, op, kept);
+        self.last_with_blobs = has_blobs.then_some(number).or(self.last_with_blobs);
+        number
+    }
+
+    /// Sends a request that nobody is waiting for, so that it wakes nobody if it can. Also returns whether it is out of
+    /// this process, and so would outlive it.
+    fn leave(&mut self, within: TaskId, op: Op) -> (u64, bool) {
+        let number = self.send(Some(within), false, op, Vec::new());
+        self.connection.iter_mut().for_each(Connection::leave_in_tray);
+        self.write();
+        (number, self.is_written())
+    }
+
+    /// Makes a call by the task's hotline, if that can carry the request, and returns its number.
+    pub fn call_directly(&mut self, task: TaskId, op: &Op) -> Option<u64> {
+        let Op::Submit { spec, digest, .. } = op else { return None };
+        let confirm = self.calling.as_ref().filter(|calling| calling.can_carry(task, spec))?.must_confirm_next();
+        let op = Op::Direct { spec: spec.clone(), digest: *digest };
+        let number = if confirm { self.send(Some(task), true, op, Vec::new()) } else { self.leave(task, op).0 };
+        self.write();
+        let is_written = self.is_written();
+        match &mut self.calling {
+            Some(calling) if is_written => calling.call(number, spec),
+            _ => self.calling = None,
+        }
+        Some(number)
+    }
+
+    /// If the step is a call that came by the hotline, its results go back that way too.
+    pub fn send_finish(&mut self, call: TaskId, finish: Finish, blobs: Vec<Staged>) {
+        if !self.answering.as_ref().is_some_and(|answering| answering.has_taken(call)) {
+            self.send(Some(call), false, Op::Finish(finish), blobs);
+            return;
+        }
+        let response = Response::of(&finish.results);
+        let is_plain = response.0.is_some() && blobs.is_empty() && self.last_with_blobs.is_none();
+        let is_left = if is_plain {
+            self.leave(call, Op::Finish(finish)).1
+        } else {
+            self.send(Some(call), false, Op::Finish(finish), blobs);
+            self.write();
+            false
+        };
+        // The task makes no other call until the node has shown it these results, and so has got past those blobs.
+        self.last_with_blobs = None;
+        self.answering.iter_mut().for_each(|it| it.answer(if is_left { &response } else { &Response(None) }));
+        self.report_hang_up();
+    }
+
+    pub fn read_hotline(&mut self) {
+        if let Some(run) = self.answering.as_mut().and_then(Answering::take) {
+            self.work.push(Order::Run(run, Vec::new()));
+            self.wake_satisfied();
+        }
+        self.report_hang_up();
+    }
+
+    fn report_hang_up(&mut self) {
+        if self.answering.take_if(|answering| answering.is_over()).is_some() {
+            self.send(None, false, Op::HangUp, Vec::new());
+            self.write();
+        }
+    }
+
+    /// Has the node look in its workers' trays now.
+    pub fn knock(&mut self) {
+        self.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
+        self.write();
+    }
+
+    fn is_written(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| !connection.has_unwritten())
     }
 
     pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
@@ -123,6 +205,7 @@ impl State {
         self.streak.end();
         self.begin_write();
         self.precede(within, &mut op);
+        self.calling.take_if(|calling| !calling.outlasts(within, &op));
         self.ledger.ask(self.connection.as_mut().map(|it| &mut it.outbox), within, op)
     }
 
@@ -319,8 +402,27 @@ impl State {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
             }
             Reply::Checkpoint => self.work.push(Order::Checkpoint),
+            Reply::Hotline { number, task, actor } => {
+                let offered = self.take_hotline().map(|end| Calling::new(task, actor, end));
+                self.calling.take_if(|calling| calling.task == task);
+                if self.calling.is_none() && self.ledger.is_open(number) && self.last_with_blobs < Some(number) {
+                    self.calling = offered.filter(|_| !crate::knob("NO_HOTLINE"));
+                }
+            }
+            Reply::Listen => {
+                self.answering = Some(Answering::new(self.take_hotline()));
+                self.report_hang_up();
+            }
+            Reply::HangUp => {
+                self.answering.iter_mut().for_each(Answering::hang_up);
+                self.report_hang_up();
+            }
         }
         Ok(())
+    }
+
+    fn take_hotline(&mut self) -> Option<End> {
+        self.connection.as_mut()?.hotline.take().map(End::new)
     }
 
     pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {

@@ -2,6 +2,7 @@
 
 pub mod frame;
 pub mod tls;
+pub mod tray;
 pub mod unix;
 
 mod address;

@@ -11,7 +11,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::time::Duration;
 
 use rustix::net::{
-    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
 };
 use upwell_protocol::codec::FORMAT_VERSION;
@@ -34,12 +34,36 @@ pub fn listen(name: &str) -> io::Result<UnixListener> {
 /// client's process ID. A new socket has room for the one byte, so this also works on one that does not block.
 pub fn admit(socket: impl AsFd, memory: BorrowedFd) -> Result<u32, Error> {
     let pid = check_user(&socket)?;
-    let descriptors = [memory];
+    send_with(socket, &[GREETING], memory)?;
+    Ok(pid)
+}
+
+/// Writes once. If any of the bytes go, the descriptor goes with them.
+pub fn send_with(socket: impl AsFd, bytes: &[u8], descriptor: BorrowedFd) -> io::Result<usize> {
+    let descriptors = [descriptor];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
-    net::sendmsg(socket, &[IoSlice::new(&[GREETING])], &mut control, SendFlags::NOSIGNAL)?;
-    Ok(pid)
+    Ok(net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL)?)
+}
+
+/// What came with some bytes. It is `None` if a descriptor was sent, but this process has too many.
+pub type Enclosure = Option<OwnedFd>;
+
+/// Reads once, and no further than the first bytes that were sent with a descriptor.
+pub fn receive(
+    socket: impl AsFd,
+    bytes: &mut [u8],
+    flags: RecvFlags,
+) -> rustix::io::Result<(usize, Option<Enclosure>)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let read = net::recvmsg(socket, &mut [IoSliceMut::new(bytes)], &mut control, flags | RecvFlags::CMSG_CLOEXEC)?;
+    let descriptor = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    Ok((read.bytes, (descriptor.is_some() || read.flags.contains(ReturnFlags::CTRUNC)).then_some(descriptor)))
 }
 
 /// Connects to a node, and returns the socket and the node's shared memory. `timeout` stays on the socket, for each
@@ -55,14 +79,8 @@ pub fn dial(name: &str, timeout: Duration) -> Result<(UnixStream, OwnedFd), Erro
     check_user(&socket)?;
 
     let mut greeting = [0];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    patiently(|| net::recvmsg(&socket, &mut [IoSliceMut::new(&mut greeting)], &mut control, RecvFlags::CMSG_CLOEXEC))?;
-    let memory = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-        _ => None,
-    });
-    match memory {
+    let (_, memory) = patiently(|| receive(&socket, &mut greeting, RecvFlags::empty()))?;
+    match memory.flatten() {
         Some(memory) if greeting == [GREETING] => Ok((socket, memory)),
         Some(_) => Err(Error::OtherVersion),
         None => Err(Error::Io(io::ErrorKind::ConnectionAborted.into())),

@@ -103,6 +103,10 @@ pub enum Output {
     },
     /// Ends the session once its replies are out, and kills its process if it is a worker. No input follows from it.
     Close(SessionId),
+    /// Kills a worker, but hears it out: all that it has written follows, and then [`Input::Closed`], not for good.
+    Dismiss(SessionId),
+    /// Gives two workers the ends of a new hotline, if it can. Replies that say what it is for follow.
+    Hotline([SessionId; 2]),
 
     /// This life is over, because the cluster has moved on without it. Kill the workers, end every session, and start
     /// again from the disk as a new incarnation.

@@ -2,6 +2,7 @@
 
 pub mod codec;
 pub mod coordination;
+pub mod hotline;
 pub mod replication;
 pub mod session;
 pub mod wire;

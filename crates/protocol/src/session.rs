@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallerId, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value};
+use crate::{ActorId, CallerId, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value};
 
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
@@ -31,6 +31,11 @@ pub enum Op {
         digest: Digest,
         /// Present if this and `within` are both declared tasks.
         child: Option<Child>,
+    },
+    /// As [`Op::Submit`], for a call that is about to go down the task's [`crate::hotline`].
+    Direct {
+        spec: Arc<Spec>,
+        digest: Digest,
     },
     /// Creates `id.result(0)`.
     Put {
@@ -72,6 +77,9 @@ pub enum Op {
     Decline,
     /// Answers [`Reply::Checkpoint`]; `None` if the actor cannot be saved just now.
     Checkpoint(Option<Value>),
+    /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished those
+    /// that it took.
+    HangUp,
     /// The actor that this worker hosts ends for good, say because its constructor raised.
     Exit {
         reason: String,
@@ -91,7 +99,7 @@ impl Op {
     /// Visits each object that the node must know of to carry this out, but for actors.
     pub fn for_each_named(&self, visit: impl FnMut(ObjectId)) {
         match self {
-            Op::Submit { spec, .. } => spec.holds().for_each(visit),
+            Op::Submit { spec, .. } | Op::Direct { spec, .. } => spec.holds().for_each(visit),
             Op::Put { value, .. } | Op::Checkpoint(Some(value)) => value.holds().for_each(visit),
             Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
             Op::Pin(object) => [*object].into_iter().for_each(visit),
@@ -99,7 +107,7 @@ impl Op {
                 finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
             }
             Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
-            Op::Decline | Op::Checkpoint(None) | Op::Exit { .. } | Op::Notify { .. } => {}
+            Op::Decline | Op::HangUp | Op::Checkpoint(None) | Op::Exit { .. } | Op::Notify { .. } => {}
         }
     }
 }
@@ -193,6 +201,18 @@ pub enum Reply {
         gpus: Vec<u32>,
     },
     Checkpoint,
+
+    /// Offers a [`crate::hotline`] to the task whose get has this number. It is void if that get has been abandoned, or
+    /// if a blob has been sent since.
+    Hotline {
+        number: u64,
+        task: TaskId,
+        actor: ActorId,
+    },
+    /// The actor's next calls come by its hotline.
+    Listen,
+    /// Asks for [`Op::HangUp`], unless that has been said.
+    HangUp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -113,6 +113,11 @@ impl Spec {
         self.deterministic && matches!(self.kind, Kind::Task(_))
     }
 
+    /// The actor, if this is a call.
+    pub fn callee(&self) -> Option<ActorId> {
+        if let Kind::Call(actor) = self.kind { Some(actor) } else { None }
+    }
+
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),

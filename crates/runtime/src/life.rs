@@ -293,6 +293,8 @@ impl<C: Core> Life<C> {
                 self.sessions.close(session);
                 inbox.forget(session);
             }
+            Output::Dismiss(session) => self.sessions.dismiss(session),
+            Output::Hotline(workers) => self.sessions.join(now, workers, &self.blobs),
             Output::Exit { outcome } => {
                 // An embedded node shares its script's terminal, and has nothing to tell.
                 if self.volumes.is_some() {

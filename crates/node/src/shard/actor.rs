@@ -6,6 +6,7 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, Body, Duration, Failure, SessionId, TaskId, Time, Value};
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
+use super::hotline::Hotline;
 use super::keeper::Keeper;
 use super::ledger::{Ledger, Sight, Waiter};
 use crate::context::Context;
@@ -25,7 +26,7 @@ pub(super) struct Host {
     pub session: SessionId,
     gpus: Vec<u32>,
     /// The index of the next step to send, or `None` until the worker has the state to start from.
-    next: Option<u64>,
+    pub next: Option<u64>,
     /// Sent and not finished, so the first is running.
     pub in_flight: VecDeque<StepId>,
     /// The next step lacks something, and will be retried when that comes.
@@ -38,6 +39,10 @@ pub(super) struct Host {
     pub warned: bool,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
+    /// While it has one, it is sent nothing else.
+    pub hotline: Option<Hotline>,
+    /// It is offered no hotline before this.
+    pub rests_until: Time,
 }
 
 enum Checkpoint {
@@ -79,6 +84,8 @@ impl Host {
             window: (now, now),
             warned: false,
             is_leaving: false,
+            hotline: None,
+            rests_until: now,
         };
         host.plan_checkpoint(now, Duration::ZERO);
         host
@@ -115,9 +122,18 @@ impl Host {
         if end_if_replay_is_lost(cx, ledger, id, &values) {
             return None;
         }
-        self.next = Some(index + 1);
-        self.in_flight.push_back(id);
+        self.count_as_sent(id);
         Some((id, values))
+    }
+
+    pub fn count_as_sent(&mut self, step: StepId) {
+        self.next = Some(step.index + 1);
+        self.in_flight.push_back(step);
+    }
+
+    /// Whether the node has an order for the actor, whose log ends before step `end`.
+    pub fn is_needed(&self, now: Time, end: u64) -> bool {
+        self.is_leaving || self.next != Some(end) || self.checkpoint_at().is_some_and(|at| at <= now)
     }
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
@@ -160,7 +176,8 @@ impl Host {
 
     /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.
     pub fn is_packed(&self) -> bool {
-        self.in_flight.is_empty() && matches!(self.checkpoint, Checkpoint::None) && self.checkpoint_at().is_none()
+        let is_idle = self.in_flight.is_empty() && self.hotline.is_none();
+        is_idle && matches!(self.checkpoint, Checkpoint::None) && self.checkpoint_at().is_none()
     }
 
     pub fn order_checkpoint_if_due(&mut self, cx: &mut Context) {

@@ -21,6 +21,8 @@ pub(super) struct Caller {
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
     pub backlog: VecDeque<Request>,
+    /// Its session has ended, for good or not, but its backlog has results that may have been shown by a hotline.
+    pub closed: Option<bool>,
 }
 
 impl Callers {
@@ -35,7 +37,8 @@ impl Callers {
         });
         self.absent.remove(&id);
         self.session_of.insert(id, session);
-        self.sessions.insert(session, Caller { id, driver, welcomed_at: Lsn(0), backlog: VecDeque::new() });
+        self.sessions
+            .insert(session, Caller { id, driver, welcomed_at: Lsn(0), backlog: VecDeque::new(), closed: None });
         id
     }
 

@@ -11,11 +11,11 @@ use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
-use super::bundle;
 use super::keeper::Keeper;
 use super::ledger::{Ledger, Sight, Waiter};
 use super::reruns::{REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
 use super::streak::BOOKING_PATIENCE;
+use super::{bundle, hotline};
 use crate::Output;
 use crate::context::Context;
 
@@ -28,8 +28,8 @@ pub(super) struct Executor {
     /// Started jobs that lack only a worker.
     unstaffed: Vec<TaskId>,
     /// By the ID of the step's own spec, which is what a worker quotes.
-    attempts: Map<TaskId, Attempt>,
-    hosts: Map<TaskId, Host>,
+    pub attempts: Map<TaskId, Attempt>,
+    pub hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
     /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
     spent: Vec<SessionId>,
@@ -37,8 +37,8 @@ pub(super) struct Executor {
     nurseries: Set<SessionId>,
     /// Kept children that have only just been submitted, and need no placing.
     pub adopted: Set<TaskId>,
-    /// When to look at a job again, for the sake of an actor's checkpoint or a task's booking.
-    alarms: BTreeSet<(Time, TaskId)>,
+    /// When to look at a job again, for the sake of an actor's checkpoint or hotline, or a task's booking.
+    pub alarms: BTreeSet<(Time, TaskId)>,
     is_draining: bool,
     pub started_where_made: u64,
     pub started_for_others: u64,
@@ -288,6 +288,9 @@ impl Executor {
         host.is_leaving = self.is_draining && !is_pinned(ledger, actor);
         host.record_checkpoint(cx, ledger, keeper);
         let session = host.session;
+        if hotline::tend(cx, ledger, self, actor) {
+            return;
+        }
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
             let gpus = if step.index == 0 { self.local.gpus_of(actor) } else { Vec::new() };
             let run = bundle::order(ledger, step, values, gpus);
@@ -330,6 +333,23 @@ impl Executor {
         } else {
             self.local.unblock(&self.taken[&task]);
             self.pool.unblock(now, session);
+        }
+    }
+
+    /// Takes a running task's CPU from it, whether it is blocked or not, and returns how much that was.
+    pub fn lend_cpu(&mut self, task: TaskId) -> i64 {
+        let taken = self.taken.get_mut(&task).expect("a running task has started");
+        if self.attempts[&task].blocked == 0 {
+            self.local.block(taken);
+        }
+        std::mem::take(&mut taken.resources.cpu)
+    }
+
+    pub fn reclaim_cpu(&mut self, task: TaskId, cpu: i64) {
+        let taken = self.taken.get_mut(&task).expect("a running task has started");
+        taken.resources.cpu += cpu;
+        if self.attempts[&task].blocked == 0 {
+            self.local.unblock(&Shape { resources: Resources { cpu, ..Resources::default() }, ..taken.clone() });
         }
     }
 
@@ -439,6 +459,7 @@ impl Executor {
         self.spent.retain(|spent| *spent != session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
+            hotline::close(cx, ledger, self, actor);
             let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
             host.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
             if crashed && ledger.tables().job(actor).is_some() {

@@ -8,6 +8,7 @@ mod bundle;
 mod callers;
 mod drain;
 mod executor;
+mod hotline;
 mod intake;
 mod keeper;
 mod ledger;
@@ -35,6 +36,7 @@ use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 use self::callers::Callers;
 use self::drain::Drain;
 use self::executor::Executor;
+use self::hotline::Standing;
 use self::intake::Intake;
 use self::keeper::Keeper;
 use self::ledger::{Deferred, Ledger, Waiter};
@@ -363,12 +365,24 @@ impl Shard {
     }
 
     fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
+        self.serve_in_order(cx, session);
+        if let Some(for_good) = self.callers.get(session).and_then(|caller| caller.closed) {
+            self.handle_closed(cx, session, for_good);
+        }
+    }
+
+    fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
             let Shard { ledger, executor, keeper, reads, surveys, .. } = self;
             let Some(request) = caller.backlog.front_mut() else { return };
             if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
+            }
+            match hotline::standing(ledger, executor, session, request.within) {
+                Standing::Known => {}
+                Standing::Early => return,
+                Standing::Unfounded => return self.close(cx, session),
             }
             let blobs = blobs_of(request);
             if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !ledger.tables().objects().contains(*blob)) {
@@ -396,7 +410,14 @@ impl Shard {
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, session: SessionId, for_good: bool) {
-        self.detach(cx, session, for_good);
+        let Some(caller) = self.callers.get(session) else { return };
+        let within = caller.backlog.front().and_then(|request| request.within);
+        match hotline::standing(&mut self.ledger, &self.executor, session, within) {
+            Standing::Early => caller.closed = Some(for_good),
+            // What it was waiting for may have only just come.
+            _ if within.is_some() && caller.closed.replace(for_good).is_none() => self.serve_backlog(cx, session),
+            Standing::Known | Standing::Unfounded => self.detach(cx, session, for_good),
+        }
     }
 
     fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {

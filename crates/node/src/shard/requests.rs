@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
-use upwell_protocol::{CallerId, Digest, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
+use upwell_protocol::{CallerId, Digest, Failure, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record};
 
 use super::attempt::Verdict;
 use super::executor::Executor;
+use super::hotline;
 use super::keeper::Keeper;
 use super::ledger::{Deferred, Ledger, Sight};
 use super::reads::{ReadId, Reader, Reads, Wait};
@@ -61,6 +62,13 @@ impl Desk<'_> {
         let Asker { id, reader, by } = asker;
         match op {
             Op::Submit { spec, digest, child } => self.submit(cx, asker, spec, digest, child),
+            Op::Direct { spec, digest } => {
+                let (call, callee) = (spec.id, spec.callee());
+                self.submit(cx, asker, spec, digest, None);
+                if let Some(actor) = callee {
+                    hotline::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
+                }
+            }
             Op::Put { id, value, digest } => {
                 _ = self.make(cx, asker, id, digest, None, |by, _| Record::Put { by, id, value })
             }
@@ -77,6 +85,9 @@ impl Desk<'_> {
                     None if matches!(by, By::Lease { driver: true, .. }) => Sight::Undeclared,
                     None => self.executor.sight_of(self.ledger, id.session),
                 };
+                if let (Sight::InStreak { .. }, Some(task)) = (sight, reader.task) {
+                    hotline::offer(cx, self.ledger, self.executor, id, task);
+                }
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout } => {
@@ -103,6 +114,7 @@ impl Desk<'_> {
             }
             Op::Decline => reader.task.into_iter().for_each(|task| self.executor.take_back(cx.now, self.ledger, task)),
             Op::Checkpoint(state) => self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state),
+            Op::HangUp => hotline::handle_hang_up(cx, self.ledger, self.executor, id.session),
             Op::Exit { reason } => {
                 let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));
                 if let Some(actor) = job.and_then(|job| job.actor.as_ref()) {
@@ -123,7 +135,7 @@ impl Desk<'_> {
     }
 
     fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest, child: Option<Child>) {
-        let (proposed, callee) = (spec.id, if let Kind::Call(actor) = spec.kind { Some(actor) } else { None });
+        let (proposed, callee) = (spec.id, spec.callee());
         let id = self.make(cx, asker, proposed, digest, child.map(|child| child.place as usize), |by, divergence| {
             match divergence {
                 Some(failure) => Record::Refuse { by, spec, failure },

@@ -5,15 +5,13 @@
 
 use std::collections::VecDeque;
 
+use upwell_protocol::hotline::{MAX_PAUSE, MAX_UNSAVED_CALLS};
 use upwell_protocol::{ActorId, Duration, Lsn, ObjectId, TaskId, Time};
-use upwell_store::tables::MAX_UNSAVED_CALLS;
 
 use super::ledger::Sight;
 
-/// A longer pause between two calls ends a streak...
-const MAX_PAUSE: Duration = Duration::from_millis(500);
-/// ...so a re-run that pauses for this long has caught up too. It may be waiting for something that the node cannot see,
-/// such as a thread of its own, and must not keep the actor's other callers waiting for ever.
+/// A pause of [`MAX_PAUSE`] ends a streak, so a re-run that pauses for this long has caught up too. It may be waiting for
+/// something that the node cannot see, such as a thread of its own, and must not keep other callers waiting for ever.
 pub(super) const BOOKING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -24,6 +22,9 @@ pub(super) struct Streak {
     pub log_end: Lsn,
     /// At the last look the task was not waiting for the engine, and it has asked nothing since.
     is_quiet: bool,
+    has_read_last_call: bool,
+    /// The last call was made only after the reply to the one before had been read.
+    is_in_step: bool,
     /// The records of the latest calls.
     recent: VecDeque<Lsn>,
 }
@@ -37,6 +38,7 @@ impl Streak {
         let earlier = self.last_call.replace((actor, call)).filter(|_| pause <= MAX_PAUSE);
         let goes_on =
             earlier.is_some_and(|(earlier, _)| earlier == actor) && since.is_some_and(|since| since < log_end);
+        self.is_in_step = std::mem::take(&mut self.has_read_last_call) && goes_on;
         if !goes_on {
             self.recent.clear();
         } else if self.recent.len() == MAX_UNSAVED_CALLS as usize {
@@ -53,8 +55,14 @@ impl Streak {
             self.end();
             return None;
         }
+        self.has_read_last_call = true;
         let ends = self.recent.front().zip(self.recent.back());
         Some(ends.map_or(Sight::Declared, |(first, last)| Sight::InStreak { call: *last, rests_on: *first }))
+    }
+
+    /// The actor, if the task is calling it and reading its replies by turns.
+    pub fn in_step_with(&self) -> Option<ActorId> {
+        self.last_call.filter(|_| self.is_in_step).map(|(actor, _)| actor)
     }
 
     /// Asked once in each [`BOOKING_PATIENCE`]. Time spent waiting for the engine, or for the actor, is no pause.

@@ -1,5 +1,6 @@
 //! Frames over a socket that never blocks, in TLS or not.
 
+use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::frame::{self, FrameReader};
-use upwell_link::{Error, rustls};
+use upwell_link::{Error, rustls, unix};
 
 /// The most that one connection encrypts or decrypts in a turn, so that a large frame delays no other connection.
 pub const TURN_BYTES: usize = 256 << 10;
@@ -35,12 +36,15 @@ pub struct Connection {
     incoming: FrameReader,
     outgoing: Vec<u8>,
     sent_bytes: usize,
+    /// Each goes with a write of its own, as early as it can, and so no later than the frame that speaks of it.
+    enclosures: VecDeque<OwnedFd>,
 }
 
 impl Connection {
     pub fn plain(socket: impl Into<OwnedFd>) -> Self {
         let socket = Socket(socket.into());
-        Connection { socket, tls: None, incoming: FrameReader::default(), outgoing: Vec::new(), sent_bytes: 0 }
+        let (incoming, outgoing, enclosures) = Default::default();
+        Connection { socket, tls: None, incoming, outgoing, sent_bytes: 0, enclosures }
     }
 
     pub fn secure(socket: impl Into<OwnedFd>, tls: impl Into<rustls::Connection>) -> io::Result<Self> {
@@ -83,6 +87,11 @@ impl Connection {
         frame::encode_into(frame, &mut self.outgoing);
     }
 
+    /// Only on a Unix socket. A frame that speaks of the descriptor must be queued next.
+    pub fn enclose(&mut self, descriptor: OwnedFd) {
+        self.enclosures.push_back(descriptor);
+    }
+
     pub fn queue_encoded(&mut self, frames: &[u8]) {
         self.outgoing.extend_from_slice(frames);
     }
@@ -102,6 +111,11 @@ impl Connection {
             Some(tls) => {
                 self.sent_bytes += tls.writer().write(unsent)?;
                 tls.write_tls(&mut &self.socket).map(drop)
+            }
+            None if let Some(descriptor) = self.enclosures.front() => {
+                let bytes = if self.enclosures.len() > 1 { &unsent[..1] } else { unsent };
+                let sent = unix::send_with(&self.socket, bytes, descriptor.as_fd());
+                sent.map(|count| self.sent_bytes += count).inspect(|()| drop(self.enclosures.pop_front()))
             }
             None => (&self.socket).write(unsent).map(|count| self.sent_bytes += count),
         };

@@ -3,9 +3,10 @@
 mod holdings;
 mod outbox;
 mod template;
+mod trays;
 
 use std::os::fd::AsFd;
-use std::os::unix::net::UnixListener;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::{io, mem, sync::Arc};
 
 use holdings::{Fault, Holdings};
@@ -13,6 +14,7 @@ use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
 pub use template::Template;
+use trays::Trays;
 use upwell_link::unix;
 use upwell_node::Input;
 use upwell_protocol::session::Reply;
@@ -45,6 +47,7 @@ pub struct Sessions {
     /// An array may outlive its session, and must not change under its reader. So what a process has not given back
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
+    trays: Trays,
     pub template: Template,
     complaints: Throttle,
 }
@@ -71,6 +74,12 @@ struct Session {
     process: Option<Process>,
     holdings: Holdings,
     outbox: Outbox,
+    /// The number of the last request that came by its socket.
+    last_request: u64,
+    /// Its end of its latest hotline, to be shut when it ends, since a child of its own may have inherited that.
+    hotline: Option<UnixStream>,
+    /// The node has had it killed, so its death is not its own fault.
+    is_dismissed: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -89,8 +98,8 @@ impl Sessions {
     pub fn new(listener: UnixListener, template: Template, registry: &Registry) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?;
-        let (draining, stranded, departed, complaints) = Default::default();
-        Ok(Sessions { listener, accept_at: None, lines, draining, stranded, departed, template, complaints })
+        let (draining, stranded, departed, trays, complaints) = Default::default();
+        Ok(Sessions { listener, accept_at: None, lines, draining, stranded, departed, trays, template, complaints })
     }
 
     pub fn accept(&mut self, now: Time, blobs: &Blobs) {
@@ -149,6 +158,9 @@ impl Sessions {
                 self.end(id, &fault, inbox);
             }
         }
+        for (id, error) in self.trays.collect(now, inbox) {
+            self.end(id, &error.into(), inbox);
+        }
     }
 
     fn deliver(&mut self, now: Time, id: SessionId, blobs: &Blobs, inbox: &mut Inbox) -> Result<(), Fault> {
@@ -165,7 +177,11 @@ impl Sessions {
             match frame {
                 ClientFrame::Return(blob) => session.holdings.take_back(blob),
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
-                ClientFrame::Request(request) => inbox.push(Input::Request { session: id, request }),
+                ClientFrame::Request(request) => {
+                    session.last_request = request.number;
+                    self.trays.deliver(id, request, inbox)?;
+                }
+                ClientFrame::Knock => self.trays.watch(now, id),
                 ClientFrame::Allocate { blob, .. } if !session.local => self.grant(id, blob, None, blobs),
                 ClientFrame::Allocate { blob, size_bytes } => match blobs.store.arena.allocate(size_bytes) {
                     Some(room) => self.grant(id, blob, Some(room), blobs),
@@ -221,6 +237,31 @@ impl Sessions {
         }
     }
 
+    /// If a worker is left without its end, the other finds that it has hung up.
+    pub fn join(&mut self, now: Time, workers: [SessionId; 2], blobs: &Blobs) {
+        let Ok(ends) = UnixStream::pair().map(<[_; 2]>::from) else { return };
+        for (id, end) in workers.into_iter().zip(ends) {
+            // A frame that waited for a blob would leave its descriptor with no bytes to go with.
+            let line = self.lines.get(id.0).filter(|line| line.state.outbox.len() == 0);
+            let (Some(line), Ok(theirs)) = (line, end.try_clone()) else { continue };
+            line.state.hotline = Some(end);
+            let tray = self.trays.add(now, id, line.state.last_request).map(|memory| (memory, NodeFrame::Tray));
+            for (descriptor, frame) in tray.into_iter().chain([(theirs.into(), NodeFrame::Hotline)]) {
+                self.lines.get(id.0).expect("it was looked at").connection.enclose(descriptor);
+                self.send(id, frame, blobs);
+            }
+            self.trays.watch(now, id);
+        }
+    }
+
+    /// Kills a worker. Its session ends once all that it wrote has been read.
+    pub fn dismiss(&mut self, id: SessionId) {
+        if let Some(line) = self.lines.get(id.0) {
+            line.state.is_dismissed = true;
+            line.state.kill_if_worker();
+        }
+    }
+
     pub fn loaded(&mut self, id: SessionId, buffer: Option<Arc<Buffer>>) {
         if let Some(line) = self.lines.get(id.0) {
             line.state.outbox.loaded(buffer);
@@ -254,13 +295,15 @@ impl Sessions {
     }
 
     fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
+        self.trays.empty(id, inbox);
+        let is_dismissed = self.lines.get(id.0).is_some_and(|line| line.state.is_dismissed);
         let Some((role, local)) = self.remove(id) else { return };
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
             log!("a client's session is ended: {fault}");
         }
         if matches!(role, Role::Driver | Role::Worker) {
-            let died = if role == Role::Worker { !matches!(fault, Fault::BlobLost) } else { local && hung_up };
+            let died = if role == Role::Worker { !is_dismissed } else { local && hung_up };
             inbox.push(Input::Closed { session: id, for_good: died });
         }
     }
@@ -269,6 +312,8 @@ impl Sessions {
     fn remove(&mut self, id: SessionId) -> Option<(Role, bool)> {
         let (_, session) = self.lines.remove(id.0)?;
         session.kill_if_worker();
+        self.trays.remove(id);
+        session.hotline.iter().for_each(|end| _ = end.shutdown(std::net::Shutdown::Both));
         if let Some(process) = session.process.filter(|_| session.holdings.is_mapped()) {
             self.departed.insert(id, (process, session.holdings));
         }
@@ -281,7 +326,7 @@ impl Sessions {
         for id in mem::take(&mut self.draining) {
             if self.pump(id, blobs) == Progress::WaitingForRepair {
                 match stranded.get(&id).copied().unwrap_or(now + REPAIR_PATIENCE) {
-                    until if until <= now => self.end(id, &Fault::BlobLost, inbox),
+                    until if until <= now => self.give_up(id, inbox),
                     until => drop(self.stranded.insert(id, until)),
                 }
             }
@@ -292,12 +337,28 @@ impl Sessions {
         }
     }
 
+    fn give_up(&mut self, id: SessionId, inbox: &mut Inbox) {
+        match self.lines.get(id.0).filter(|line| line.state.role == Role::Worker) {
+            Some(line) => {
+                log!("a worker is ended: {}", Fault::BlobLost);
+                line.state.outbox = Outbox::default();
+                self.dismiss(id);
+            }
+            None => self.end(id, &Fault::BlobLost, inbox),
+        }
+    }
+
     pub fn is_busy(&self) -> bool {
         self.lines.is_busy()
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.accept_at, self.template.deadline(), self.stranded.values().min().copied()])
+        earliest([
+            self.accept_at,
+            self.template.deadline(),
+            self.trays.deadline(),
+            self.stranded.values().min().copied(),
+        ])
     }
 }
 

@@ -78,6 +78,9 @@ impl Work {
             Reply::Run(run) if matches!(run.spec.kind, Kind::Task(_)) => self.begin(run, &delivery.loans, cx),
             Reply::Bundle(runs) => self.begin_next(runs.into(), delivery.loans, cx),
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
+            // These workers use no hotline, so every step costs its node what one between machines would.
+            Reply::Listen => _ = self.caller.send(None, false, Op::HangUp, cx),
+            Reply::Hotline { .. } | Reply::HangUp => {}
             _ => self.threads.iter_mut().for_each(|thread| thread.hear(self.caller.clock, &delivery, cx)),
         }
     }

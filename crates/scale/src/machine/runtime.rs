@@ -250,6 +250,7 @@ impl Runtime {
                 cx.agenda.add(self.forked_at + micros(costs.worker_start_us), Event::WorkerUp);
             }
             Output::Close(session) => _ = self.clients.remove(&session),
+            Output::Hotline(_) => {}
             Output::Restart { .. } => self.has_ended = true,
             output => cx.meter.wrong.push(format!("nothing here carries out {output:?}")),
         }

@@ -8,6 +8,7 @@ use upwell_protocol::session::{Op, Request};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Map, ObjectId, TaskId, Value, codec};
 use upwell_scheduler::{News, Nursery};
 
+use super::hotline::{Calling, Signal};
 use super::pipe::{Pipe, Upload};
 use crate::context::Context;
 use crate::oracle::Promise;
@@ -27,6 +28,11 @@ pub struct Caller {
     unsaved: VecDeque<(Request, Vec<Upload>)>,
     /// The latest logged request that is known to be saved.
     confirmed: u64,
+    /// The same, for any request.
+    pub saved_through: u64,
+    pub calling: Option<Calling>,
+    /// The last request that had blobs, until an actor has allowed for it.
+    pub last_with_blobs: Option<u64>,
 }
 
 pub fn padded(meaning: &impl Serialize, cx: &Context) -> Bytes {
@@ -38,9 +44,10 @@ pub fn padded(meaning: &impl Serialize, cx: &Context) -> Bytes {
 impl Caller {
     pub fn new(id: CallerId, pipe: Pipe) -> Self {
         let (position, number, code, attachments, unsaved, confirmed) = Default::default();
+        let (pipe, saved_through, calling, last_with_blobs) = (Some(pipe), 0, None, None);
         Caller {
             id,
-            pipe: Some(pipe),
+            pipe,
             nursery: Nursery::default(),
             position,
             number,
@@ -48,6 +55,9 @@ impl Caller {
             attachments,
             unsaved,
             confirmed,
+            saved_through,
+            calling,
+            last_with_blobs,
         }
     }
 
@@ -106,6 +116,10 @@ impl Caller {
         cx: &mut Context,
     ) -> u64 {
         self.number += 1;
+        if !attachments.is_empty() {
+            self.last_with_blobs = Some(self.number);
+        }
+        self.hang_up_if(|calling| !attachments.is_empty() || !calling.outlasts(within, &op), cx);
         let request = Request { number: self.number, within, confirm, op };
         if request.op.is_logged() {
             self.unsaved.push_back((request.clone(), attachments.clone()));
@@ -119,7 +133,30 @@ impl Caller {
         self.number
     }
 
+    /// Sends a submission of a step that need not wait for it, by the step's hotline if that can carry it.
+    pub fn propose(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) {
+        let (confirm, spec, digest) = match (&self.calling, op) {
+            (Some(calling), Op::Submit { spec, digest, .. }) if calling.can_carry(within, &spec, cx.now()) => {
+                (calling.must_confirm_next(), spec, digest)
+            }
+            (_, op) => {
+                self.send(within, false, op, cx);
+                return;
+            }
+        };
+        self.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
+        let number = self.send(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
+        self.calling.as_mut().expect("a hotline outlasts its own calls").call(number, spec, cx);
+    }
+
+    pub fn hang_up_if(&mut self, is_over: impl FnOnce(&Calling) -> bool, cx: &mut Context) {
+        if let Some(mut calling) = self.calling.take_if(|calling| is_over(calling)) {
+            calling.end.send(Signal::HungUp, cx);
+        }
+    }
+
     pub fn saved(&mut self, number: u64, cx: &mut Context) {
+        self.saved_through = self.saved_through.max(number);
         if number > self.number {
             cx.oracle.flag(Promise::Contract, format!("{:?} was told that unsent request {number} is saved", self.id));
         }

@@ -2,11 +2,13 @@
 
 mod caller;
 mod driver;
+mod hotline;
 mod memory;
 mod pipe;
 mod thread;
 mod worker;
 
 pub use driver::{Driver, DriverEvent};
+pub use hotline::{End, Signal};
 pub use pipe::{Delivery, Pipe, Upload};
 pub use worker::Worker;

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use upwell_protocol::session::{Reply, Request};
-use upwell_protocol::{BlobId, Body, Failure, ObjectId, SessionId, Time, Value, codec};
+use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, SessionId, Time, Value, codec};
 
+use super::hotline::End;
 use crate::cluster::HostEvent;
 use crate::context::{Context, Event, Life};
 use crate::oracle::{Oracle, Promise};
@@ -19,6 +20,7 @@ pub enum Upload {
 pub struct Delivery {
     pub reply: Reply,
     pub loans: Vec<(BlobId, Bytes)>,
+    pub hotline: Option<End>,
 }
 
 /// The client's end.
@@ -44,6 +46,13 @@ impl Pipe {
         self.unwritten.take().into_iter().flatten().for_each(|upload| self.send(upload, cx));
     }
 
+    /// Writes what is held back, and has the next upload lie in the tray for a while, as may all that follow it.
+    pub fn use_tray(&mut self, cx: &mut Context) {
+        self.flush(cx);
+        let delay = Duration::from_micros(cx.rng.pick(&[0, 0, 300, 2_000, 8_000]));
+        self.last_upload = self.last_upload.max(cx.now() + delay);
+    }
+
     pub fn send(&mut self, upload: Upload, cx: &mut Context) {
         if let Some(unwritten) = self.unwritten.as_mut().filter(|_| !matches!(upload, Upload::End { .. })) {
             return unwritten.push(upload);
@@ -55,7 +64,7 @@ impl Pipe {
 impl Delivery {
     /// For values that came from no node.
     pub fn bare() -> Self {
-        Delivery { reply: Reply::Saved(0), loans: Vec::new() }
+        Delivery { reply: Reply::Saved(0), loans: Vec::new(), hotline: None }
     }
 
     pub fn payload(&self, value: &Value, oracle: &mut Oracle) -> Result<Bytes, Failure> {

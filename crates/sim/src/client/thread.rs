@@ -11,6 +11,7 @@ use upwell_protocol::{
 };
 
 use super::caller::{Caller, padded};
+use super::hotline::Outlook;
 use super::memory::Memory;
 use super::pipe::Delivery;
 use crate::context::Context;
@@ -22,6 +23,8 @@ use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, Out
 /// Small enough that a run's actors can never take the last core from its tasks.
 const ACTOR_CPU: i64 = UNIT / 500;
 const CRASHER_RETRIES: u32 = 2;
+/// Stands for the number of a get that waits on a hotline, and has not been put to the node.
+const UNASKED: u64 = 0;
 
 /// Why a thread has stopped running.
 pub enum Pause {
@@ -304,17 +307,42 @@ impl Thread {
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
         let (first_slot, confirm) = (self.memory.slots.len(), self.must_confirm());
         self.memory.slots.extend(creates.into_iter().map(Some));
+        if !confirm && !self.replaying {
+            return caller.propose(self.step, op, cx);
+        }
         let number = caller.send(self.step, confirm, op, cx);
         if self.replaying {
             self.awaited = Some(Awaited::Identity { number, proposed, first_slot });
-        } else if confirm {
+        } else {
             self.awaited = Some(Awaited::Saved(number));
         }
     }
 
     fn ask(&mut self, question: Op, opens: bool, caller: &mut Caller, cx: &mut Context) {
-        let number = caller.send(self.step, false, question.clone(), cx);
-        self.awaited = Some(Awaited::Answer { number, question, opens });
+        self.awaited = Some(Awaited::Answer { number: UNASKED, question, opens });
+        self.hear_hotline(caller, cx);
+    }
+
+    /// Answers the thread's question from its hotline, or else puts it to the node. Returns whether it is answered.
+    pub fn hear_hotline(&mut self, caller: &mut Caller, cx: &mut Context) -> bool {
+        let Some(Awaited::Answer { number: UNASKED, question, .. }) = &self.awaited else { return false };
+        let outlook = match (question, &mut caller.calling) {
+            (Op::Get(objects), Some(calling)) => calling.read(self.step, objects, caller.saved_through),
+            _ => Outlook::AskNode,
+        };
+        match outlook {
+            Outlook::Show(values) => {
+                let reply = Reply::Values { number: UNASKED, values };
+                return self.hear(&Delivery { reply, loans: Vec::new(), hotline: None }, caller, cx);
+            }
+            Outlook::AskNode => self.ask_again(caller, cx),
+            Outlook::Wait => {}
+        }
+        false
+    }
+
+    pub fn is_asking(&self, asked: u64) -> bool {
+        matches!(self.awaited, Some(Awaited::Answer { number, .. }) if number == asked)
     }
 
     pub fn ask_again(&mut self, caller: &mut Caller, cx: &mut Context) {

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 
+use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Op, Reply, Run};
 use upwell_protocol::{Failure, Kind, SessionId, TaskId, Time, Value, codec};
 
 use super::caller::Caller;
+use super::hotline::{Answering, Calling, Signal};
 use super::memory::{ActorState, Memory};
 use super::pipe::{Delivery, Pipe, Upload};
 use super::thread::{Pause, Thread};
@@ -33,6 +35,9 @@ struct Work {
     bundle: Option<Bundle>,
     /// Results that are held back are written by this time.
     write_by: Time,
+    answering: Option<Answering>,
+    /// What hotlines have brought and is yet to be read, by their numbers. It may overtake the node's word of them.
+    signals: Vec<(u64, Signal)>,
 }
 
 /// Tasks that wait for their turn.
@@ -70,9 +75,24 @@ impl Worker {
     }
 
     pub fn crash(&mut self, cx: &mut Context) {
+        self.die(true, cx);
+    }
+
+    pub fn die(&mut self, for_good: bool, cx: &mut Context) {
         if let Some(mut pipe) = self.pipe.take().or(self.work.take().and_then(|work| work.caller.pipe)) {
-            pipe.send(Upload::End { for_good: true }, cx);
+            pipe.send(Upload::End { for_good }, cx);
         }
+    }
+
+    pub fn hear_hotline(&mut self, number: u64, signal: Signal, cx: &mut Context) {
+        let Some(work) = &mut self.work else { return };
+        // A call is over too soon for the nemesis to hit many at the moments that matter.
+        if cx.library.crashes_on_hotlines && cx.rng.percent(2) {
+            return self.crash(cx);
+        }
+        work.signals.push((number, signal));
+        work.read_signals();
+        self.advance(cx);
     }
 
     pub fn hear(&mut self, delivery: Delivery, cx: &mut Context) {
@@ -81,10 +101,12 @@ impl Worker {
                 return cx.oracle.flag(Promise::Contract, format!("{:?} came before a welcome", delivery.reply));
             };
             cx.oracle.admitted(caller);
-            let (steps, actor, orders, bundle, write_by) = Default::default();
-            self.work = Some(Work { caller: Caller::new(caller, pipe), steps, actor, orders, bundle, write_by });
+            let (steps, actor, orders, bundle, write_by, answering, signals) = Default::default();
+            let caller = Caller::new(caller, pipe);
+            self.work = Some(Work { caller, steps, actor, orders, bundle, write_by, answering, signals });
         } else if let Some(work) = &mut self.work {
             work.hear(delivery, self.life, cx);
+            work.read_signals();
             self.advance(cx);
         }
     }
@@ -114,6 +136,7 @@ impl Worker {
 
     fn run_steps(&mut self, cx: &mut Context) {
         while let Some(work) = &mut self.work {
+            work.settle_hotlines(cx);
             let Some(index) = work.steps.iter().position(|step| step.is_runnable) else {
                 match work.orders.pop_front_if(|_| work.steps.is_empty()) {
                     Some(order) => work.obey(&order, self.life, cx),
@@ -180,6 +203,21 @@ impl Work {
             }
             Reply::Brief { code, value, takes } => self.caller.nursery.handle_brief(*code, value.clone(), *takes),
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
+            &Reply::Hotline { number, task, actor } => {
+                let Some(mut end) = delivery.hotline else { return };
+                self.caller.hang_up_if(|calling| calling.task == task, cx);
+                let is_awaited = self.steps.iter().any(|step| step.thread.is_asking(number));
+                if is_awaited && self.caller.calling.is_none() && self.caller.last_with_blobs < Some(number) {
+                    self.caller.calling = Some(Calling::new(task, actor, end, cx.now()));
+                } else {
+                    end.send(Signal::HungUp, cx);
+                }
+            }
+            Reply::Listen => self.answering = Some(Answering { end: delivery.hotline, taken: None }),
+            Reply::HangUp => {
+                let end = self.answering.as_mut().and_then(|answering| answering.end.take());
+                end.into_iter().for_each(|mut end| end.send(Signal::HungUp, cx));
+            }
             reply => {
                 if let Reply::Saved(number) = reply {
                     self.caller.saved(*number, cx);
@@ -188,6 +226,36 @@ impl Work {
                     step.is_runnable |= step.thread.hear(&delivery, &mut self.caller, cx);
                 }
             }
+        }
+    }
+
+    fn read_signals(&mut self) {
+        for (number, signal) in std::mem::take(&mut self.signals) {
+            let calling = self.caller.calling.as_mut().filter(|calling| calling.end.number == number);
+            let answering =
+                self.answering.as_mut().filter(|it| it.end.as_ref().is_some_and(|end| end.number == number));
+            match (signal, calling, answering) {
+                (Signal::Response(response), Some(calling), _) => calling.response = Some(response),
+                (_, Some(_), _) => self.caller.calling = None,
+                (Signal::Call(spec), _, Some(answering)) => {
+                    answering.taken = Some(spec.id);
+                    let (values, replaying, finished, implied, gpus, unhurried) = Default::default();
+                    let reply = Reply::Run(Run { spec, values, replaying, finished, implied, gpus, unhurried });
+                    self.orders.push_back(Delivery { reply, loans: Vec::new(), hotline: None });
+                }
+                (_, _, Some(answering)) => answering.end = None,
+                (signal, None, None) => self.signals.push((number, signal)),
+            }
+        }
+    }
+
+    /// Tells the node of an actor's hanging up, and each thread of what it awaits from its hotline.
+    fn settle_hotlines(&mut self, cx: &mut Context) {
+        if self.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
+            self.caller.send(None, false, Op::HangUp, cx);
+        }
+        for step in &mut self.steps {
+            step.is_runnable |= step.thread.hear_hotline(&mut self.caller, cx);
         }
     }
 
@@ -314,8 +382,21 @@ impl Work {
         let took_us = (cx.agenda.now() - began).as_micros() as u32;
         let finish = Finish { results, digest, checkpoint, took_us };
         if let Some(finish) = self.caller.nursery.finish(spec.id, finish) {
-            self.caller.send(Some(spec.id), false, Op::Finish(finish), cx);
+            self.send_finish(spec.id, finish, cx);
         }
+    }
+
+    fn send_finish(&mut self, step: TaskId, finish: Finish, cx: &mut Context) {
+        let Some(answering) = self.answering.as_mut().filter(|answering| answering.taken == Some(step)) else {
+            self.caller.send(Some(step), false, Op::Finish(finish), cx);
+            return;
+        };
+        let response = Response::of(&finish.results);
+        self.caller.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
+        self.caller.send(Some(step), false, Op::Finish(finish), cx);
+        let response = if self.caller.last_with_blobs.take().is_none() { response } else { Response(None) };
+        answering.taken = None;
+        answering.end.iter_mut().for_each(|end| end.send(Signal::Response(response.clone()), cx));
     }
 
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {

@@ -10,7 +10,7 @@ use upwell_protocol::{BlobId, CallerId, Command, DiskOp, Duration, Peer, Session
 use super::blobs::Blobs;
 use super::disk::Disk;
 use super::network::{Cargo, Packet, address_of, host_at};
-use crate::client::{Delivery, DriverEvent, Pipe, Upload, Worker};
+use crate::client::{Delivery, DriverEvent, End, Pipe, Signal, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
 use crate::oracle::Promise;
 use crate::trace::Detail;
@@ -36,6 +36,8 @@ pub enum HostEvent {
     WorkerUp,
     FromClient(SessionId, Upload),
     ToWorker(SessionId, Delivery),
+    /// To a worker, by the hotline with this number.
+    Hotline(SessionId, u64, Signal),
     Computed(SessionId, TaskId),
     /// A worker looks at its kept children.
     Alarm(SessionId),
@@ -49,6 +51,14 @@ enum Client {
 struct Session {
     client: Client,
     last_reply: Time,
+    /// Its end of its latest hotline.
+    hotline: Option<End>,
+}
+
+impl Session {
+    fn new(client: Client, last_reply: Time) -> Self {
+        Session { client, last_reply, hotline: None }
+    }
 }
 
 /// Why a process ends by itself.
@@ -182,13 +192,13 @@ impl Process {
                     &mut last_reply,
                     Event::Driver(driver, DriverEvent::Connected(Pipe::new(self.life, session))),
                 );
-                self.sessions.insert(session, Session { client: Client::Driver(driver), last_reply });
+                self.sessions.insert(session, Session::new(Client::Driver(driver), last_reply));
                 self.input(Input::DriverArrived { session, resume }, cx);
             }
             HostEvent::WorkerUp => {
                 let session = cx.new_session();
                 let client = Client::Worker(Box::new(Worker::new(Pipe::new(self.life, session))));
-                self.sessions.insert(session, Session { client, last_reply: cx.now() });
+                self.sessions.insert(session, Session::new(client, cx.now()));
                 self.input(Input::WorkerStarted(session), cx);
             }
             HostEvent::FromClient(session, upload) => self.accept(session, upload, cx),
@@ -198,6 +208,11 @@ impl Process {
                 }
             }
             HostEvent::Alarm(session) => self.worker(session).into_iter().for_each(|worker| worker.wake(cx)),
+            HostEvent::Hotline(session, number, signal) => {
+                if let Some(worker) = self.worker(session) {
+                    worker.hear_hotline(number, signal, cx);
+                }
+            }
             HostEvent::Computed(session, step) => {
                 if let Some(worker) = self.worker(session) {
                     worker.computed(step, cx);
@@ -243,8 +258,29 @@ impl Process {
                 self.input(Input::Request { session, request: *request }, cx);
             }
             Upload::End { for_good } => {
-                self.sessions.remove(&session);
+                self.remove(session, cx);
                 self.input(Input::Closed { session, for_good }, cx);
+            }
+        }
+    }
+
+    fn remove(&mut self, id: SessionId, cx: &mut Context) -> Option<Session> {
+        let mut session = self.sessions.remove(&id)?;
+        session.hotline.iter_mut().for_each(|end| end.send(Signal::HungUp, cx));
+        Some(session)
+    }
+
+    /// Now and then a worker is left without its end, as if it had no descriptor to spare.
+    fn join(&mut self, [one, other]: [SessionId; 2], cx: &mut Context) {
+        let number = cx.new_session().0;
+        for (id, peer) in [(one, other), (other, one)] {
+            let mut end = End::new(number, self.life, peer);
+            match self.sessions.get_mut(&id) {
+                Some(session) if !cx.rng.percent(2) => session.hotline = Some(end),
+                session => {
+                    session.into_iter().for_each(|session| session.hotline = None);
+                    end.send(Signal::HungUp, cx);
+                }
             }
         }
     }
@@ -346,10 +382,12 @@ impl Process {
             Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
             Output::Reply { session, reply } => self.reply(session, reply, cx),
             Output::Close(id) => {
-                if let Some(Session { client: Client::Driver(driver), mut last_reply }) = self.sessions.remove(&id) {
+                if let Some(Session { client: Client::Driver(driver), mut last_reply, .. }) = self.remove(id, cx) {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
             }
+            Output::Dismiss(id) => self.worker(id).into_iter().for_each(|worker| worker.die(false, cx)),
+            Output::Hotline(workers) => self.join(workers, cx),
             Output::Exit { .. } => return Err(Exit::Drained),
             Output::Restart { legacy, .. } => return Err(Exit::Restart(legacy)),
         }
@@ -389,7 +427,8 @@ impl Process {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let blobs = reply.values().filter_map(|value| value.blob());
         let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
-        let delivery = Delivery { loans: loans.collect(), reply };
+        let hotline = session.hotline.clone().filter(|_| matches!(reply, Reply::Hotline { .. } | Reply::Listen));
+        let delivery = Delivery { loans: loans.collect(), reply, hotline };
         let event = match session.client {
             Client::Worker(_) => Event::Host(self.life, HostEvent::ToWorker(id, delivery)),
             Client::Driver(driver) => Event::Driver(driver, DriverEvent::Heard(id, Box::new(delivery))),

@@ -6,7 +6,7 @@ use upwell_protocol::{Duration, NodeId, Placement};
 
 use super::groups;
 use super::scenes::{self, Rollout};
-use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood};
+use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood, stepping};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
@@ -110,6 +110,11 @@ impl Workload {
         let mut rng = Rng::new(seed, "groups");
         scripts
             .extend((0..rng.pick(&[0, 0, 0, 1, 3])).map(|_| groups::script(&mut rng, &mut generator.library, nodes)));
+        // Only an actor that may be restarted is given a hotline.
+        if workers_crash {
+            generator.library.crashes_on_hotlines = generator.rng.percent(50);
+            scripts.extend((0..generator.rng.within(0..=2)).map(|_| generator.busy_simulator()));
+        }
         Workload { library: generator.library, scripts }
     }
 }
@@ -198,6 +203,12 @@ impl Generator {
             }
         };
         scene.script
+    }
+
+    fn busy_simulator(&mut self) -> FunctionId {
+        let class = Function { large: self.rng.percent(30), checkpoints: self.checkpoints(), ..Function::default() };
+        let placement = self.soft_placement();
+        stepping::busy_simulator(&mut self.library, &mut self.rng, class, placement).script
     }
 
     fn play(&mut self, draft: &mut Draft) {

@@ -109,6 +109,8 @@ pub struct Library {
     functions: Vec<Function>,
     /// For every task and actor, but those that crash on purpose.
     pub max_retries: u32,
+    /// Workers die now and then as something reaches them by a hotline.
+    pub crashes_on_hotlines: bool,
     /// Added to every argument list and small value, to make logs grow.
     pub padding_bytes: usize,
 }

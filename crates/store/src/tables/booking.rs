@@ -4,19 +4,19 @@
 //! once the log says that the actor is serving this task, the task's further calls follow from its own lineage, provided
 //! that nobody else gets in first after a crash. So a new primary *books* the actor for the task, and other callers wait
 //! until the task's re-run has made every call that the lost end of the log could have held.
+//!
+//! A streak may go on by a [`upwell_protocol::hotline`]. The actor then runs ahead of the log, so others wait too.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use upwell_protocol::hotline::MAX_UNSAVED_CALLS;
 use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 
 use super::delivery::Delivery;
 use super::job::Job;
 use super::record::Errand;
 use super::{Effect, Tables};
-
-/// A task is never shown a reply while this many of its calls are unsaved.
-pub const MAX_UNSAVED_CALLS: u32 = 32;
 
 /// Whose calls an actor is taking.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,8 +29,24 @@ pub(super) enum Service {
         #[serde(skip)]
         since: Lsn,
     },
+    /// Only this task's, until the actor hangs up. A kill must wait as well, or it might fail a call that was answered.
+    Hotline {
+        task: TaskId,
+        #[serde(skip)]
+        since: Lsn,
+        waiting: Vec<Arc<Spec>>,
+        kills: Vec<Errand>,
+    },
     /// Only this task's, until it has made `until` of them.
     Booked { task: TaskId, calls: u32, until: u32, waiting: Vec<Arc<Spec>> },
+}
+
+/// Who is waiting for an actor to hang up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    Nobody,
+    Callers,
+    Killers,
 }
 
 /// The actor that a task called last, where that call was fit for a streak.
@@ -49,7 +65,8 @@ impl Service {
                 *calls += 1;
                 Some(spec)
             }
-            Service::Booked { waiting, .. } => {
+            Service::Hotline { task, .. } if *task == caller => Some(spec),
+            Service::Booked { waiting, .. } | Service::Hotline { waiting, .. } => {
                 waiting.push(spec);
                 None
             }
@@ -60,15 +77,48 @@ impl Service {
 
     /// Ends a streak, or a booking that has run its course. Returns the calls that were waiting.
     pub fn end_if_over(&mut self) -> Vec<Arc<Spec>> {
-        if matches!(*self, Service::Booked { calls, until, .. } if calls < until) { Vec::new() } else { self.end() }
+        match *self {
+            Service::Booked { calls, until, .. } if calls < until => Vec::new(),
+            Service::Hotline { .. } => Vec::new(),
+            _ => self.end(),
+        }
     }
 
     pub fn end(&mut self) -> Vec<Arc<Spec>> {
-        if let Service::Booked { waiting, .. } = std::mem::take(self) { waiting } else { Vec::new() }
+        match std::mem::take(self) {
+            Service::Booked { waiting, .. } | Service::Hotline { waiting, .. } => waiting,
+            Service::Anyone | Service::Streak { .. } => Vec::new(),
+        }
     }
 
     pub fn waiting(&self) -> &[Arc<Spec>] {
-        if let Service::Booked { waiting, .. } = self { waiting } else { &[] }
+        if let Service::Booked { waiting, .. } | Service::Hotline { waiting, .. } = self { waiting } else { &[] }
+    }
+
+    pub fn streak(&self) -> Option<(TaskId, Lsn)> {
+        match *self {
+            Service::Streak { task, since } | Service::Hotline { task, since, .. } => Some((task, since)),
+            Service::Anyone | Service::Booked { .. } => None,
+        }
+    }
+
+    /// `None` unless the actor is on a hotline.
+    pub fn queue(&self) -> Option<Queue> {
+        let Service::Hotline { waiting, kills, .. } = self else { return None };
+        Some(match (waiting.is_empty(), kills.is_empty()) {
+            (_, false) => Queue::Killers,
+            (false, true) => Queue::Callers,
+            (true, true) => Queue::Nobody,
+        })
+    }
+
+    /// Where kills wait, if they must.
+    pub fn kills(&mut self) -> Option<&mut Vec<Errand>> {
+        if let Service::Hotline { kills, .. } = self { Some(kills) } else { None }
+    }
+
+    pub fn take_kills(&mut self) -> Vec<Errand> {
+        self.kills().map(std::mem::take).unwrap_or_default()
     }
 }
 
@@ -109,20 +159,56 @@ pub(super) fn call(d: &mut Delivery, caller: TaskId, actor: ActorId, spec: &Spec
     deliver(d);
     let last = d.tables.job(actor.task).and_then(|job| job.step(job.indices().end.checked_sub(1)?));
     if is_fit && last.is_some_and(|step| step.spec.id == spec.id) {
-        let Some(service @ Service::Anyone) = service(d.tables, actor) else { return };
-        *service = Service::Streak { task: caller, since };
+        match service(d.tables, actor) {
+            Some(service @ Service::Anyone) => *service = Service::Streak { task: caller, since },
+            Some(Service::Hotline { .. }) => {}
+            _ => return,
+        }
         set_partner(d.tables, caller, Partner { actor, booked_calls: None });
     }
 }
 
-/// The log may have lost its end, so every streak that was under way becomes a booking.
-pub(super) fn book_streaks(tables: &mut Tables) {
+pub(super) fn open_hotline(tables: &mut Tables, actor: ActorId) {
+    let service = service(tables, actor).expect("a record names only jobs that are here");
+    let (task, since) = service.streak().expect("only a streak is given a hotline");
+    *service = Service::Hotline { task, since, waiting: Vec::new(), kills: Vec::new() };
+}
+
+/// Lets in those that were waiting. If nobody was, the streak goes on.
+pub(super) fn hang_up(d: &mut Delivery, actor: ActorId) {
+    let Some(service) = service(d.tables, actor) else { return };
+    let Service::Hotline { task, since, .. } = *service else { return };
+    let (kills, waiting) = (service.take_kills(), service.end());
+    if waiting.is_empty() {
+        *service = Service::Streak { task, since };
+    }
+    d.tables.jobs.get_mut(&actor.task).expect("it has a service").append(waiting, d.lsn);
+    d.effects.push(Effect::Called(actor.task));
+    kills.into_iter().for_each(|kill| d.send_to_actor(actor, kill));
+}
+
+/// The log may have lost its end, so every streak that was under way becomes a booking, and hotlines are gone.
+pub(super) fn resume(d: &mut Delivery) {
+    let on_hotline =
+        d.tables.jobs.open().map(|(job, _)| job.actor()).filter(|actor| d.tables.hotline(*actor).is_some());
+    let mut actors: Vec<_> = on_hotline.collect();
+    actors.sort_unstable();
+    let take_kills = |actor: &ActorId| service(d.tables, *actor).map(Service::take_kills).unwrap_or_default();
+    let kills: Vec<_> = actors.iter().map(take_kills).collect();
+    book_streaks(d.tables);
+    for (actor, kills) in actors.into_iter().zip(kills) {
+        hang_up(d, actor);
+        kills.into_iter().for_each(|kill| d.send_to_actor(actor, kill));
+    }
+}
+
+fn book_streaks(tables: &mut Tables) {
     let partners = tables.jobs.open().filter_map(|(task, job)| Some((*task, job.partner?)));
     let in_streak =
         |(task, partner): &(TaskId, Partner)| tables.streak(partner.actor).is_some_and(|(it, _)| it == *task);
     for (task, Partner { actor, .. }) in partners.filter(in_streak).collect::<Vec<_>>() {
-        *service(tables, actor).expect("it is in a streak") =
-            Service::Booked { task, calls: 0, until: MAX_UNSAVED_CALLS, waiting: Vec::new() };
+        let service = service(tables, actor).expect("it is in a streak");
+        *service = Service::Booked { task, calls: 0, until: MAX_UNSAVED_CALLS, waiting: service.end() };
         set_partner(tables, task, Partner { actor, booked_calls: Some(0) });
     }
 }
@@ -152,7 +238,8 @@ pub(super) fn unbook(d: &mut Delivery, actor: ActorId, by: TaskId, calls: u32) {
 /// A task that was lost for good would never end its booking, and nothing here says where a task is.
 pub(super) fn end_all(d: &mut Delivery) {
     for (id, job) in d.tables.jobs.open_mut() {
-        let waiting = job.actor.as_mut().map(|actor| actor.service.end()).unwrap_or_default();
+        let service = job.actor.as_mut().map(|actor| &mut actor.service).filter(|service| service.queue().is_none());
+        let waiting = service.map(Service::end).unwrap_or_default();
         d.effects.extend(waiting.first().map(|_| Effect::Called(*id)));
         job.append(waiting, d.lsn);
     }

@@ -185,6 +185,10 @@ impl Delivery<'_> {
             let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
             return self.turn_away(actor, errand, &death);
         };
+        if let (Errand::Kill { .. }, Some(kills)) = (&errand, job.actor.as_mut().and_then(|it| it.service.kills())) {
+            kills.push(errand);
+            return self.effects.push(Effect::Called(actor.task));
+        }
         let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
         match (errand, state.death.clone()) {
             (Errand::End, _) => {
@@ -232,6 +236,7 @@ impl Delivery<'_> {
         let Some(job) = self.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
         let holds: Vec<_> = job.holds().collect();
         let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
+        let kills = job.actor.as_mut().map(|actor| actor.service.take_kills()).unwrap_or_default();
         job.bury(death.clone()).iter().for_each(|call| self.fail(call, &death));
         self.tables.lacking.remove(&id);
         self.tables.objects.release_all(holds);
@@ -241,6 +246,7 @@ impl Delivery<'_> {
             Some(key) => self.send(self.tables.registry, Letter::Unname { actor: id.actor(), key, killer }),
             None => self.answer_killer(killer),
         }
+        kills.into_iter().for_each(|kill| self.turn_away(id.actor(), kill, &death));
     }
 
     /// The submission lacks nothing now: a job is ready, and a call goes, with those behind it, if it is first in line.

@@ -22,7 +22,7 @@ mod transitions;
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
-pub use booking::MAX_UNSAVED_CALLS;
+pub use booking::Queue;
 use bytes::Bytes;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
 pub use job::{Actor, Answer, Event, Job, Progress, Step, StepId};
@@ -182,10 +182,12 @@ impl Tables {
 
     /// The one task from which this actor's latest calls have all come, and the record of the first.
     pub fn streak(&self, actor: ActorId) -> Option<(TaskId, Lsn)> {
-        match self.jobs.get(&actor.task)?.actor.as_ref()?.service {
-            booking::Service::Streak { task, since } => Some((task, since)),
-            _ => None,
-        }
+        self.jobs.get(&actor.task)?.actor.as_ref()?.service.streak()
+    }
+
+    /// `None` unless the actor is here, and on a hotline.
+    pub fn hotline(&self, actor: ActorId) -> Option<Queue> {
+        self.jobs.get(&actor.task)?.actor.as_ref()?.service.queue()
     }
 
     /// This shard's best guess at where the actor is.

@@ -102,6 +102,10 @@ pub enum Record {
     Resume,
     /// The task's re-run has got past all that it could have done unsaved.
     Unbook(TaskId),
+    /// The actor's streak goes on by a hotline.
+    Hotline(ActorId),
+    /// Every call that the actor answered on its hotline is in the log, with its results.
+    HangUp(ActorId),
     /// Gives other shards back the holds that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.

@@ -65,9 +65,11 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             groups::mourn(d, shard);
         }
         Record::Resume => {
-            booking::book_streaks(tables);
+            booking::resume(d);
             groups::lapse(d);
         }
+        Record::Hotline(actor) => booking::open_hotline(tables, actor),
+        Record::HangUp(actor) => booking::hang_up(d, actor),
         Record::Unbook(task) => booking::end(d, task),
         Record::Settle => tables.objects.settle(),
         Record::Age => tables.leases.age(&mut tables.objects),

@@ -1,0 +1,173 @@
+//! The node's part in a [`upwell_protocol::hotline`]: it opens one, follows it in the log, and has it closed.
+
+use upwell_protocol::hotline::MAX_PAUSE;
+use upwell_protocol::session::Reply;
+use upwell_protocol::{ActorId, Duration, SessionId, TaskId, Time};
+use upwell_store::tables::{Queue, Record, StepId};
+
+use super::attempt::Attempt;
+use super::bundle;
+use super::executor::Executor;
+use super::ledger::{Ledger, Waiter};
+use super::reads::ReadId;
+use crate::Output;
+use crate::context::Context;
+
+/// A hotline that carried fewer calls than this cost more than it saved...
+const WORTHWHILE_CALLS: u64 = 3;
+/// ...so its actor has no other for this long.
+const REST: Duration = Duration::from_millis(100);
+
+pub(super) struct Hotline {
+    task: TaskId,
+    /// The task's worker.
+    session: SessionId,
+    /// The node does not hear when the task waits, so its CPU is lent out for as long as the hotline lasts.
+    lent_cpu: i64,
+    /// The index of its first call.
+    first: u64,
+    /// It is closed at this time if no call has come since the last look.
+    look_at: Time,
+    is_quiet: bool,
+    /// One of its calls has failed to take its place in the actor's log.
+    is_broken: bool,
+    /// Whom the actor has been told to make way for, if it has been told to hang up.
+    closing_for: Option<Queue>,
+}
+
+/// Whether a request of a worker's can be served yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Known,
+    /// It belongs to a call that the node has yet to read from the caller.
+    Early,
+    /// The same, but the node never will. The actor's state is ahead of its log for good.
+    Unfounded,
+}
+
+/// Opens a hotline for a task that is in step with the actor, and is reading its latest reply, if nothing is in the way.
+pub(super) fn offer(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, read: ReadId, task: TaskId) {
+    let (ReadId { session, number }, tables) = (read, ledger.tables());
+    let attempt = executor.attempt(session, Some(task)).filter(|attempt| !attempt.replaying);
+    let Some(actor) = attempt.and_then(|attempt| attempt.streak.in_step_with()) else { return };
+    let (Some(host), Some(job)) = (executor.hosts.get(&actor.task), tables.job(actor.task)) else { return };
+    let (first, callee) = (job.indices().end, host.session);
+    let is_free = host.hotline.is_none() && host.rests_until <= cx.now && !host.is_needed(cx.now, first);
+    // A reply that has been shown must outlive a crash of the actor, and the end of a group would not wait for it.
+    let is_in_group = [actor.task, task].iter().any(|id| tables.job(*id).is_none_or(|it| it.spec().group().is_some()));
+    let is_sturdy = job.can_risk_a_crash() && !is_in_group;
+    if !is_free || !is_sturdy || tables.streak(actor).is_none_or(|(holder, _)| holder != task) {
+        return;
+    }
+    let (lent_cpu, look_at) = (executor.lend_cpu(task), cx.now + MAX_PAUSE);
+    let hotline =
+        Hotline { task, session, lent_cpu, first, look_at, is_quiet: true, is_broken: false, closing_for: None };
+    executor.hosts.entry(actor.task).and_modify(|host| host.hotline = Some(hotline));
+    executor.alarms.insert((look_at, actor.task));
+    ledger.commit(cx, Record::Hotline(actor));
+    cx.outbox.push(Output::Hotline([session, callee]));
+    cx.reply(session, Reply::Hotline { number, task, actor });
+    cx.reply(callee, Reply::Listen);
+}
+
+/// Counts a call that has just been submitted as sent. One that comes after the actor has hung up is like any other.
+pub(super) fn follow(
+    now: Time,
+    ledger: &mut Ledger,
+    executor: &mut Executor,
+    caller: (SessionId, Option<TaskId>),
+    actor: ActorId,
+    call: TaskId,
+) {
+    let Some(host) = executor.hosts.get_mut(&actor.task) else { return };
+    let is_theirs = |it: &&mut Hotline| it.session == caller.0 && caller.1.is_none_or(|task| task == it.task);
+    let Some(hotline) = host.hotline.as_mut().filter(is_theirs) else { return };
+    let next = host.next.map(|index| StepId { job: actor.task, index });
+    match next.filter(|next| ledger.tables().step(*next).is_some_and(|step| step.spec.id == call)) {
+        Some(step) => {
+            hotline.is_quiet = false;
+            host.count_as_sent(step);
+            executor.attempts.insert(call, Attempt::new(ledger, step, host.session, now));
+        }
+        None => hotline.is_broken = true,
+    }
+    ledger.wake(actor);
+}
+
+/// If the request is early, its session is tried again later.
+pub(super) fn standing(
+    ledger: &mut Ledger,
+    executor: &Executor,
+    session: SessionId,
+    within: Option<TaskId>,
+) -> Standing {
+    let unknown = within.and_then(|step| executor.actor_on(session).filter(|_| !executor.attempts.contains_key(&step)));
+    let Some((actor, hotline)) = unknown.and_then(|actor| Some((actor, executor.hosts[&actor].hotline.as_ref()?)))
+    else {
+        return Standing::Known;
+    };
+    if hotline.is_broken || !hotline.has_caller(executor) {
+        return Standing::Unfounded;
+    }
+    ledger.unpark(actor.actor(), Waiter::Session(session));
+    ledger.park(actor.actor(), Waiter::Session(session));
+    Standing::Early
+}
+
+/// Asks the actor to hang up, if it is wanted for anything else. Returns whether it is on a hotline.
+pub(super) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) -> bool {
+    let Some(host) = executor.hosts.get_mut(&actor).filter(|host| host.hotline.is_some()) else { return false };
+    let (Some(job), Some(queue)) = (ledger.tables().job(actor), ledger.tables().hotline(actor.actor())) else {
+        return true;
+    };
+    let mut is_over = queue != Queue::Nobody || host.is_needed(cx.now, job.indices().end);
+    let checkpoint_at = host.checkpoint_at();
+    let hotline = host.hotline.as_mut().expect("it was looked at");
+    if hotline.look_at <= cx.now {
+        is_over |= std::mem::replace(&mut hotline.is_quiet, true);
+        hotline.look_at = cx.now + MAX_PAUSE;
+        executor.alarms.insert((hotline.look_at, actor));
+        // An early request may have become unfounded.
+        ledger.wake(actor.actor());
+    }
+    match (queue, hotline.closing_for) {
+        (_, Some(Queue::Killers)) => {}
+        (Queue::Killers, _) => cx.outbox.push(Output::Dismiss(host.session)),
+        (_, Some(_)) => {}
+        _ if is_over => cx.reply(host.session, Reply::HangUp),
+        _ => executor.alarms.extend(checkpoint_at.map(|at| (at, actor))),
+    }
+    hotline.closing_for = if is_over { Some(queue) } else { hotline.closing_for };
+    true
+}
+
+/// The actor has finished all that it took from its hotline, so any other call that counted as sent is sent now.
+pub(super) fn handle_hang_up(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
+    let Some(actor) = executor.actor_on(session) else { return };
+    let Some(first) = close(cx, ledger, executor, actor) else { return };
+    let untaken = executor.hosts[&actor].in_flight.iter().filter(|step| step.index >= first);
+    for step in untaken.filter(|step| ledger.tables().step(**step).is_some()) {
+        cx.reply(session, Reply::Run(bundle::order(ledger, *step, Vec::new(), Vec::new())));
+    }
+}
+
+/// Ends the actor's hotline, if it has one, and returns the index of the first call that it could have carried.
+pub(super) fn close(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) -> Option<u64> {
+    let host = executor.hosts.get_mut(&actor)?;
+    let hotline = host.hotline.take()?;
+    if host.next < Some(hotline.first + WORTHWHILE_CALLS) {
+        host.rests_until = cx.now + REST;
+    }
+    if hotline.has_caller(executor) {
+        executor.reclaim_cpu(hotline.task, hotline.lent_cpu);
+    }
+    ledger.wake(actor.actor());
+    ledger.commit(cx, Record::HangUp(actor.actor()));
+    Some(hotline.first)
+}
+
+impl Hotline {
+    fn has_caller(&self, executor: &Executor) -> bool {
+        executor.attempts.get(&self.task).is_some_and(|attempt| attempt.session == self.session)
+    }
+}

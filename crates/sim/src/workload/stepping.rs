@@ -1,0 +1,77 @@
+//! Declared rollouts that step a declared simulator quickly, amid all that can get in the way of a hotline.
+
+use upwell_protocol::{Duration, Placement};
+
+use super::Instruction::*;
+use super::scenes::Scene;
+use super::{Function, FunctionId, Instruction, Library};
+use crate::rng::Rng;
+
+/// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile. The star is the plain step.
+pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {
+    let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
+    let declared =
+        |body: Vec<Instruction>| Function { declared: true, checkpoints: class.checkpoints, ..Function::of(body) };
+    let (star, reward) = (library.add(declared(vec![Compute(step_time)])), library.add(Function::default()));
+    // A method's slot 0 is the one that it last kept.
+    let odd_steps = [
+        Function { large: true, ..declared(vec![]) },
+        Function { export: Some(1), ..declared(vec![Put { large: false, export: None }]) },
+        declared(vec![Put { large: true, export: None }]),
+        declared(vec![Task(reward.with(&[], &[]), Placement::Anywhere), Get(vec![1])]),
+    ];
+    let odd_steps = odd_steps.map(|step| library.add(step));
+    let simulator = library.add(Function { declared: true, ..class.clone() });
+
+    let (steps, rollouts) = (rng.within(20..=120), rng.pick(&[1, 1, 2]));
+    let mut body = vec![Actor(simulator.with(&[], &[]), placement, None)];
+    for _ in 0..rollouts {
+        let rollout = library.add(declared(rollout(rng, steps, star, &odd_steps, reward)));
+        body.push(Task(rollout.with(&[], &[0]), Placement::Anywhere));
+    }
+    let interruptions = rng.within(0..=6);
+    for reply in (1 + rollouts..).take(interruptions) {
+        let order =
+            if rng.percent(25) { Kill { actor: 0, restart: rng.percent(50) } } else { Call(0, star.with(&[], &[])) };
+        let pause = rng.around((step_time + Duration::from_millis(1)) * (steps / interruptions) as u32);
+        body.extend([Compute(pause), order, Get(vec![reply])]);
+    }
+    body.push(Get((1..=rollouts).collect()));
+    Scene { script: library.add(Function::of(body)), star }
+}
+
+fn rollout(
+    rng: &mut Rng,
+    steps: usize,
+    step: FunctionId,
+    odd_steps: &[FunctionId],
+    reward: FunctionId,
+) -> Vec<Instruction> {
+    let (odd_percent, reward_percent) = (rng.pick(&[0, 3, 15]), rng.pick(&[0, 20, 100]));
+    let (mut body, mut reply) = (Vec::new(), 1);
+    for _ in 0..steps {
+        let method = if rng.percent(odd_percent) { rng.pick(odd_steps) } else { step };
+        body.push(Call(0, method.with(&[], &[])));
+        let mut slots = 1;
+        if rng.percent(reward_percent) {
+            body.push(Task(reward.with(&[reply], &[]), Placement::Anywhere));
+            slots += 1;
+        }
+        if rng.percent(odd_percent) {
+            let oddity = match rng.below(6) {
+                0 => Put { large: true, export: None },
+                1 => Call(0, step.with(&[], &[])),
+                2 => Glance(reply),
+                3 => Get(vec![rng.within(1..=reply)]),
+                4 => Wait { slots: vec![reply], count: 1, timeout: Some(Duration::ZERO) },
+                _ => Compute(rng.span_ms(1..=700)),
+            };
+            slots += usize::from(matches!(oddity, Put { .. } | Call(..)));
+            body.push(oddity);
+        }
+        body.push(Get(vec![reply]));
+        reply += slots;
+    }
+    body.push(Get((1..reply).collect()));
+    body
+}

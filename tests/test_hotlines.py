@@ -1,0 +1,155 @@
+"""A declared task that steps a declared actor on its own node calls it directly."""
+
+import os
+import signal
+import threading
+
+import pytest
+
+import upwell
+from support import CLUSTER_NODES, CPUS, attempt, crash, echo, on_node, until
+from upwell import get, put, remote
+from upwell.exceptions import ActorDiedError
+
+STEPS = 300
+LARGE_BYTES = 100_000
+
+
+@remote(deterministic=True)
+class Simulator:
+    def __init__(self):
+        self.actions = []
+
+    def step(self, action, crash_once_at=None):
+        if crash_once_at and attempt(crash_once_at) == 1:
+            crash()
+        self.actions.append(action)
+        return len(self.actions)
+
+    def apply(self, function):
+        return function()
+
+    def read(self):
+        return self.actions
+
+
+@remote(deterministic=True)
+def rollout(simulator, folder, before_step=lambda index: {}):
+    """Notes every reply that any attempt is shown."""
+    for index in range(STEPS):
+        reply = get(simulator.step.remote(index, **before_step(index)))
+        with open(folder / "shown", "a") as shown:
+            shown.write(f"{index} {reply}\n")
+
+
+def interrupt_and_check(simulator, stepping, folder):
+    """Calls the simulator until the rollout is over. Every reply must be its call's place in the final order."""
+    theirs = []
+    while not upwell.wait([stepping], timeout=0.02)[0]:
+        theirs.append(get(simulator.step.remote("other")))
+    get(stepping)
+    actions = get(simulator.read.remote())
+    assert [action for action in actions if action != "other"] == list(range(STEPS))
+    assert theirs == [place for place, action in enumerate(actions, 1) if action == "other"]
+    for line in (folder / "shown").read_text().splitlines():
+        index, reply = map(int, line.split())
+        assert actions[reply - 1] == index
+
+
+def at_step(when, act):
+    return lambda index: (act() or {}) if index == when else {}
+
+
+def test_steps_go_on_while_their_node_is_frozen(on_cluster):
+    @remote(deterministic=True)
+    def step_through_a_freeze(simulator, pid):
+        for action in range(6):
+            get(simulator.step.remote(action))
+        thaw = threading.Timer(0.5, os.kill, (pid, signal.SIGCONT))
+        thaw.start()
+        os.kill(pid, signal.SIGSTOP)
+        for action in range(6):
+            get(simulator.step.remote(action))
+        was_frozen = thaw.is_alive()
+        thaw.cancel()
+        os.kill(pid, signal.SIGCONT)
+        return was_frozen
+
+    node = on_cluster.nodes()[0]
+    simulator = Simulator.options(**on_node(node["id"])).remote()
+    until(lambda: get(step_through_a_freeze.options(**on_node(node["id"])).remote(simulator, node["pid"])))
+
+
+def test_large_replies_refs_errors_and_nested_tasks_come_back_as_by_the_node(on_cluster):
+    @remote(deterministic=True)
+    def mixed(simulator):
+        def ask(function):
+            for _ in range(4):
+                get(simulator.apply.remote(int))
+            reply = simulator.apply.remote(function)
+            return reply, echo.remote(reply)
+
+        assert get(list(ask(lambda: b"x" * LARGE_BYTES))) == [b"x" * LARGE_BYTES] * 2
+        assert get(get(ask(lambda: [put(7)])[0])) == [7]
+        assert get(ask(lambda: get(echo.remote(8)))[0]) == 8
+        assert get(ask(lambda: 9)[1]) == 9
+        get(ask(lambda: 1 // 0)[0])
+
+    with pytest.raises(ZeroDivisionError):
+        get(mixed.remote(Simulator.remote()))
+
+
+def test_a_task_on_a_hotline_lends_out_the_cpu_that_its_actor_is_waiting_for(disconnected):
+    @remote(deterministic=True)
+    def nesting(simulator):
+        return [get(simulator.apply.remote(lambda: get(echo.remote(1)))) for _ in range(10)]
+
+    upwell.init(num_cpus=1)
+    assert get(nesting.remote(Simulator.options(num_cpus=0).remote())) == [1] * 10
+
+
+@pytest.mark.parametrize("victim", ["task", "actor"])
+def test_replies_stand_when_one_end_crashes_and_others_call_too(on_cluster, tmp_path, victim):
+    def strike():
+        if victim == "actor":
+            return {"crash_once_at": tmp_path / "struck"}
+        return crash() if attempt(tmp_path / "struck") == 1 else None
+
+    simulator = Simulator.remote()
+    interrupt_and_check(simulator, rollout.remote(simulator, tmp_path, at_step(STEPS // 2, strike)), tmp_path)
+
+
+def test_replies_stand_when_the_node_is_killed_and_others_call_too(own_cluster, tmp_path):
+    own_cluster.up(CLUSTER_NODES, CPUS // 2)
+    upwell.init(own_cluster.address)
+    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+
+    def strike():
+        if attempt(tmp_path / "struck") == 1:
+            os.kill(victim["pid"], signal.SIGKILL)
+
+    there = on_node(victim["id"], soft=True)
+    simulator = Simulator.options(**there).remote()
+    stepping = rollout.options(**there).remote(simulator, tmp_path, at_step(STEPS // 2, strike))
+    interrupt_and_check(simulator, stepping, tmp_path)
+
+
+def test_a_kill_fails_no_call_whose_reply_was_shown(on_cluster, tmp_path):
+    @remote(deterministic=True)
+    def until_killed(simulator):
+        replies = []
+        try:
+            while True:
+                reply = simulator.step.remote(0)
+                if get(reply) == STEPS:
+                    (tmp_path / "under way").touch()
+                replies.append(reply)
+        except ActorDiedError:
+            return replies
+
+    simulator = Simulator.remote()
+    stepping = until_killed.remote(simulator)
+    until((tmp_path / "under way").exists)
+    upwell.kill(simulator)
+    replies = get(stepping)
+    assert get(replies) == list(range(1, len(replies) + 1))
