@@ -25,14 +25,14 @@ def _never_connects():
         (echo, {"max_retries": -2}, ValueError),
         (echo, {"resources": {"CPU": 1}}, ValueError),
         (echo, {"scheduling_strategy": "PACK"}, ValueError),
-        (echo, {"num_returns": "streaming"}, NotImplementedError),
-        (echo, {"retry_exceptions": True}, NotImplementedError),
+        (echo, {"num_returns": "streaming"}, ValueError),
+        (echo, {"retry_exceptions": [1]}, ValueError),
         (echo, {"runtime_env": {"pip": ["torch"]}}, NotImplementedError),
         (Counter, {"num_returns": 2}, ValueError),
         (Counter, {"name": ""}, ValueError),
         (Counter, {"name": 1}, TypeError),
         (Counter, {"lifetime": "forever"}, ValueError),
-        (Counter, {"max_concurrency": 4}, NotImplementedError),
+        (Counter, {"max_concurrency": -1}, ValueError),
     ],
 )
 def test_a_bad_option_is_refused_by_name(target, options, error):
@@ -80,14 +80,12 @@ def test_an_actor_class_cannot_be_inherited_from():
             pass
 
 
-def test_async_code_is_refused():
-    async def waiting(self=None):
+def test_an_async_task_is_refused():
+    async def waiting():
         pass
 
     with pytest.raises(ValueError, match="async def"):
         remote(waiting)
-    with pytest.raises(NotImplementedError, match="async actors"):
-        remote(type("Waiter", (), {"waiting": waiting}))
 
 
 def test_saving_without_restoring_is_refused():

@@ -14,7 +14,7 @@ from chaos import record
 
 # The faults kill workers as often as they like, which must not be taken for a bug in the code that they ran.
 task = upwell.remote(max_retries=-1)
-actor = upwell.remote(max_restarts=-1)
+actor = upwell.remote(max_restarts=-1, max_task_retries=-1)
 
 TREE_WIDTH = 3
 

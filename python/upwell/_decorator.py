@@ -35,12 +35,19 @@ def remote(*targets: Any, **options: Any) -> Any:
         deterministic: promises that running it again does the same, which saves waits and copies. It is checked.
 
     For tasks:
-        num_returns: how many refs a call gives.
+        num_returns: how many refs a call gives. A generator gives an `ObjectRefGenerator` unless this is a number, or
+            "dynamic". `_generator_backpressure_num_objects` limits how far it may run ahead of its reader.
+        retry_exceptions: True, or a list of classes, to have those exceptions retried as crashes are.
+        max_calls: how many of these tasks a worker runs before it is replaced.
         max_retries: how often its worker may crash (3; -1 for no limit). Losing a machine never counts.
         name: what errors and prints call it.
 
     For actors:
-        max_restarts: as `max_retries`. A restarted actor has its state back.
+        max_restarts: how often its worker may crash in all. A restarted actor has its state back.
+        max_task_retries: how often a call is begun again if the worker crashes in it, or as `retry_exceptions` says.
+        max_concurrency, concurrency_groups: how many calls run at once, on threads or, if any method is `async def`,
+            on an event loop.
+        max_pending_calls: how many unfinished calls one handle may have.
         name, namespace, get_if_exists: see `get_actor`.
         lifetime: "detached" to live without handles, until it is killed.
         checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.

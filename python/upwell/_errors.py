@@ -3,18 +3,21 @@
 from __future__ import annotations
 
 import os
+import pickle
 import traceback
 from typing import TYPE_CHECKING, Any
 
 from upwell import exceptions
 from upwell._native import Failure
-from upwell._serialization import ERROR_TAG, Pickler, loads
+from upwell._serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, loads
 from upwell.exceptions import RayError, RayTaskError
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, Outgoing
 
 _OUR_FILES = os.path.dirname(__file__) + os.sep
+
+CONSTRUCTOR_RAISED = "its constructor raised an error. The actor died because of an error raised in its creation task"
 
 _FAILURES: dict[str, type[RayError]] = {
     "WorkerCrashed": exceptions.WorkerCrashedError,
@@ -27,6 +30,10 @@ _FAILURES: dict[str, type[RayError]] = {
     "ActorGroupRemoved": exceptions.ActorPlacementGroupRemoved,
     "NameTaken": exceptions.ActorAlreadyExistsError,
     "Lost": exceptions.ObjectLostError,
+    "CallCrashed": exceptions.CallCrashedError,
+    "Aborted": exceptions.TaskAbortedError,
+    "Cancelled": exceptions.TaskCancelledError,
+    "StreamDiverged": exceptions.StreamingGeneratorReplayInconsistentError,
 }
 
 
@@ -37,7 +44,13 @@ def is_error(payload: Incoming) -> bool:
 def exception_of(payload: Incoming) -> RayError:
     """What a reader of this error should raise."""
     if isinstance(payload, Failure):
-        return _FAILURES.get(payload.kind, RayError)(payload.message)
+        kind = _FAILURES.get(payload.kind, RayError)
+        failure = (
+            kind(None, payload.message) if issubclass(kind, exceptions.TaskCancelledError) else kind(payload.message)
+        )
+        if isinstance(failure, exceptions.RayActorError):
+            failure.actor_init_failed = CONSTRUCTOR_RAISED in payload.message
+        return failure
     function_name, traceback_str, pid, pickled_cause = loads(payload)
     try:
         cause = loads((ERROR_TAG, pickled_cause, payload[2]))
@@ -55,6 +68,25 @@ def payload_of(function_name: str, error: BaseException) -> Outgoing:
         _, pieces, buffers, refs = Pickler().payload(stand_in)
     _, report, _, _ = Pickler().payload((function_name, user_traceback(error), os.getpid(), b"".join(pieces)))
     return ERROR_TAG, report, buffers, refs
+
+
+def cancellation_of(function_name: str, interruption: BaseException | None) -> Outgoing:
+    """The result of a task or a call that was interrupted, with the place where."""
+    cancelled = exceptions.TaskCancelledError(error_message=f"{function_name} was cancelled")
+    return payload_of(function_name, cancelled.with_traceback(interruption.__traceback__ if interruption else None))
+
+
+def hidden(error: Any) -> Outgoing:
+    _, report, buffers, refs = error
+    return HIDDEN_ERROR_TAG, [pickle.dumps(None)], [b"".join(report), *buffers], refs
+
+
+def error_behind(payload: Incoming) -> Outgoing | None:
+    """Undoes `hidden`, if that made this payload."""
+    if not isinstance(payload, tuple) or payload[0] != HIDDEN_ERROR_TAG:
+        return None
+    report, *buffers = payload[2]
+    return ERROR_TAG, [report], buffers, payload[3]
 
 
 def root_cause(error: BaseException) -> BaseException:

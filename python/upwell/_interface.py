@@ -8,11 +8,11 @@ import pickle
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from upwell import _extras
+from upwell._options import Options
 from upwell._signature import Parameters, Signature, parameters_of
 
 METHOD_OPTIONS = "__upwell_method_options__"
-STREAMING = -1
-"""The number of returns of a generator that was not given one."""
 
 _CACHED_INTERFACES = 1024
 
@@ -34,28 +34,38 @@ BUILT_IN_METHODS: dict[str, Callable[..., Any]] = {
 
 class Method(NamedTuple):
     signature: Signature
-    returns: int
+    options: Options
+    is_generator: bool
 
 
 class Interface(NamedTuple):
     encoded: bytes
     class_name: str
     methods: dict[str, Method]
+    is_async: bool
+    options: Options
+    """What the options of one actor say about all of its calls."""
 
     @staticmethod
     def of(cls: type) -> Interface:
-        methods: dict[str, tuple[Parameters, int]] = {}
-        for name, member in inspect.getmembers(cls, _is_method):
-            if inspect.iscoroutinefunction(member) or inspect.isasyncgenfunction(member):
-                raise NotImplementedError(f"Upwell does not support async actors, and {cls.__name__}.{name} is async.")
+        methods: dict[str, tuple[Parameters, Options, bool]] = {}
+        members = inspect.getmembers(cls, _is_method)
+        for name, member in members:
             takes_self = not inspect.ismethod(member) and not isinstance(
                 inspect.getattr_static(cls, name), staticmethod
             )
-            usual = STREAMING if inspect.isgeneratorfunction(member) else 1
-            returns = getattr(member, METHOD_OPTIONS, {}).get("num_returns", usual)
-            methods[name] = parameters_of(member, skip_self=takes_self), returns
-        methods["__init__"] = _constructor_parameters(cls), 0
-        return decode(pickle.dumps((cls.__name__, methods)))
+            options, is_generator = getattr(member, METHOD_OPTIONS, {}), _extras.is_generator(member)
+            _extras.returns_of(options, is_generator)
+            methods[name] = parameters_of(member, skip_self=takes_self), options, is_generator
+        methods["__init__"] = _constructor_parameters(cls), {}, False
+        is_async = any(_extras.is_async(member) for _, member in members)
+        return decode(pickle.dumps((cls.__name__, methods, is_async, {})))
+
+    def encode_for(self, options: Options, concurrency: _extras.Concurrency | None) -> bytes:
+        """The interface of one actor of the class."""
+        own: Options = {name: options[name] for name in ("max_task_retries", "max_pending_calls") if name in options}
+        own |= {"groups": list(concurrency.limits)} if concurrency else {}
+        return pickle.dumps((*pickle.loads(self.encoded)[:-1], own)) if own else self.encoded
 
 
 def _is_method(member: object) -> bool:
@@ -73,12 +83,12 @@ def _constructor_parameters(cls: Any) -> Parameters:
 
 @functools.lru_cache(_CACHED_INTERFACES)
 def decode(encoded: bytes) -> Interface:
-    class_name, described = pickle.loads(encoded)
+    class_name, described, is_async, options = pickle.loads(encoded)
     methods = {
-        name: Method(Signature(f"{class_name}.{name}", parameters), returns)
-        for name, (parameters, returns) in (dict.fromkeys(BUILT_IN_METHODS, (None, 1)) | described).items()
+        name: Method(Signature(f"{class_name}.{name}", parameters), *rest)
+        for name, (parameters, *rest) in (dict.fromkeys(BUILT_IN_METHODS, (None, {}, False)) | described).items()
     }
-    return Interface(encoded, class_name, methods)
+    return Interface(encoded, class_name, methods, is_async, options)
 
 
 class ActorSettings(NamedTuple):
@@ -88,3 +98,4 @@ class ActorSettings(NamedTuple):
     deterministic: bool
     name: str | None
     checkpoint_every_call: bool
+    concurrency: _extras.Concurrency | None

@@ -15,7 +15,9 @@ inline and blob, and does not interpret the tag (0 to 255). The commonest case h
 stream with tag 0, no buffers and no refs.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+import asyncio
+from collections.abc import Callable, Generator, Iterator, Sequence
+from concurrent.futures import Future
 from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload
 
 from typing_extensions import Buffer
@@ -83,6 +85,12 @@ class ObjectRef(Generic[_T_co]):
     def __reduce__(self) -> tuple[Any, ...]:
         """`(ObjectRef.from_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
 
+    def future(self) -> Future[_T_co]:
+        """Done when the value is here. Cancelling the future does not cancel the work."""
+
+    def as_future(self) -> asyncio.Future[_T_co]: ...
+    def __await__(self) -> Generator[Any, None, _T_co]: ...
+    def _on_completed(self, callback: Callable[[Any], None]) -> None: ...
     def __copy__(self) -> ObjectRef[_T_co]: ...
     def __deepcopy__(self, memo: object) -> ObjectRef[_T_co]: ...
     def __class_getitem__(cls, item: object) -> Any: ...
@@ -146,6 +154,17 @@ class Recipe:
         """A placement group. It is submitted, named and killed as an actor is."""
     @staticmethod
     def call(label: str, actor: ObjectRef[Any], deterministic: bool, returns: int) -> Recipe: ...
+    def with_extras(
+        self,
+        *,
+        manner: bytes = b"",
+        is_paced: bool | None = None,
+        is_concurrent: bool = False,
+        max_restarts: int | None = None,
+        max_call_retries: int | None = None,
+        says_farewell: bool = False,
+    ) -> Recipe:
+        """See `protocol::Extras`. Unless `is_paced` is None, submitting it gives an `ObjectRefGenerator`."""
 
 @final
 class Run:
@@ -172,6 +191,10 @@ class Run:
     @property
     def gpus(self) -> list[int]:
         """Indices among the node's GPUs. A process that is given any has run nothing before."""
+
+    @property
+    def manner(self) -> bytes | None:
+        """As given to `Recipe.with_extras`."""
 
     @property
     def finished(self) -> bool: ...
@@ -210,6 +233,53 @@ class Restore:
 @final
 class Checkpoint:
     """An order to call `Session.checkpoint`."""
+
+@final
+class PastTurns:
+    """Comes before a concurrent actor's replay: some of what it reported, and steps that will not be run again."""
+
+    pieces: list[bytes]
+    skipped: list[bytes]
+
+@final
+class Farewell:
+    """An order to clean up and exit, for an actor whose last handle has gone."""
+
+@final
+class Caller:
+    """What can be done about a submission besides waiting for it. See `client::Caller`."""
+
+    def __new__(cls, session: Session) -> Caller: ...
+    def cancel(self, ref: ObjectRef[Any], force: bool, recursive: bool) -> None: ...
+    def is_call(self, ref: ObjectRef[Any]) -> bool: ...
+    def consume(self, result: ObjectRef[Any], count: int | None) -> None:
+        """With None, the producer never waits for its reader again."""
+
+    def begin_get(self, ref: ObjectRef[Any]) -> int:
+        """Returns a ticket, which `next_arrivals` gives back with the value."""
+
+    def next_arrivals(self) -> list[tuple[int, Incoming | BaseException]]: ...
+
+@final
+class Performer:
+    """What a worker says and hears in the middle of its steps, which go by `Run.id`. See `client::Performer`."""
+
+    def __new__(cls, session: Session) -> Performer: ...
+    def on_cancel(self, listener: Callable[[bytes], None]) -> None:
+        """The listener is called on a thread of its own."""
+
+    def is_cancelled(self, step: bytes | None = None) -> bool: ...
+    def interrupt(self, task: bytes, main_thread: int, signal: int) -> None:
+        """Raises `KeyboardInterrupt` in the task's thread or, if that is the main thread, signals it."""
+
+    def act_for(self, step: bytes | None) -> None: ...
+    def named(self) -> int: ...
+    def yield_item(self, index: int, item: Outgoing | None, so_far: bytes | None) -> bytes: ...
+    def receipt(self, step: bytes, index: int) -> ObjectRef[None]: ...
+    def withdraw(self) -> None: ...
+    def report_turns(self, piece: bytes) -> None: ...
+    def report_unsure(self) -> None: ...
+    def retire(self) -> None: ...
 
 @final
 class Session:
@@ -297,7 +367,7 @@ class Session:
         while no other thread has for some milliseconds.
         """
 
-    def next_order(self, timeout_s: float | None) -> Run | Restore | Checkpoint | None:
+    def next_order(self, timeout_s: float | None) -> Run | Restore | Checkpoint | PastTurns | Farewell | None:
         """None if the time runs out. `SessionLost` once the node has hung up.
 
         A thread that waits here leaves the socket to threads that have steps, so that their gets need no hand-off.

@@ -6,6 +6,7 @@ import math
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from upwell._errors import exception_of, is_error
+from upwell._generators import ObjectRefGenerator
 from upwell._native import ObjectRef, unpickle
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
@@ -41,6 +42,8 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     """
     single = type(object_refs) is ObjectRef
     if not single and not isinstance(object_refs, list):
+        if isinstance(object_refs, ObjectRefGenerator):
+            return object_refs
         raise ValueError(
             f"Invalid type of object refs, {type(object_refs)}: get() takes an ObjectRef or a list of ObjectRefs."
         )
@@ -70,7 +73,20 @@ def wait(
         return [], []
     if not 0 < num_returns <= len(ray_waitables):
         raise ValueError(f"num_returns must be from 1 to the number of refs, {len(ray_waitables)}, not {num_returns}.")
-    return attached().session.wait(ray_waitables, num_returns, timeout)
+    try:
+        return attached().session.wait(ray_waitables, num_returns, timeout)
+    except TypeError:
+        if not any(isinstance(each, ObjectRefGenerator) for each in ray_waitables):
+            raise
+    return _wait_with_generators(ray_waitables, num_returns, timeout)
+
+
+def _wait_with_generators(waitables: list[Any], count: int, timeout: float | None) -> tuple[list[Any], list[Any]]:
+    """A generator is ready when `next` would not wait long: it has a ref to give, or has come to its end."""
+    refs = [each._awaited if isinstance(each, ObjectRefGenerator) else each for each in waitables]
+    ready, rest = attached().session.wait(refs, count, timeout)
+    meant = dict(zip(refs, waitables, strict=True))
+    return [meant[ref] for ref in ready], [meant[ref] for ref in rest]
 
 
 def value_of(payload: Incoming) -> Any:

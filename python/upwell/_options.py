@@ -77,7 +77,29 @@ def _check_gpus(name: str, value: Any) -> None:
 
 
 def _check_returns(name: str, value: Any) -> None:
-    (_only() if value in ("dynamic", "streaming") else _at_least(0))(name, value)
+    (_one_of("dynamic", "streaming") if isinstance(value, str) else _at_least(0))(name, value)
+
+
+def _check_retry_exceptions(name: str, value: Any) -> None:
+    _instance(bool, list, tuple)(name, value)
+    if not isinstance(value, bool) and not all(
+        isinstance(each, type) and issubclass(each, Exception) for each in value
+    ):
+        raise ValueError(f"{name} must be either a boolean or a list of exceptions.")
+
+
+def _check_backpressure(name: str, value: Any) -> None:
+    _at_least(-1)(name, value)
+    if value == 0:
+        raise ValueError(f"{name}=0 is not allowed. Use a value > 0, or -1 to disable this feature.")
+
+
+def _check_groups(name: str, value: Any) -> None:
+    if value != []:
+        _instance(dict)(name, value)
+        for group, size in value.items():
+            _instance(str)(f"{name}' key", group)
+            _at_least(1)(name, size)
 
 
 def _check_name(name: str, value: Any) -> None:
@@ -125,14 +147,14 @@ _PLACED: dict[str, _Check] = _EVERYWHERE | {
 _CALLED: dict[str, _Check] = _EVERYWHERE | {
     "name": _instance(str),
     "num_returns": _check_returns,
-    "retry_exceptions": _only(False),
-    "_generator_backpressure_num_objects": _only(-1),
+    "retry_exceptions": _check_retry_exceptions,
+    "_generator_backpressure_num_objects": _check_backpressure,
 }
 
-TASK = Vocabulary("remote functions", _PLACED | _CALLED | {"max_retries": _at_least(-1), "max_calls": _only(0)})
+TASK = Vocabulary("remote functions", _PLACED | _CALLED | {"max_retries": _at_least(-1), "max_calls": _at_least(0)})
 METHOD = Vocabulary(
     "actor methods",
-    _CALLED | {"concurrency_group": _only(), "max_task_retries": _only(-1), "tensor_transport": _only()},
+    _CALLED | {"concurrency_group": _instance(str), "max_task_retries": _at_least(-1), "tensor_transport": _only()},
 )
 ACTOR = Vocabulary(
     "actors",
@@ -146,18 +168,9 @@ ACTOR = Vocabulary(
         "name": _check_name,
         "namespace": _check_name,
         "allow_out_of_order_execution": _instance(bool),
-        "concurrency_groups": _only({}, []),
+        "concurrency_groups": _check_groups,
         "enable_tensor_transport": _only(False),
-        "max_concurrency": _only(1),
-        "max_pending_calls": _only(-1),
+        "max_concurrency": _at_least(0),
+        "max_pending_calls": _at_least(-1),
     },
 )
-
-
-def actor_restarts(options: Options) -> int:
-    """A restarted actor always repeats the call that it died in, so forbidding that means forbidding restarts."""
-    if options.get("max_task_retries") != 0:
-        return int(options.get("max_restarts", DEFAULT_RETRIES))
-    if options.get("max_restarts", 0) != 0:
-        raise NotImplementedError("Upwell does not support max_task_retries=0 for an actor that may restart.")
-    return 0

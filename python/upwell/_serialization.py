@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 
 VALUE_TAG = 0
 ERROR_TAG = 1
+HIDDEN_ERROR_TAG = 2
+"""The result of a generator that raised. It reads as None, and carries the error for the stream's reader."""
 
 _PROTOCOL = 5
 # A pickler's memo table never shrinks, and clearing a large one would tax every small value after it.

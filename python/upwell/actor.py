@@ -12,17 +12,18 @@ state on `self`, or have those two methods save and restore the rest.
 from __future__ import annotations
 
 import contextlib
-import functools
 import pickle
 from collections.abc import Callable, Iterable
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar, overload
 
-from upwell import _names, _options, _placement
+from upwell import _extras, _names, _options, _placement
 from upwell._code import Code
-from upwell._interface import METHOD_OPTIONS, STREAMING, ActorExit, ActorSettings, Interface, Method, decode
+from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
+from upwell._method import ActorMethod as ActorMethod
+from upwell._method import LimitedMethod, PendingCalls
 from upwell._native import ObjectRef, Recipe
 from upwell._process import attached, process
-from upwell._submission import pack, submit_many
+from upwell._submission import pack
 from upwell.exceptions import ActorAlreadyExistsError
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -62,7 +63,9 @@ class ActorClass:
     def _create(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> ActorHandle:
         attachment, options = attached(), self._options
         name, deterministic = options.get("name"), options.get("deterministic", False)
-        listing = pickle.dumps((self._interface, deterministic))
+        concurrency = _extras.concurrency_of(options, decode(self._interface).is_async)
+        interface = decode(self._interface).encode_for(options, concurrency)
+        listing = pickle.dumps((interface, deterministic))
         placed = _placement.place_actor(self.__name__, options, attachment)
         recipe = Recipe.actor(
             self.__name__,
@@ -70,19 +73,20 @@ class ActorClass:
             self._code.fingerprint(),
             placed.resources,
             placed.wishes,
-            _options.actor_restarts(options),
+            _extras.crashes_in_a_row(options),
             deterministic,
             (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
             options.get("lifetime") == "detached",
         )
-        settings = ActorSettings(self._interface, deterministic, name, options.get("checkpoint") == "every_call")
+        recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
+        settings = ActorSettings(interface, deterministic, name, options.get("checkpoint") == "every_call", concurrency)
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
         if claim is not None and not _names.is_won(claim):
             raise ActorAlreadyExistsError(
                 f"The name {name} (namespace={options.get('namespace')}) is already taken. "
                 "Use another, or get the existing actor with get_actor()."
             )
-        return ActorHandle(actor, self._interface, deterministic)
+        return ActorHandle(actor, interface, deterministic)
 
     @property
     def __ray_actor_class__(self) -> Any:
@@ -117,12 +121,15 @@ class ActorHandle:
         self._upwell_actor = actor
         self._upwell_interface = decode(interface)
         self._upwell_deterministic = deterministic
+        limit = self._upwell_interface.options.get("max_pending_calls", -1)
+        self._upwell_pending = PendingCalls(limit) if limit > 0 else None
 
     def __getattr__(self, name: str) -> ActorMethod:
         interface = self._upwell_interface
         if name not in interface.methods:
             raise AttributeError(f"The actor class '{interface.class_name}' has no method '{name}'")
-        found = ActorMethod(self._upwell_actor, name, interface.methods[name], self._upwell_deterministic)
+        parts = self._upwell_actor, name, interface.methods[name], interface.options, self._upwell_deterministic
+        found = LimitedMethod(self._upwell_pending, *parts) if self._upwell_pending else ActorMethod(*parts)
         vars(self)[name] = found
         return found
 
@@ -147,53 +154,26 @@ class ActorHandle:
         return f"Actor({self._upwell_interface.class_name}, {self._actor_id.hex()})"
 
 
-class ActorMethod:
-    """One method of one actor. It does not refer to the handle that caches it, so a dropped handle goes at once."""
-
-    def __init__(self, actor: ObjectRef[Any], name: str, method: Method, deterministic: bool) -> None:
-        self._actor = actor
-        self._name = name
-        self._method = method
-        self._deterministic = deterministic
-
-    @functools.cached_property
-    def _recipe(self) -> Recipe:
-        if self._method.returns == STREAMING:
-            raise NotImplementedError(f"Upwell does not support streaming generators: give {self._name} num_returns.")
-        return Recipe.call(self._name, self._actor, self._deterministic, self._method.returns)
-
-    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
-        """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
-        self._method.signature.check(args, kwargs)
-        payload, needs = pack(self._name, args, kwargs)
-        return attached().session.submit(self._recipe, payload, needs)
-
-    def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
-        """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""
-        return submit_many(self.remote, iterables, kwargs)
-
-    def options(self, **options: Any) -> ActorMethod:
-        """The same method with another `num_returns`."""
-        returns = _options.METHOD.merge({}, options).get("num_returns", self._method.returns)
-        return ActorMethod(self._actor, self._name, self._method._replace(returns=returns), self._deterministic)
-
-    def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
-        name = self._name
-        raise TypeError(f"Actor methods cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return ActorMethod, (self._actor, self._name, self._method, self._deterministic)
-
-
-def method(**options: Any) -> Callable[[_Function], _Function]:
-    """Sets a method's options in its class: `@method(num_returns=2)`."""
-    checked = _options.METHOD.merge({}, options)
+@overload
+def method(function: _Function, /) -> _Function: ...
+@overload
+def method(**options: Any) -> Callable[[_Function], _Function]: ...
+def method(*functions: Any, **options: Any) -> Any:
+    """Sets a method's options in its class: `@method(num_returns=2)`. They are those of `ActorMethod.options`."""
+    if len(functions) > 1 or (functions and (options or not callable(functions[0]))):
+        raise AssertionError("The @method decorator must be applied to a method, or be given only keyword arguments.")
+    if unknown := options.keys() - _options.METHOD.checks.keys():
+        raise AssertionError(
+            f"Unexpected keyword argument to @method: {unknown.pop()!r}. "
+            f"The supported keyword arguments are {sorted(_options.METHOD.checks)}."
+        )
+    checked = _extras.portable(_options.METHOD.merge({}, options))
 
     def annotate(function: _Function) -> _Function:
         setattr(getattr(function, "__func__", function), METHOD_OPTIONS, checked)
         return function
 
-    return annotate
+    return annotate(*functions) if functions else annotate
 
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
@@ -220,9 +200,12 @@ def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
 
 
 def exit_actor() -> NoReturn:
-    """Ends the calling actor for good. This call and all later ones raise `RayActorError`."""
+    """Ends the calling actor for good. This call and all later ones raise `RayActorError`.
+
+    Its `__ray_shutdown__` method runs first, as it does when the actor's last handle is dropped.
+    """
     if process.actor is None:
-        raise TypeError("exit_actor() was called outside an actor.")
+        raise TypeError("exit_actor API is called on a non-actor worker. Call it inside a method of an actor.")
     raise ActorExit
 
 

@@ -68,13 +68,21 @@ def _blend(error: RayTaskError) -> RayTaskError:
 class RayActorError(RayError):
     """An actor could not serve a call."""
 
+    actor_id: str | None = None
+    actor_init_failed = False
+    preempted = False
+
+    @property
+    def error_msg(self) -> str:
+        return str(self)
+
 
 class ActorDiedError(RayActorError):
     """The actor is dead for good: it was killed, its constructor raised, or it crashed too often."""
 
 
 class ActorUnavailableError(RayActorError):
-    """Never raised, because a call to an actor that is recovering waits for it."""
+    """The actor lives on, but this call failed. A call to an actor that is only recovering waits for it instead."""
 
 
 class ActorAlreadyExistsError(ValueError, RayError):
@@ -83,6 +91,30 @@ class ActorAlreadyExistsError(ValueError, RayError):
 
 class WorkerCrashedError(RayError):
     """The task's worker process died on every attempt that `max_retries` allowed."""
+
+
+class CallCrashedError(ActorUnavailableError, WorkerCrashedError):
+    """The actor's process died in this call more often than `max_task_retries` allows. It goes on without the call."""
+
+
+class TaskCancelledError(RayError):
+    """The task or call was cancelled, or one whose result it needed."""
+
+    def __init__(self, task_id: Any = None, error_message: str | None = None) -> None:
+        super().__init__(task_id, error_message)
+        self.task_id = task_id
+        self.error_message = error_message
+
+    def __str__(self) -> str:
+        return self.error_message or f"Task: {self.task_id} was cancelled."
+
+
+class TaskAbortedError(TaskCancelledError, WorkerCrashedError):
+    """The task was cancelled with `force=True` while it ran."""
+
+
+class PendingCallsLimitExceeded(RayError):
+    """A handle already has `max_pending_calls` unfinished calls."""
 
 
 class TaskUnschedulableError(RayError):
@@ -127,3 +159,47 @@ class NondeterminismError(RayError):
 
 class RaySystemError(RayError):
     """A value could not be unpickled in this process, or the cluster refused a request."""
+
+
+class StreamingGeneratorReplayInconsistentError(NondeterminismError, RaySystemError):
+    """A generator was run again, and did not repeat the values that it had already given."""
+
+
+class UserCodeException(RayError):
+    """Never raised: an error in user code is a `RayTaskError`."""
+
+
+class AsyncioActorExit(RayError):
+    """Never raised: `exit_actor()` raises a `SystemExit` in any kind of actor."""
+
+
+class NodeDiedError(RayError):
+    """Never raised, because work moves to another node."""
+
+
+class LocalRayletDiedError(RayError):
+    """Never raised, because a driver moves to another node."""
+
+
+class OutOfMemoryError(RayError):
+    """Never raised: a worker that the kernel kills has crashed like any other."""
+
+
+class ObjectStoreFullError(RayError):
+    """Never raised, because values spill to disk."""
+
+
+class OutOfDiskError(RayError):
+    """Never raised: a node that cannot write stops, and its work moves."""
+
+
+class ObjectFetchTimedOutError(ObjectLostError):
+    """Never raised, because a reader waits for as long as a copy may come back."""
+
+
+class ObjectFreedError(ObjectLostError):
+    """Never raised, because a value cannot be freed while it is held."""
+
+
+class ObjectReconstructionFailedError(ObjectLostError):
+    """Never raised: a value that lineage cannot bring back says why, with another error."""

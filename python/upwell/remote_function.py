@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import inspect
 from collections.abc import Iterable
 from typing import Any, NoReturn
 
-from upwell import _options, _placement
+from upwell import _extras, _options, _placement
 from upwell._code import Code, name_of
 from upwell._native import Recipe
 from upwell._process import Attachment, attached
@@ -24,8 +23,9 @@ class RemoteFunction:
         function = code.target
         self.__name__ = name_of(function)
         self.__doc__ = function.__doc__
-        if signature is None and inspect.iscoroutinefunction(function):
+        if signature is None and _extras.is_async(function):
             raise ValueError(f"'async def' should not be used for remote tasks: call asyncio.run() in {self.__name__}.")
+        self._returns = _extras.returns_of(options, _extras.is_generator(function))
         self._code = code
         self._options = options
         self._signature = signature or Signature(self.__name__, parameters_of(function))
@@ -58,12 +58,8 @@ class RemoteFunction:
 
     def _recipe(self, attachment: Attachment) -> Recipe:
         options = self._options
-        if "num_returns" not in options and inspect.isgeneratorfunction(self._code.target):
-            raise NotImplementedError(
-                f"Upwell does not support streaming generators: give {self.__name__} num_returns."
-            )
         placed = _placement.place_task(self.__name__, options, attachment)
-        return Recipe.task(
+        recipe = Recipe.task(
             options.get("name") or self.__name__,
             self._code.ref(placed.attachment),
             self._code.fingerprint(),
@@ -71,8 +67,9 @@ class RemoteFunction:
             placed.wishes,
             options.get("max_retries", _options.DEFAULT_RETRIES),
             options.get("deterministic", False),
-            options.get("num_returns", 1),
+            self._returns,
         )
+        return _extras.for_task(recipe, options, _extras.is_generator(self._code.target))
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__

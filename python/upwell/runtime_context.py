@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 from upwell import _cluster, _driver
 from upwell._code import name_of
 from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
-from upwell._native import Run, adopt
+from upwell._native import Performer, Run, adopt
 from upwell._process import attached, process, thread
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
@@ -45,6 +45,10 @@ class RuntimeContext:
         if process.actor:
             return f"{_full_name(process.actor.cls)}.{_method_name(thread.run)}"
         return _full_name(thread.function)
+
+    def is_canceled(self) -> bool:
+        """Whether the calling task or method has been cancelled. Like a clock, it may say otherwise on a replay."""
+        return process.is_worker and Performer(attached().session).is_cancelled()
 
     def get_node_labels(self) -> dict[str, str]:
         return dict(_cluster.this_node()["Labels"])

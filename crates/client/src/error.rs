@@ -20,6 +20,8 @@ pub enum Error {
     ForeignRef(ObjectId),
     #[error("{0} is not an ID of this cluster, which has never had the node that it names")]
     OtherCluster(ObjectId),
+    #[error("the task was cancelled")]
+    Cancelled,
     #[error("this thread is not running a step")]
     NoStep,
     #[error("a value is not laid out as this version of Upwell lays them out")]

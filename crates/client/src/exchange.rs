@@ -74,7 +74,7 @@ impl Exchange {
                 state.write();
             }
         }
-        answer
+        if let Ok(Some(Answer::Interrupted)) = answer { Err(Error::Cancelled) } else { answer }
     }
 
     /// Returns when there may be something for this thread to do.

@@ -7,6 +7,7 @@ use std::{io, mem, sync::Arc, thread};
 
 use upwell_protocol::{CallerId, Outage};
 
+use crate::nudge::{ATTENTION_TICK, Attention};
 use crate::state::{KEEPER_TICK, Role};
 use crate::{Ending, exchange::Exchange, scout::STATUS_TIMEOUT, scout::Scout};
 
@@ -36,10 +37,11 @@ struct Keeper {
     exchange: Arc<Exchange>,
     roaming: Option<Roaming>,
     silence: Option<Silence>,
+    attention: Attention,
 }
 
 pub fn spawn(exchange: Arc<Exchange>, roaming: Option<Roaming>) -> io::Result<()> {
-    let keeper = Keeper { exchange, roaming, silence: None };
+    let keeper = Keeper { exchange, roaming, silence: None, attention: Attention::default() };
     thread::Builder::new().name("upwell-keeper".into()).spawn(|| keeper.run()).map(drop)
 }
 
@@ -56,7 +58,8 @@ impl Keeper {
                 continue;
             }
 
-            let may_read = state.role != Role::Worker && !state.waiters.has_leader();
+            let is_nudged = state.role == Role::Worker && self.attention.is_called_for();
+            let may_read = (state.role != Role::Worker || is_nudged) && !state.waiters.has_leader();
             if may_read {
                 state.read();
             }
@@ -75,7 +78,7 @@ impl Keeper {
             let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
             let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
             let timeout = state.work.bundle_ends_at().map(|at| at - now).or(timeout);
-            let timeout = timeout.into_iter().chain(nursery_due_in).min();
+            let timeout = timeout.into_iter().chain(nursery_due_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             drop(state);
 

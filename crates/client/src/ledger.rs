@@ -16,7 +16,7 @@ const WINDOW_BYTES: usize = 256 << 20;
 
 /// Stands for a question however often it is asked. It is the number under which it was asked first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Ticket(u64);
+pub struct Ticket(pub u64);
 
 pub enum Answer {
     Values(Vec<Delivery>),
@@ -24,6 +24,8 @@ pub enum Answer {
     Cluster(Vec<NodeReport>),
     /// `None` if the step stopped replaying before this submission, so that its proposal stands.
     Identity(Option<TaskId>),
+    /// The step that asked has been cancelled.
+    Interrupted,
 }
 
 #[derive(Default)]
@@ -40,6 +42,8 @@ pub struct Ledger {
     /// By the number under which each was asked last.
     questions: BTreeMap<u64, Question>,
     answers: Map<Ticket, Answer>,
+    /// The answers to detached questions.
+    arrivals: Vec<(Ticket, Answer)>,
 }
 
 struct Unsaved {
@@ -54,6 +58,16 @@ struct Question {
     /// The step whose submission awaits its identity.
     replay_of: Option<TaskId>,
     repeat: Option<(Op, Instant)>,
+    /// The step that is reading.
+    reader: Option<TaskId>,
+    /// No thread waits for this one in particular.
+    is_detached: bool,
+}
+
+impl Question {
+    fn new(number: u64) -> Self {
+        Question { ticket: Ticket(number), replay_of: None, repeat: None, reader: None, is_detached: false }
+    }
 }
 
 impl Ledger {
@@ -91,20 +105,43 @@ impl Ledger {
     pub fn ask(&mut self, outbox: Option<&mut Outbox>, within: Option<TaskId>, op: Op) -> Ticket {
         let repeat = self.keeps_requests.then(|| (op.clone(), Instant::now()));
         let number = self.send(outbox, within, false, op, None);
-        self.questions.insert(number, Question { ticket: Ticket(number), replay_of: None, repeat });
+        self.questions.insert(number, Question { repeat, reader: within, ..Question::new(number) });
         Ticket(number)
     }
 
     pub fn expect_identity(&mut self, number: u64, step: TaskId) -> Ticket {
-        self.questions.insert(number, Question { ticket: Ticket(number), replay_of: Some(step), repeat: None });
+        self.questions.insert(number, Question { replay_of: Some(step), ..Question::new(number) });
         Ticket(number)
     }
 
     /// An answer to an abandoned question is dropped, and with it any loans.
     pub fn answer(&mut self, number: u64, answer: Answer) {
-        if let Some(question) = self.questions.remove(&number) {
-            self.answers.insert(question.ticket, answer);
+        match self.questions.remove(&number) {
+            Some(Question { ticket, is_detached: true, .. }) => self.arrivals.push((ticket, answer)),
+            Some(Question { ticket, .. }) => _ = self.answers.insert(ticket, answer),
+            None => {}
         }
+    }
+
+    /// For a question that has just been asked.
+    pub fn detach(&mut self, ticket: Ticket) {
+        self.questions.entry(ticket.0).and_modify(|question| question.is_detached = true);
+    }
+
+    pub fn has_arrivals(&self) -> bool {
+        !self.arrivals.is_empty()
+    }
+
+    pub fn take_arrivals(&mut self) -> Vec<(Ticket, Answer)> {
+        mem::take(&mut self.arrivals)
+    }
+
+    /// Ends the step's open reads, and returns their numbers.
+    pub fn interrupt(&mut self, step: TaskId) -> Vec<u64> {
+        let own = self.questions.iter().filter(|(_, question)| question.reader == Some(step));
+        let numbers: Vec<_> = own.map(|(number, _)| *number).collect();
+        numbers.iter().for_each(|number| self.answer(*number, Answer::Interrupted));
+        numbers
     }
 
     /// The request `number` was the last that its step replayed. Returns that step.

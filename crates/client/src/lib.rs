@@ -6,6 +6,8 @@
 
 mod alarm;
 mod author;
+mod caller;
+mod cancellations;
 mod children;
 mod connection;
 mod context;
@@ -20,9 +22,11 @@ mod keeper;
 mod lease;
 mod ledger;
 mod memory;
+mod nudge;
 mod outbox;
 mod pacing;
 mod payload;
+mod performer;
 mod recipe;
 mod scout;
 mod session;
@@ -33,6 +37,7 @@ mod waiters;
 mod work;
 mod worker;
 
+pub use caller::{Arrival, Caller};
 pub use children::{Children, Interlude};
 pub use digest::digest;
 pub use digest::op as pickle_opcodes;
@@ -40,6 +45,7 @@ pub use error::{Ending, Error};
 pub use host::{Host, Plain};
 pub use lease::Ref;
 pub use payload::{Delivery, Incoming, Outcome, Outgoing};
+pub use performer::Performer;
 pub use recipe::Recipe;
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use status::{Report, command, local_status, status, survey};

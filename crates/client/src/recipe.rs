@@ -1,4 +1,4 @@
-use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Kind, ObjectId, Spec, TaskId, codec};
+use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
 
 use crate::{Ref, digest::Hash};
 
@@ -11,6 +11,7 @@ pub struct Recipe {
     pub(crate) target: Option<Ref>,
     returns: u32,
     deterministic: bool,
+    extras: Option<Box<Extras>>,
     digest: Digest,
 }
 
@@ -54,7 +55,17 @@ impl Recipe {
             }
         };
         let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
-        Recipe { label, kind, target, returns, deterministic, digest }
+        Recipe { label, kind, target, returns, deterministic, extras: None, digest }
+    }
+
+    /// Of the extras, only a stream changes what a submission makes, and so whether a replay's is the same one.
+    pub fn with_extras(&self, extras: Extras) -> Self {
+        let digest = Hash::from(self.digest).then_bytes(&codec::encode(&extras.stream)).into();
+        Recipe { extras: Some(Box::new(extras)), digest, ..self.clone() }
+    }
+
+    pub fn stream(&self) -> Option<Flow> {
+        self.extras.as_ref()?.stream
     }
 
     pub fn is_actor(&self) -> bool {
@@ -84,11 +95,13 @@ impl Recipe {
             refs: Vec::new(),
             returns: self.returns,
             deterministic: self.deterministic,
+            extras: self.extras.clone(),
         }
     }
 
-    /// The results, and then the actor if it makes one.
+    /// The results, and then the actor or the first link of the stream, if it makes one.
     pub(crate) fn creates(&self, id: TaskId) -> impl Iterator<Item = ObjectId> {
-        (0..self.returns).map(move |index| id.result(index)).chain(self.is_actor().then(|| id.actor()))
+        let last = self.is_actor().then(|| id.actor()).or(self.stream().map(|_| id.link(0)));
+        (0..self.returns).map(move |index| id.result(index)).chain(last)
     }
 }

@@ -263,6 +263,14 @@ impl State {
         }
     }
 
+    /// Ends a step that has been taken, and has not begun.
+    pub fn withdraw(&mut self, step: TaskId) {
+        self.decline();
+        self.send(Some(step), false, Op::Withdraw, Vec::new());
+        self.work.finish(step);
+        self.write();
+    }
+
     pub fn decline_if_late(&mut self, now: Instant) {
         if self.work.bundle_ends_at().is_some_and(|at| at <= now) {
             self.decline();
@@ -417,6 +425,9 @@ impl State {
                 self.answering.iter_mut().for_each(Answering::hang_up);
                 self.report_hang_up();
             }
+            Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
+            Reply::Farewell => self.work.push(Order::Farewell),
+            Reply::Cancel(step) => self.work.cancel(step),
         }
         Ok(())
     }
@@ -428,6 +439,7 @@ impl State {
     pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {
         match want {
             Want::Answer(ticket) => self.ledger.is_answered(ticket),
+            Want::Arrival => self.ledger.has_arrivals(),
             Want::Saved(number) => self.ledger.is_saved(number),
             Want::Allocation(blob) => self.allocations.get(&blob) != Some(&None),
             Want::Room => self.has_room(),
@@ -465,7 +477,7 @@ impl State {
         }
     }
 
-    fn wake_satisfied(&self) {
+    pub fn wake_satisfied(&self) {
         // A leader that wants an order is awake already, and takes the first.
         let mut orders = usize::from(self.waiters.leader_wants(Want::Order))..self.work.queued();
         for waiter in self.waiters.iter().filter(|waiter| self.is_met(waiter.want, waiter.thread.id())) {

@@ -23,7 +23,7 @@ impl Vigil {
         let spec: &Spec = match order {
             Order::Run(run, _) => &run.spec,
             Order::Restore { spec, .. } => spec,
-            Order::Checkpoint => return,
+            Order::Checkpoint | Order::Turns { .. } | Order::Farewell => return,
         };
         self.has_core |= spec.demand().is_some_and(|demand| 2 * demand.resources.cpu > UNIT);
         if let Some(since) = self.idle_since.take() {

@@ -11,6 +11,8 @@ use crate::{alarm::Bell, ledger::Ticket};
 pub enum Want {
     Answer(Ticket),
     Saved(u64),
+    /// The answer to any question that nobody waits for by itself.
+    Arrival,
     Allocation(BlobId),
     /// Little enough is unwritten or unsaved that more may be sent.
     Room,

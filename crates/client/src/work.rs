@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::{sync::Arc, thread::ThreadId, time::Instant};
 
+use bytes::Bytes;
 use upwell_protocol::session::{BUNDLE_LIFE, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
-use crate::{Delivery, vigil::Vigil};
+use crate::{Delivery, cancellations::Cancellations, vigil::Vigil};
 
 #[derive(Debug)]
 pub enum Order {
@@ -18,6 +19,11 @@ pub enum Order {
         gpus: Vec<u32>,
     },
     Checkpoint,
+    Turns {
+        pieces: Vec<Bytes>,
+        skipped: Vec<TaskId>,
+    },
+    Farewell,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +37,8 @@ pub struct Step {
     pub implied: bool,
     pub unhurried: bool,
     pub began: Instant,
+    /// The thread that took it.
+    pub thread: libc::pthread_t,
 }
 
 /// Tasks that wait for their turn on this worker.
@@ -50,6 +58,9 @@ pub struct Work {
     actor_step: Option<TaskId>,
     /// The thread that took an actor's first order takes them all, which keeps them in order and one at a time.
     actor_thread: Option<ThreadId>,
+    /// The actor's thread hands its calls to others, and comes back for more at once.
+    is_concurrent: bool,
+    pub cancellations: Cancellations,
     vigil: Vigil,
     idle_threads: usize,
     /// At least this many threads have been started, and have yet to ask for an order.
@@ -105,7 +116,26 @@ impl Work {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.steps.is_empty() && self.orders.is_empty()
+        (self.steps.is_empty() || self.is_concurrent) && self.orders.is_empty()
+    }
+
+    /// Does nothing to a step that is over.
+    pub fn cancel(&mut self, step: TaskId) {
+        let has_begun = self.steps.contains_key(&step);
+        if has_begun || self.orders.iter().any(|order| matches!(order, Order::Run(run, _) if run.spec.id == step)) {
+            self.cancellations.add(step, has_begun);
+        }
+    }
+
+    pub fn thread_of(&self, task: TaskId) -> Option<libc::pthread_t> {
+        let step = self.steps.get(&task).filter(|step| step.is_task)?;
+        let has_child = self.steps.values().any(|other| other.thread == step.thread && other.began > step.began);
+        (!has_child).then_some(step.thread)
+    }
+
+    /// Whether a run that has just been taken is not to begin. A concurrent actor may have to replay part of one.
+    pub fn is_unwanted(&self, run: &Run) -> bool {
+        run.spec.is_void() || (!self.is_concurrent && self.cancellations.contains(run.spec.id))
     }
 
     pub fn needs_thread(&self) -> bool {
@@ -135,6 +165,10 @@ impl Work {
         if !is_task {
             self.actor_thread = Some(thread);
             self.vigil.handle_order(&order);
+            self.is_concurrent |= match &order {
+                Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => spec.is_concurrent(),
+                _ => false,
+            };
         }
         if let Order::Run(run, _) = &order {
             self.begin(run, Instant::now());
@@ -146,9 +180,11 @@ impl Work {
         let &Run { ref spec, replaying, finished, implied, unhurried, .. } = run;
         let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
         let is_task = matches!(spec.kind, Kind::Task(_));
-        let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began };
+        // SAFETY: it has no preconditions.
+        let thread = unsafe { libc::pthread_self() };
+        let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began, thread };
         self.steps.insert(id, step);
-        self.actor_step = (!is_task).then_some(id);
+        self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
     }
 
     /// Then so are the threads that these steps have started.
@@ -174,6 +210,7 @@ impl Work {
     pub fn finish(&mut self, step: TaskId) -> bool {
         self.vigil.handle_finish();
         self.steps.remove(&step);
+        self.cancellations.remove(step);
         let bundle = self.bundle.take_if(|bundle| bundle.current == step);
         bundle.map(|Bundle { followers, ends_at, .. }| self.begin_next(followers, ends_at)).is_some()
     }

@@ -1,5 +1,6 @@
 //! What only a worker does: take orders, and answer them.
 
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -47,6 +48,15 @@ impl Worker<'_> {
     /// `None` if the time runs out. A run becomes the calling thread's step. After finishing it, the thread must come
     /// back here at least once, since idle threads do not take over the socket until it does.
     pub fn next_order(self, host: &impl Host, timeout: Option<Duration>) -> Result<Option<Order>, Error> {
+        loop {
+            if let ControlFlow::Break(order) = self.take_order(host, timeout)? {
+                return Ok(order);
+            }
+        }
+    }
+
+    /// Continues if the order was a step that has been withdrawn.
+    fn take_order(self, host: &impl Host, timeout: Option<Duration>) -> Result<ControlFlow<Option<Order>>, Error> {
         let author = &self.0.author;
         let me = thread::current().id();
         let mut state = author.exchange.open()?;
@@ -62,10 +72,17 @@ impl Worker<'_> {
         state.work.end_idling();
         let order = state.work.take(me);
         if let Some(Order::Run(run, _)) = &order {
+            if state.work.is_unwanted(run) {
+                state.withdraw(run.spec.id);
+                return Ok(ControlFlow::Continue(()));
+            } else if !run.unhurried {
+                // If this step ends the process, the node must know that those before it were over.
+                state.write();
+            }
             state.nursery.handle_run(run);
             author.contexts.set(Context { step: Some(run.spec.id), ..Context::default() });
         }
-        Ok(order)
+        Ok(ControlFlow::Break(order))
     }
 
     /// Ends the thread's step. An actor's step is compared, on a replay, by `digest_of` or else by its results.

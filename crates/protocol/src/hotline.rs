@@ -35,7 +35,7 @@ impl Response {
 
 /// Whether a hotline to `actor` can take this submission.
 pub fn can_carry(actor: ActorId, spec: &Spec) -> bool {
-    spec.kind == Kind::Call(actor) && spec.deterministic && spec.needs.is_empty()
+    spec.kind == Kind::Call(actor) && spec.deterministic && spec.needs.is_empty() && spec.extras.is_none()
 }
 
 /// Whether a task whose last call was `latest` may go on using its hotline after this request.

@@ -9,6 +9,7 @@ pub mod wire;
 
 mod cluster;
 mod disk;
+mod extras;
 mod group;
 mod ids;
 mod message;
@@ -21,6 +22,7 @@ mod value;
 
 pub use cluster::*;
 pub use disk::*;
+pub use extras::*;
 pub use group::*;
 pub use ids::*;
 pub use message::*;

@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, CallerId, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value};
+use crate::{
+    ActorId, CallerId, Cancel, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value,
+    Yield,
+};
 
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
@@ -50,6 +54,13 @@ pub enum Op {
     Release(Vec<ObjectId>),
     /// The ID is about to be written down, so keep the object for the retention period.
     Pin(ObjectId),
+    /// Does nothing to a submission that has ended, so it may be repeated, and no history records it.
+    Cancel(Cancel),
+    /// The reader of a paced stream has taken this many items. It may be repeated too.
+    Consume {
+        task: TaskId,
+        count: u32,
+    },
     /// Does nothing, to be confirmed.
     Flush,
 
@@ -70,9 +81,21 @@ pub enum Op {
     Abandon(u64),
     /// Answered by [`Reply::Cluster`].
     Describe,
+    /// Answered by a [`Reply::Ready`], which is empty unless this is an unfinished call that was made in this shard.
+    IsCall(TaskId),
 
     /// The step `within` is over.
     Finish(Finish),
+    /// The step `within` has more for its stream.
+    Yield(Yield),
+    /// The step `within` is cancelled or void, and has not begun. It never will.
+    Withdraw,
+    /// How a concurrent actor's calls have taken turns since it last said. It says so before each finish and checkpoint.
+    Turns(Bytes),
+    /// This concurrent actor cannot repeat the order in which its calls took effect, so a reply that differs ends it.
+    Unsure,
+    /// This worker wants no more tasks, and is to be ended once it has finished those that it has.
+    Retire,
     /// The tasks that follow `within` in its bundle will not be run here.
     Decline,
     /// Answers [`Reply::Checkpoint`]; `None` if the actor cannot be saved just now.
@@ -94,6 +117,7 @@ impl Op {
     /// Whether a driver must keep this until it is saved, to repeat it after reconnecting.
     pub fn is_logged(&self) -> bool {
         matches!(self, Op::Submit { .. } | Op::Put { .. } | Op::Hold(_) | Op::Release(_) | Op::Pin(_))
+            || matches!(self, Op::Cancel(_) | Op::Consume { .. })
     }
 
     /// Visits each object that the node must know of to carry this out, but for actors.
@@ -106,6 +130,9 @@ impl Op {
             Op::Finish(finish) => {
                 finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
             }
+            Op::Cancel(cancel) => [cancel.task.result(0)].into_iter().for_each(visit),
+            Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
+            Op::Consume { .. } | Op::IsCall(_) | Op::Withdraw | Op::Turns(_) | Op::Unsure | Op::Retire => {}
             Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
             Op::Decline | Op::HangUp | Op::Checkpoint(None) | Op::Exit { .. } | Op::Notify { .. } => {}
         }
@@ -201,6 +228,16 @@ pub enum Reply {
         gpus: Vec<u32>,
     },
     Checkpoint,
+    /// Precedes the replay of a concurrent actor, as often as it takes: what it said in [`Op::Turns`], and which of those
+    /// calls will not be run again.
+    Turns {
+        pieces: Vec<Bytes>,
+        skipped: Vec<TaskId>,
+    },
+    /// The actor's last handle has gone. Its worker cleans up, and exits.
+    Farewell,
+    /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
+    Cancel(TaskId),
 
     /// Offers a [`crate::hotline`] to the task whose get has this number. It is void if that get has been abandoned, or
     /// if a blob has been sent since.

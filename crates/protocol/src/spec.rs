@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, CallerId, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId, Terms};
+use crate::{ActorId, CallerId, Extras, Flow, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId, Terms};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
@@ -23,6 +23,7 @@ pub struct Spec {
     pub returns: u32,
     /// The user's claim that running this again does the same. For an actor, it covers every method.
     pub deterministic: bool,
+    pub extras: Option<Box<Extras>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +92,24 @@ impl Spec {
 
     /// The objects that this submission brings into being.
     pub fn creates(&self) -> impl Iterator<Item = ObjectId> + Clone + use<> {
-        self.results().chain(matches!(self.kind, Kind::Actor(..)).then(|| self.id.actor()))
+        let actor = matches!(self.kind, Kind::Actor(..)).then(|| self.id.actor());
+        self.results().chain(actor.or(self.stream().map(|_| self.id.link(0))))
+    }
+
+    pub fn stream(&self) -> Option<Flow> {
+        self.extras.as_ref()?.stream
+    }
+
+    pub fn is_concurrent(&self) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.is_concurrent)
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.is_void)
+    }
+
+    pub fn allows_haste(&self) -> bool {
+        self.extras.as_ref().is_none_or(|extras| extras.allows_haste())
     }
 
     /// Every object that must live for as long as this might run.

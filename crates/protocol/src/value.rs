@@ -58,6 +58,14 @@ pub enum Failure {
     NameUnknown(String),
     #[error("every copy of the data that this depends on is gone for good")]
     Lost,
+    #[error("the actor's worker died {crashes} time(s) in {function}; the actor goes on as if it had not been called")]
+    CallCrashed { function: String, crashes: u32 },
+    #[error("{function} was cancelled")]
+    Cancelled { function: String },
+    #[error("{function} was cancelled by force, and its worker was killed")]
+    Aborted { function: String },
+    #[error("{function} yielded something different when it was run again, so its stream ends here")]
+    StreamDiverged { function: String },
 }
 
 impl Value {

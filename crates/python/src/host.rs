@@ -1,6 +1,6 @@
 //! The interpreter as the client's host, and the client's errors as Python's.
 
-use pyo3::exceptions::{PyConnectionError, PyRuntimeError, PyValueError};
+use pyo3::exceptions::{PyConnectionError, PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use upwell_client::{Error, Host};
 
@@ -62,6 +62,7 @@ impl<T> OrRaise<T> for Result<T, Error> {
                 Error::Link(_) | Error::Unreachable { .. } | Error::NotReady { .. } => {
                     PyConnectionError::new_err(message)
                 }
+                Error::Cancelled => PyKeyboardInterrupt::new_err(()),
                 Error::NoStep | Error::BadPayload => PyRuntimeError::new_err(message),
                 Error::System(error) => error.into(),
             }

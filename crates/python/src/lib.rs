@@ -1,9 +1,11 @@
 //! `upwell._native`. Its contract, and the documentation of each call, is `python/upwell/_native.pyi`.
 
+mod caller;
 mod children;
 mod host;
 mod order;
 mod payload;
+mod performer;
 mod placement;
 mod recipe;
 mod refs;
@@ -27,9 +29,11 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
+        caller::Caller,
         host::SessionLost,
-        order::{Checkpoint, Restore, Run},
+        order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest},
+        performer::Performer,
         recipe::Recipe,
         refs::{ObjectRef, adopt},
         session::Session,

@@ -22,6 +22,12 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             Restore { client: client.clone(), spec, gpus, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
         }
         Order::Checkpoint => Checkpoint.into_bound_py_any(py),
+        Order::Turns { pieces, skipped } => {
+            let pieces = pieces.iter().map(|piece| PyBytes::new(py, piece).unbind()).collect();
+            let skipped = skipped.into_iter().map(|step| id_bytes(py, step.result(0)).unbind()).collect();
+            PastTurns { pieces, skipped }.into_bound_py_any(py)
+        }
+        Order::Farewell => Farewell.into_bound_py_any(py),
     }
 }
 
@@ -73,6 +79,11 @@ impl Run {
     #[getter]
     fn gpus(&self) -> Vec<u32> {
         self.run.gpus.clone()
+    }
+
+    #[getter]
+    fn manner(&self) -> Option<&[u8]> {
+        self.run.spec.extras.as_ref().map(|extras| &extras.manner[..]).filter(|manner| !manner.is_empty())
     }
 
     #[getter]
@@ -135,6 +146,15 @@ impl Restore {
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Checkpoint;
+
+#[pyclass(frozen, get_all, module = "upwell._native")]
+pub struct PastTurns {
+    pieces: Vec<Py<PyBytes>>,
+    skipped: Vec<Py<PyBytes>>,
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Farewell;
 
 fn open<'py>(py: Python<'py>, client: &Session, delivery: Delivery) -> PyResult<Bound<'py, PyAny>> {
     payload::to_python(py, client.open(delivery).or_raise()?)

@@ -3,7 +3,7 @@
 #![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
 
 use pyo3::prelude::*;
-use upwell_protocol::{ActorOptions, Demand, Kind, Name};
+use upwell_protocol::{ActorOptions, Demand, Extras, Flow, Kind, Name};
 
 use crate::placement::{BundleParts, Wishes, group_spec};
 use crate::refs::ObjectRef;
@@ -68,6 +68,27 @@ impl Recipe {
     #[staticmethod]
     fn call(label: String, actor: &ObjectRef, deterministic: bool, returns: u32) -> Self {
         Recipe(upwell_client::Recipe::call(label, actor.0.clone(), returns, deterministic))
+    }
+
+    #[pyo3(signature = (
+        *, manner=Vec::new(), is_paced=None, is_concurrent=false, max_restarts=None, max_call_retries=None,
+        says_farewell=false
+    ))]
+    fn with_extras(
+        &self,
+        manner: Vec<u8>,
+        is_paced: Option<bool>,
+        is_concurrent: bool,
+        max_restarts: Option<u32>,
+        max_call_retries: Option<i64>,
+        says_farewell: bool,
+    ) -> Self {
+        let (manner, stream) =
+            (manner.into(), is_paced.map(|is_paced| if is_paced { Flow::Paced } else { Flow::Free }));
+        let max_call_retries = max_call_retries.map(|limit| u32::try_from(limit).unwrap_or(u32::MAX));
+        let extras =
+            Extras { manner, stream, is_concurrent, max_restarts, max_call_retries, says_farewell, is_void: false };
+        Recipe(if extras == Extras::default() { self.0.clone() } else { self.0.with_extras(extras) })
     }
 }
 

@@ -54,6 +54,22 @@ impl ObjectRef {
         Ok((PyType::new::<Self>(py).getattr("from_hex")?, (self.hex(py)?,)))
     }
 
+    fn future<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        this.py().import("upwell._futures")?.call_method1("future_of", (this,))
+    }
+
+    fn as_future<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        this.py().import("asyncio")?.call_method1("wrap_future", (Self::future(this)?,))
+    }
+
+    fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        Self::as_future(this)?.call_method0("__await__")
+    }
+
+    fn _on_completed(this: &Bound<Self>, callback: &Bound<PyAny>) -> PyResult<()> {
+        this.py().import("upwell._futures")?.call_method1("on_completed", (this, callback)).map(drop)
+    }
+
     fn __copy__(this: Py<Self>) -> Py<Self> {
         this
     }

@@ -8,7 +8,7 @@ use pyo3::types::{PyBytes, PyDict, PyList};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
 use upwell_protocol::session::NodeReport;
-use upwell_protocol::{Layout, Set, codec};
+use upwell_protocol::{Flow, Layout, Set, codec};
 
 use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
@@ -110,6 +110,10 @@ impl Session {
         match made.len() {
             _ if recipe.0.is_actor() => (made.next_back(), made.next()).into_bound_py_any(py),
             0 | 1 => made.next().into_bound_py_any(py),
+            _ if let Some(flow) = recipe.0.stream() => {
+                let generator = py.import("upwell._generators")?.getattr("ObjectRefGenerator")?;
+                generator.call1((made.next(), made.next(), flow == Flow::Paced))
+            }
             _ => PyList::new(py, made).map(Bound::into_any),
         }
     }

@@ -2,24 +2,34 @@
 
 from __future__ import annotations
 
+import atexit
+import contextlib
 import functools
+import traceback
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
+from upwell._extras import is_async
 from upwell._interface import BUILT_IN_METHODS, ActorSettings
 from upwell._native import ObjectRef, Restore, Run
+from upwell._process import process, thread
 from upwell._worker import checkpoints, randomness
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming, Outgoing
+    from upwell._native import Incoming, Outgoing, PastTurns
     from upwell._worker.library import Loaded
+    from upwell._worker.overlap.calls import Overlap, Stage
 
 
 class HostedActor:
     settings: ActorSettings
-    _instance: Any
+    overlap: Overlap | None = None
+    """Runs its calls, if they may overlap."""
+    _instance: Any = None
 
-    def __init__(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> None:
+    def __init__(
+        self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded, stage: Stage, past: list[PastTurns]
+    ) -> None:
         assert order.actor_id is not None
         self.id = order.actor_id
         self.cls = loaded.target
@@ -28,13 +38,47 @@ class HostedActor:
         self._driver = order.driver
         self._code = code
         self._loaded = loaded
+        self._stage = stage
+        self._past = past
         self._warned = False
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
-        self.settings = settings
+        self.settle_in(settings)
         # An actor without a checkpoint is replayed from here, and must draw the same numbers again.
         randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
-        self._instance = self._loaded.target(*args, **kwargs)
+        cls = self._loaded.target
+        if self.overlap is None:
+            self._instance = cls(*args, **kwargs)
+        elif is_async(cls.__init__):
+            self._instance = cls.__new__(cls)
+            self.overlap.run_alone(thread.run, lambda: self._instance.__init__(*args, **kwargs))
+        else:
+            self._instance = self.overlap.run_alone(thread.run, lambda: cls(*args, **kwargs))
+
+    def settle_in(self, settings: ActorSettings) -> None:
+        self.settings = settings
+        if concurrency := settings.concurrency:
+            from upwell._worker.overlap import loops, threads  # No other worker needs asyncio.
+
+            kind = loops.Loops if concurrency.is_async else threads.Threads
+            self.overlap = kind(self._loaded.attachment.session, self._stage, concurrency, self._past)
+            self._past.clear()
+
+    def clean_up(self, *, is_in_method: bool) -> None:
+        """Runs the hooks of an actor that ends in good order."""
+        try:
+            hook = getattr(self._instance, "__ray_shutdown__", lambda: None)
+            if not is_async(hook):
+                hook()
+            elif self.overlap and not is_in_method:
+                self.overlap.run_alone(None, hook)
+            else:
+                _await_on_another_thread(hook())
+        except Exception:
+            traceback.print_exc()
+        with contextlib.suppress(Exception):  # Frames and cycles may still refer to the instance.
+            self._instance.__del__()
+        atexit._run_exitfuncs()
 
     def method(self, name: str) -> Callable[..., Any]:
         if name in BUILT_IN_METHODS and not hasattr(self._loaded.target, name):
@@ -43,10 +87,14 @@ class HostedActor:
         return method
 
     def save(self) -> Outgoing | None:
+        if self.overlap and not self.overlap.await_lull():
+            return None
         cls = self._loaded.target
         try:
             state = self._instance.__upwell_save__() if hasattr(cls, "__upwell_save__") else self._instance
-            return checkpoints.save((self.settings, state, randomness.save()), self._code, self._loaded.classes)
+            checkpoint = checkpoints.save(
+                (_Settings(self.settings), state, randomness.save()), self._code, self._loaded.classes
+            )
         except Exception as error:
             if not self._warned:
                 self._warned = True
@@ -56,13 +104,39 @@ class HostedActor:
                 )
                 self._loaded.attachment.session.notify(self._driver, "warning", cls.__name__, warning)
             return None
+        if self.overlap:
+            self.overlap.turns.start_afresh()
+        return checkpoint
 
     def restore(self, checkpoint: Incoming) -> None:
         cls = self._loaded.target
-        self.settings, state, generators = checkpoints.load(checkpoint, self._loaded.classes)
+        _, state, generators = checkpoints.load(checkpoint, self._loaded.classes)
         if hasattr(cls, "__upwell_restore__"):
             self._instance = cls.__new__(cls)
             self._instance.__upwell_restore__(state)
         else:
             self._instance = state
         randomness.restore(generators)  # Last, since restoring the rest may draw from them.
+
+
+class _Settings:
+    """Takes effect as it is unpickled, since the state that follows it in a checkpoint may refer to an event loop."""
+
+    def __init__(self, settings: ActorSettings) -> None:
+        self._settings = settings
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _settle_in, (self._settings,)
+
+
+def _settle_in(settings: ActorSettings) -> None:
+    assert process.actor is not None
+    process.actor.settle_in(settings)
+
+
+def _await_on_another_thread(coroutine: Any) -> None:
+    """The actor's own loop is in the middle of the call that ends it."""
+    import asyncio
+    from concurrent.futures import ThreadPoolExecutor
+
+    ThreadPoolExecutor(1).submit(asyncio.run, coroutine).result()

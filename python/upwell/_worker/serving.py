@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextvars
 import os
 import sys
@@ -11,24 +12,25 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell import _errors
 from upwell._interface import ActorExit
-from upwell._native import ObjectRef, Restore, Run, Session, SessionLost, adopt, pickle_simple
+from upwell._native import Checkpoint, ObjectRef, PastTurns, Performer, Restore, Run, Session, SessionLost, adopt
 from upwell._process import process, thread
-from upwell._serialization import dumps, forwarded, unpicklable
+from upwell._serialization import forwarded
 from upwell._submission import unpack
-from upwell._worker import checkpoints, gpus
+from upwell._worker import checkpoints, gpus, interruptions
 from upwell._worker.actors import HostedActor
 from upwell._worker.library import Library, Loaded
 from upwell._worker.output import Output
+from upwell._worker.performance import Performance, complete
+from upwell._worker.results import FAILED, results_of
 from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
     from collections.abc import Iterator
 
     from upwell._native import Failure, Incoming, Outgoing
+    from upwell._worker.performance import Outcome
 
 _SPARE_THREAD_IDLE_S = 10.0
-# What a failed call's digest is taken from. Its message and traceback may rightly differ on a replay.
-_FAILED = dumps("failed")
 
 
 class Worker:
@@ -37,21 +39,43 @@ class Worker:
         self._session = Session.worker(socket, self._add_thread, self._run_children)
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
+        self._performer = Performer(self._session)
+        self._past_turns: list[PastTurns] = []
+        self._limited_calls: collections.Counter[int] = collections.Counter()
+        """How often each function that has `max_calls` has been run here."""
+        interruptions.listen(self._performer)
 
     def serve(self, idle_limit_s: float | None) -> None:
         """Returns only if no order comes for that long. Anything that escapes an order ends the whole process."""
-        try:
-            while (order := self._session.next_order(idle_limit_s)) is not None:
-                if type(order) is Run:
-                    self._run(order)
-                elif type(order) is Restore:
-                    self._restore(order)
+        while True:
+            try:
+                return self._obey(idle_limit_s)
+            except BaseException as error:
+                if not isinstance(error, KeyboardInterrupt) or process.actor:
+                    self.die_of(error)
+                # A cancellation has come just before a task's own code, or just after.
+                thread.run = thread.attachment = thread.classes_named = None
+                self._performer.withdraw()
+
+    def _obey(self, idle_limit_s: float | None) -> None:
+        while (order := self._session.next_order(idle_limit_s)) is not None:
+            actor = process.actor
+            if type(order) is Run:
+                if actor and actor.overlap:
+                    actor.overlap.start(order, actor.method)
                 else:
-                    assert process.actor is not None
-                    self._session.checkpoint(process.actor.save())
-                del order  # It may be keeping shared memory on loan.
-        except BaseException as error:
-            _die(error)
+                    self._run(order)
+            elif type(order) is Restore:
+                self._restore(order)
+            elif type(order) is PastTurns:
+                self._past_turns.append(order)
+            elif type(order) is Checkpoint:
+                assert actor is not None
+                self._session.checkpoint(actor.save())
+            else:
+                self._clean_up(is_in_method=False)
+                os._exit(0)
+            del order  # It may be keeping shared memory on loan.
 
     def _run_children(self, children: Iterator[Run]) -> None:
         """Called inside a `get`, by a thread that is in the middle of their parent, or that their parent started."""
@@ -63,8 +87,27 @@ class Worker:
             for run in children:
                 context.run(self._run, run)
         except BaseException as error:
-            _die(error)
+            self.die_of(error)
         vars(thread).update(parents)
+
+    def die_of(self, error: BaseException) -> NoReturn:
+        if isinstance(error, ActorExit):
+            self._clean_up(is_in_method=True)
+            self._session.exit("it ended itself, by exit_actor() or __ray_terminate__")
+        if not isinstance(error, SessionLost | SystemExit):
+            traceback.print_exception(error, file=sys.__stderr__)
+            os._exit(1)
+        os._exit(0)
+
+    def _clean_up(self, *, is_in_method: bool) -> None:
+        if process.actor:
+            process.actor.clean_up(is_in_method=is_in_method)
+        self._output.finish_lines()
+
+    def finish_call(self, outcome: Outcome) -> None:
+        """For a concurrent actor's threads."""
+        self._output.finish_lines()
+        self._session.finish(outcome[0], None, outcome[1])
 
     def _add_thread(self) -> None:
         threading.Thread(target=self.serve, args=(_SPARE_THREAD_IDLE_S,), name="upwell-task", daemon=True).start()
@@ -84,7 +127,7 @@ class Worker:
                 self._construct(run, args, needed, failed)
                 results = []
             elif failed is not None:
-                results, digest_of = [forwarded(failed)] * returns, _FAILED
+                results, digest_of = [forwarded(failed)] * returns, FAILED
             else:
                 if kind == "task":
                     loaded = self._library.for_run(run)
@@ -94,19 +137,23 @@ class Worker:
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
-                positional, keywords = unpack(args, needed)
-                results = _results(label, returns, function(*positional, **keywords))
-        except ActorExit:
-            self._output.finish_lines()
-            self._session.exit("it ended itself, by exit_actor() or __ray_terminate__")
+                if run.manner is None:
+                    positional, keywords = unpack(args, needed)
+                    results = results_of(label, returns, function(*positional, **keywords))
+                else:
+                    performance = Performance(self._session, run, (label, returns, args, needed))
+                    self._count_call(function, performance.manner.max_calls)
+                    results, digest_of = complete(performance.perform(lambda: function))
         except SystemExit:
             self._output.finish_lines()
             raise
         except BaseException as error:
             if kind == "constructor":
                 self._output.finish_lines()
-                self._session.exit(f"its constructor raised an error:\n{_errors.user_traceback(error)}")
-            results, digest_of = [_errors.payload_of(label, error)] * returns, _FAILED
+                self._session.exit(f"{_errors.CONSTRUCTOR_RAISED}:\n{_errors.user_traceback(error)}")
+            is_cancelled = isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled()
+            report = _errors.cancellation_of if is_cancelled else _errors.payload_of
+            results, digest_of = [report(label, error)] * returns, FAILED
 
         actor = process.actor
         if actor and (kind == "constructor" or actor.settings.checkpoint_every_call) and not run.finished:
@@ -115,6 +162,12 @@ class Worker:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
         self._session.finish(results, checkpoint, digest_of)
+
+    def _count_call(self, function: object, max_calls: int) -> None:
+        if max_calls:
+            self._limited_calls[id(function)] += 1
+            if self._limited_calls[id(function)] >= max_calls:
+                self._performer.retire()
 
     def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
         if failed is not None:
@@ -138,29 +191,5 @@ class Worker:
 
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> HostedActor:
         self._output.driver, self._output.owner = order.driver, loaded.target.__name__
-        process.actor = HostedActor(order, code, loaded)
+        process.actor = HostedActor(order, code, loaded, self, self._past_turns)
         return process.actor
-
-
-def _die(error: BaseException) -> NoReturn:
-    if isinstance(error, (SessionLost, SystemExit)):
-        os._exit(0)
-    traceback.print_exception(error, file=sys.__stderr__)
-    os._exit(1)
-
-
-def _results(label: str, returns: int, returned: Any) -> list[Outgoing | Failure]:
-    if returns == 1 and (simple := pickle_simple(returned)):
-        return [simple]
-    if returns == 0:
-        return []
-    values = [returned] if returns == 1 else list(returned)
-    if len(values) != returns:
-        raise ValueError(f"{label} returned {len(values)} values, but num_returns={returns}.")
-    thread.returning = True
-    try:
-        return list(map(dumps, values))
-    except Exception as error:
-        raise unpicklable(f"the result of {label}", error) from error
-    finally:
-        thread.returning = False

@@ -19,7 +19,9 @@ const MAX_STEPS_BETWEEN_CHECKPOINTS: u64 = 20_000;
 const CHECKPOINT_COST_RATIO: u32 = 50;
 /// What copying a checkpoint costs the cluster, beyond the actor's own pause.
 const COPY_COST_NS_PER_BYTE: u64 = 2;
+/// A concurrent actor has no such limit, since its calls may be waiting for one that is yet to be sent.
 const MAX_STEPS_IN_FLIGHT: usize = 256;
+const TURN_PIECES_PER_ORDER: usize = 16;
 
 pub(super) struct Host {
     job: TaskId,
@@ -37,6 +39,9 @@ pub(super) struct Host {
     /// The next checkpoint is due at the second time, or from the first if the log is long.
     window: (Time, Time),
     pub warned: bool,
+    /// The worker has said that its replay may not take effect in the first run's order.
+    pub is_unsure: bool,
+    max_in_flight: usize,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
     /// While it has one, it is sent nothing else.
@@ -83,12 +88,31 @@ impl Host {
             covered: 0,
             window: (now, now),
             warned: false,
+            is_unsure: false,
+            max_in_flight: MAX_STEPS_IN_FLIGHT,
             is_leaving: false,
             hotline: None,
             rests_until: now,
         };
         host.plan_checkpoint(now, Duration::ZERO);
         host
+    }
+
+    /// Lets the actor's calls overlap, and tells its new worker how they did before.
+    pub fn allow_overlap(&mut self, cx: &mut Context, job: &Job) {
+        self.max_in_flight = usize::MAX;
+        let steps = job.indices().filter_map(|index| job.step(index));
+        let mut skipped = steps.filter(|step| step.progress == Progress::Skipped).map(|step| step.spec.id).collect();
+        let pieces: Vec<_> = job.annex.iter().flat_map(|annex| annex.turns()).cloned().collect();
+        for pieces in pieces.chunks(TURN_PIECES_PER_ORDER) {
+            cx.reply(self.session, Reply::Turns { pieces: pieces.to_vec(), skipped: std::mem::take(&mut skipped) });
+        }
+    }
+
+    /// What the worker says now must outlast a checkpoint that it has taken, and that is yet to cut the log here.
+    pub fn last_cut(&self) -> StepId {
+        let index = if let Checkpoint::Copying { index, .. } = self.checkpoint { index } else { 0 };
+        StepId { job: self.job, index }
     }
 
     fn plan_checkpoint(&mut self, now: Time, cost: Duration) {
@@ -101,7 +125,7 @@ impl Host {
 
     /// The next step to send, with the values that it needs.
     pub fn next_step(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<(StepId, Vec<Value>)> {
-        if self.stalled || self.is_leaving || self.in_flight.len() >= MAX_STEPS_IN_FLIGHT {
+        if self.stalled || self.is_leaving || self.in_flight.len() >= self.max_in_flight {
             return None;
         }
         let mut index = self.next.or_else(|| self.restore(cx, ledger))?;

@@ -22,7 +22,7 @@ pub(super) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u
         finished: step.progress != Progress::Open,
         implied: step.spec.deterministic && ledger.is_saved(step.rests_on),
         gpus,
-        unhurried: job.can_risk_a_crash(),
+        unhurried: job.can_risk_a_crash() && step.spec.allows_haste(),
     }
 }
 

@@ -45,6 +45,14 @@ pub(super) struct Executor {
     pub most_moves: u8,
 }
 
+/// How far an open step has got.
+pub(super) enum Whereabouts {
+    Queued,
+    /// A worker has it, behind the task that it is running.
+    Bundled,
+    Sent(SessionId),
+}
+
 pub(super) fn shape_of(job: &Job) -> Shape {
     let class = match &job.actor {
         None => Class::Task,
@@ -109,6 +117,27 @@ impl Executor {
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
         self.hosted_by.get(&session).copied()
+    }
+
+    pub fn whereabouts(&self, task: TaskId) -> Whereabouts {
+        match self.attempts.get(&task) {
+            Some(attempt) => Whereabouts::Sent(attempt.session),
+            None if self.attempts.values().any(|attempt| attempt.followers.contains(&task)) => Whereabouts::Bundled,
+            None => Whereabouts::Queued,
+        }
+    }
+
+    pub fn is_busy(&self, worker: SessionId) -> bool {
+        self.attempts.values().any(|attempt| attempt.session == worker)
+    }
+
+    /// Gives the worker no more tasks.
+    pub fn withhold(&mut self, worker: SessionId) {
+        self.pool.remove(worker);
+    }
+
+    pub fn host_on(&mut self, worker: SessionId) -> Option<&mut Host> {
+        self.hosts.get_mut(self.hosted_by.get(&worker)?)
     }
 
     /// Starts all that can start.
@@ -180,7 +209,11 @@ impl Executor {
             let takes_any = gpus.is_empty() && environment == 0;
             let session = if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() };
             let Some(session) = session else { return false };
-            self.hosts.insert(id, Host::new(cx.now, id, session, gpus));
+            let mut host = Host::new(cx.now, id, session, gpus);
+            if job.spec().is_concurrent() {
+                host.allow_overlap(cx, job);
+            }
+            self.hosts.insert(id, host);
             self.hosted_by.insert(session, id);
             self.pump(cx, ledger, keeper, id);
             return true;
@@ -367,6 +400,7 @@ impl Executor {
         // A task that may run on one node only could not run again once that node is gone.
         let is_free = |job: &Job| {
             job.actor.is_none()
+                && job.spec().extras.is_none()
                 && job.demand().terms.allow_any_node()
                 && super::placer::mobility_of(job) != Mobility::Pinned
         };
@@ -392,19 +426,33 @@ impl Executor {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
         }
         let divergence = || Failure::Diverged { function: step.spec.label.clone() };
+        let mut must_repeat = step.spec.deterministic;
         if let Some(host) = self.hosts.get_mut(&id.job) {
+            must_repeat |= host.is_unsure;
             host.handle_finished(cx.now, id, is_new && finish.checkpoint.is_some());
-            if !faithful && !step.spec.deterministic && !std::mem::replace(&mut host.warned, true) {
+            if !faithful && !must_repeat && !std::mem::replace(&mut host.warned, true) {
                 let class = &job.spec().label;
                 let text = format!("{class} was restored, but {}. Its state may differ from before.", divergence());
                 cx.notify(step.spec.driver, Notice::Warning(text + " Use checkpoint=\"every_call\" to prevent this."));
             }
         }
-        if !faithful && step.spec.deterministic {
+        // A step that was interrupted has not had the chance to repeat itself.
+        if !faithful && must_repeat && (job.actor.is_some() || tables.cancellation(id).is_none()) {
             let failure = job.actor.as_ref().map_or_else(divergence, |actor| actor.died(divergence().to_string()));
             ledger.commit(cx, Record::Fail { job: id.job, failure });
         } else if is_new {
             ledger.commit(cx, Record::Finish { step: id, finish });
+        }
+        self.pump(cx, ledger, keeper, id.job);
+    }
+
+    /// The worker will not begin this step, because it is cancelled.
+    pub fn withdraw(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId) {
+        let id = self.end_attempt(cx.now, ledger, task).step;
+        self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, false));
+        if let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) {
+            let failure = Failure::Cancelled { function: step.spec.label.clone() };
+            ledger.commit(cx, Record::Skip { step: id, failure });
         }
         self.pump(cx, ledger, keeper, id.job);
     }

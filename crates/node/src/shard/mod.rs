@@ -10,6 +10,7 @@ mod drain;
 mod executor;
 mod hotline;
 mod intake;
+mod interruptions;
 mod keeper;
 mod ledger;
 mod lookout;
@@ -38,6 +39,7 @@ use self::drain::Drain;
 use self::executor::Executor;
 use self::hotline::Standing;
 use self::intake::Intake;
+use self::interruptions::Interruptions;
 use self::keeper::Keeper;
 use self::ledger::{Deferred, Ledger, Waiter};
 use self::lookout::Lookout;
@@ -61,6 +63,7 @@ pub(crate) struct Shard {
     callers: Callers,
     executor: Executor,
     intake: Intake,
+    interruptions: Interruptions,
     keeper: Keeper,
     lookout: Lookout,
     mailer: Mailer,
@@ -104,6 +107,7 @@ fn welcome(cx: &Context, caller: CallerId, applied: u64) -> Reply {
 fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
     let (values, checkpoint) = match &request.op {
         Op::Put { value, .. } => (std::slice::from_ref(value), None),
+        Op::Yield(yielded) => (yielded.item.as_slice(), None),
         Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
         _ => (&[][..], None),
     };
@@ -155,6 +159,7 @@ impl Shard {
             callers,
             executor: Executor::new(resources.unwrap_or_default()),
             intake: Intake::new(ready, cx.copies.limits().open_jobs),
+            interruptions: Interruptions::default(),
             keeper: Keeper::new(first),
             lookout: Lookout::default(),
             mailer,
@@ -208,7 +213,14 @@ impl Shard {
                 }
             }
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
-            Effect::Stopped(actor) => executor.worker_of(actor).into_iter().for_each(|worker| self.close(cx, worker)),
+            Effect::Stopped(actor) => {
+                let worker = executor.worker_of(actor).filter(|worker| !self.interruptions.is_departing(*worker));
+                worker.into_iter().for_each(|worker| self.close(cx, worker))
+            }
+            Effect::Dismissed(actor) => {
+                executor.worker_of(actor).into_iter().for_each(|worker| self.interruptions.dismiss(cx, worker))
+            }
+            Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
             Effect::Reserved(group) => self.settle_seats(cx, group),
@@ -259,6 +271,9 @@ impl Shard {
         }
         self.follow_up(cx);
         loop {
+            while let Some(worker) = self.interruptions.poll(cx, &mut self.ledger, &self.executor) {
+                self.close(cx, worker);
+            }
             self.poll_drain(cx);
             self.keeper.poll(cx, &mut self.ledger);
             self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
@@ -320,6 +335,7 @@ impl Shard {
             self.executor.deadline(),
             self.keeper.reruns.deadline(),
             self.intake.deadline(&self.ledger),
+            self.interruptions.deadline(),
             self.lookout.deadline(),
             self.mailer.deadline(),
             self.placer.deadline(&self.executor),
@@ -373,7 +389,7 @@ impl Shard {
 
     fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
-            let Shard { ledger, executor, keeper, reads, surveys, .. } = self;
+            let Shard { ledger, executor, interruptions, keeper, reads, surveys, .. } = self;
             let Some(request) = caller.backlog.front_mut() else { return };
             if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
@@ -398,7 +414,13 @@ impl Shard {
                 return;
             }
             let request = caller.backlog.pop_front().expect("it was looked at");
-            Desk { ledger, executor, keeper, reads, surveys }.serve(cx, session, caller.id, caller.driver, request);
+            Desk { ledger, executor, interruptions, keeper, reads, surveys }.serve(
+                cx,
+                session,
+                caller.id,
+                caller.driver,
+                request,
+            );
             blobs.into_iter().for_each(|blob| keeper.let_go(ledger, blob));
         }
     }
@@ -426,6 +448,7 @@ impl Shard {
         caller.backlog.iter().flat_map(blobs_of).for_each(|blob| keeper.let_go(ledger, blob));
         if !caller.driver {
             executor.remove_worker(cx, ledger, keeper, session, died);
+            self.interruptions.remove_worker(session);
         }
         reads.of_session(session).into_iter().for_each(|read| reads.close(cx.now, ledger, executor, read));
         if caller.driver && !died {

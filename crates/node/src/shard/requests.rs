@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::{CallerId, Digest, Failure, ObjectId, SessionId, Spec, TaskId};
-use upwell_store::tables::{Answer, By, Job, Record};
+use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
 use super::attempt::Verdict;
 use super::executor::Executor;
 use super::hotline;
+use super::interruptions::Interruptions;
 use super::keeper::Keeper;
 use super::ledger::{Deferred, Ledger, Sight};
 use super::reads::{ReadId, Reader, Reads, Wait};
@@ -19,6 +20,7 @@ use crate::context::Context;
 pub(super) struct Desk<'a> {
     pub ledger: &'a mut Ledger,
     pub executor: &'a mut Executor,
+    pub interruptions: &'a mut Interruptions,
     pub keeper: &'a mut Keeper,
     pub reads: &'a mut Reads,
     pub surveys: &'a mut Surveys,
@@ -75,6 +77,8 @@ impl Desk<'_> {
             Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
             Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
+            Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
+            Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
             Op::Flush => {}
 
             Op::Get(objects) => {
@@ -106,12 +110,34 @@ impl Desk<'_> {
             Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id)),
+            Op::IsCall(task) => {
+                let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
+                cx.reply(id.session, Reply::Ready { number: id.number, indices });
+            }
 
             Op::Finish(finish) => {
                 if let Some(task) = reader.task {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
                 }
             }
+            Op::Yield(yielded) => {
+                if let By::Step { step, .. } = by
+                    && self.ledger.tables().job(step.job).is_some_and(|job| is_news(job, step.index, &yielded))
+                {
+                    self.ledger.commit(cx, Record::Yield { step, yielded });
+                }
+            }
+            Op::Withdraw => {
+                reader.task.into_iter().for_each(|task| self.executor.withdraw(cx, self.ledger, self.keeper, task))
+            }
+            Op::Turns(piece) => {
+                let step = self.executor.host_on(id.session).map(|host| host.last_cut());
+                if let Some(step) = step.filter(|step| self.ledger.tables().job(step.job).is_some()) {
+                    self.ledger.commit(cx, Record::Turns { step, piece });
+                }
+            }
+            Op::Unsure => self.executor.host_on(id.session).into_iter().for_each(|host| host.is_unsure = true),
+            Op::Retire => self.interruptions.retire(self.executor, id.session),
             Op::Decline => reader.task.into_iter().for_each(|task| self.executor.take_back(cx.now, self.ledger, task)),
             Op::Checkpoint(state) => self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state),
             Op::HangUp => hotline::handle_hang_up(cx, self.ledger, self.executor, id.session),

@@ -21,6 +21,11 @@ impl Process {
         threads::set_slice(self.1, slice_ns);
     }
 
+    /// Has a worker read its socket, even while it computes. Any other process ignores this signal.
+    pub fn nudge(&self) {
+        let _ = pidfd_send_signal(&self.0, Signal::URG);
+    }
+
     /// Does nothing if it has ended already.
     pub fn kill(&self) {
         let _ = pidfd_send_signal(&self.0, Signal::KILL);

@@ -224,6 +224,9 @@ impl Sessions {
         if let Some((process, slice_ns)) = line.state.process.as_ref().zip(slice_ns(line.state.role, &reply)) {
             process.set_slice(slice_ns);
         }
+        if let (Reply::Cancel(_), Some(process)) = (&reply, &line.state.process) {
+            process.nudge();
+        }
         for blob in reply.values().filter_map(Value::blob) {
             line.state.outbox.push_blob(blob.id, blobs.expect(blob.id, inbox));
         }

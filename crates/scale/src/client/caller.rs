@@ -112,11 +112,22 @@ impl Caller {
         let mut args = codec::encode(&function);
         args.resize(args.len().max(ARGUMENT_BYTES), 0);
         let (label, deterministic) = (function.label().into(), function.is_declared(&cx.shape.work));
-        Spec { id, driver, kind, label, args: args.into(), needs, refs, returns, deterministic }
+        Spec { id, driver, kind, label, args: args.into(), needs, refs, returns, deterministic, extras: None }
     }
 
     pub fn lookup(&mut self, name: String, driver: CallerId) -> Spec {
         let (label, args, needs, refs, deterministic) = Default::default();
-        Spec { id: self.name(), driver, kind: Kind::Lookup(name), label, args, needs, refs, returns: 1, deterministic }
+        Spec {
+            id: self.name(),
+            driver,
+            kind: Kind::Lookup(name),
+            label,
+            args,
+            needs,
+            refs,
+            returns: 1,
+            deterministic,
+            extras: None,
+        }
     }
 }

@@ -74,11 +74,11 @@ struct Backlog {
 
 /// Whether the task asks for nothing that running in its parent's stead could not give it.
 fn is_keepable(spec: &Spec) -> bool {
-    let Spec { kind, needs, refs, deterministic, id: _, driver: _, label: _, args: _, returns: _ } = spec;
+    let Spec { kind, needs, refs, deterministic, extras, id: _, driver: _, label: _, args: _, returns: _ } = spec;
     let Kind::Task(Demand { resources, placement, max_retries, terms }) = kind else { return false };
     let is_plain =
         *placement == Placement::Anywhere && *terms == Terms::default() && Resources::cpus(1).covers(resources);
-    is_plain && *deterministic && *max_retries > 0 && needs.len() == 1 && refs.is_empty()
+    is_plain && *deterministic && *max_retries > 0 && needs.len() == 1 && refs.is_empty() && extras.is_none()
 }
 
 impl Kept {
@@ -189,7 +189,7 @@ impl Nursery {
                 parent.children += 1;
             }
             (Some((_, parent)), Op::Submit { spec, .. }) => parent.has_called |= matches!(spec.kind, Kind::Call(_)),
-            (Some((step, _)), Op::Finish(_)) => {
+            (Some((step, _)), Op::Finish(_) | Op::Withdraw) => {
                 self.reveal_unfinished(|child| child.parent == step, &mut news);
                 self.finished.retain(|_, (child, _)| child.parent != step);
                 self.parents.remove(&step);

@@ -277,7 +277,8 @@ impl Thread {
         }
         let (label, args, deterministic) =
             (format!("f{}", function.0), padded(&arguments, cx), cx.library[function].declared);
-        let spec = Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic };
+        let spec =
+            Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras: None };
         self.submit(spec, Origin { step: self.step, digest, token, function: Some(function) }, caller, cx);
     }
 
@@ -286,9 +287,9 @@ impl Thread {
         let origin =
             Origin { step: self.step, digest: digest_of(&(&kind, self.token())), token: self.token(), function: None };
         let (label, args, needs, refs, deterministic) = Default::default();
-        let returns = u32::from(!matches!(kind, Kind::Actor(..)));
+        let (id, returns) = (caller.name(), u32::from(!matches!(kind, Kind::Actor(..))));
         let spec =
-            Spec { id: caller.name(), driver: self.driver, kind, label, args, needs, refs, returns, deterministic };
+            Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras: None };
         self.submit(spec, origin, caller, cx);
     }
 

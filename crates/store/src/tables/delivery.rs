@@ -1,9 +1,8 @@
 //! Sending letters, and acting on them. A letter to this same shard is opened on the spot.
 
 use bytes::Bytes;
-use upwell_protocol::{ActorId, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
+use upwell_protocol::{ActorId, Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
-use super::booking;
 use super::groups;
 use super::job::Call;
 use super::lanes::completion;
@@ -11,6 +10,7 @@ use super::loss::{self, Leg};
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
 use super::{Effect, Tables};
+use super::{booking, cancel, restarts, streams};
 
 /// The tables, while the record at `lsn` is being applied.
 pub(super) struct Delivery<'a> {
@@ -72,6 +72,7 @@ impl Delivery<'_> {
             Letter::Job(job) => {
                 let (id, is_actor, hops) = (job.spec().id, job.actor.is_some(), job.hops);
                 tables.objects.hold_all(job.holds());
+                self.effects.extend(cancel::marked_steps(&job).map(Effect::Cancelled));
                 tables.jobs.insert(id, *job);
                 self.effects.push(Effect::Ready(id));
                 if is_actor {
@@ -86,6 +87,11 @@ impl Delivery<'_> {
                 let marked = values.into_iter().map(|value| (self.marks(from, &value), value)).collect::<Vec<_>>();
                 self.seal_results(task, marked, from);
             }
+            Letter::Yielded { task, index, piece } => streams::receive(self, task, index, piece),
+            Letter::Consumed { task, count } => streams::consume(self, task, count),
+            Letter::Cancel(it) => cancel::seek(self, it),
+            Letter::Chase { cancel, to } if to == tables.shard => cancel::arrive(self, cancel.task, cancel),
+            Letter::Chase { cancel, to } => self.send(to, Letter::Chase { cancel, to }),
             Letter::Moved { task, to, hops } => loss::follow(self, task, Leg { from, to, hops }),
             Letter::GiveUp(task) => loss::give_up(self, task),
             Letter::ActorLost(actor) => loss::mourn(self, actor),
@@ -147,8 +153,9 @@ impl Delivery<'_> {
             return;
         }
         self.tables.unfinished = self.tables.unfinished.saturating_sub(1);
-        let objects = &mut self.tables.objects;
+        let (objects, mut has_failed) = (&mut self.tables.objects, false);
         for (index, (marks, value)) in (0..).zip(results) {
+            has_failed |= matches!(value.body, Body::Failure(_));
             objects.seal(task.result(index), value, marks);
             objects.release_all([task.result(index)]);
         }
@@ -156,6 +163,9 @@ impl Delivery<'_> {
             objects.seal(completion(task), Value::done(), Marks::at(self.lsn));
             objects.set_host(actor, from);
             objects.release_all([actor]);
+        }
+        if has_failed {
+            streams::end(self, task, None);
         }
     }
 
@@ -193,6 +203,8 @@ impl Delivery<'_> {
         match (errand, state.death.clone()) {
             (Errand::End, _) => {
                 let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
+                let says_farewell = state.spec.extras.as_ref().is_some_and(|extras| extras.says_farewell);
+                self.effects.extend((says_farewell && state.death.is_none()).then_some(Effect::Dismissed(actor.task)));
                 self.bury(actor.task, death, None);
                 self.tables.jobs.remove(&actor.task);
                 trail.into_iter().for_each(|shard| self.send(shard, Letter::Forget(actor)));
@@ -209,9 +221,11 @@ impl Delivery<'_> {
                 job.accept(call, self.lsn);
                 self.effects.push(Effect::Called(actor.task));
             }
+            (Errand::Cancel(it), None) => cancel::arrive(self, actor.task, it),
             (Errand::Unbook { task, calls }, None) => booking::unbook(self, actor, task, calls),
             (Errand::Kill { task, restart: true }, None) => {
                 self.effects.push(Effect::Stopped(actor.task));
+                restarts::kill(self, actor.task);
                 self.answer(task, Value::done());
             }
             (Errand::Kill { task, restart: false }, None) => {
@@ -227,7 +241,7 @@ impl Delivery<'_> {
             Errand::Kill { task, .. } => self.answer(task, Value::done()),
             // The actor has ended, and the letter that freed its name may have been lost.
             Errand::Probe { asker, .. } => self.send(asker, Letter::ActorLost(actor)),
-            Errand::Unbook { .. } | Errand::End => {}
+            Errand::Cancel(_) | Errand::Unbook { .. } | Errand::End => {}
         }
     }
 

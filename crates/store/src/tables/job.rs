@@ -9,6 +9,7 @@ use upwell_protocol::{
     ActorId, ActorOptions, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value,
 };
 
+use super::annex::Annex;
 use super::booking::{Partner, Service};
 use super::record::{MoveReason, Slot};
 
@@ -31,9 +32,10 @@ pub struct Job {
     /// Worker crashes since the job last made progress.
     pub(super) crashes: u32,
     pub(super) is_suspect: bool,
+    pub annex: Option<Box<Annex>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StepId {
     pub job: TaskId,
     pub index: u64,
@@ -58,7 +60,7 @@ pub struct Step {
 pub enum Progress {
     Open,
     Finished(Digest),
-    /// The call kept crashing its worker, so it failed and has no part in the actor's state.
+    /// The call was cancelled or kept crashing its worker, so it failed and has no part in the actor's state.
     Skipped,
 }
 
@@ -122,6 +124,7 @@ impl Job {
             last_move: None,
             crashes: 0,
             is_suspect: false,
+            annex: None,
         }
     }
 
@@ -158,7 +161,7 @@ impl Job {
 
     /// Whether the job can afford a crash that cannot be traced to one step.
     pub fn can_risk_a_crash(&self) -> bool {
-        self.crashes == 0 && !self.is_suspect && self.demand().max_retries > 0
+        self.crashes == 0 && !self.is_suspect && self.demand().max_retries > 0 && self.spec().allows_haste()
     }
 
     pub fn is_dead(&self) -> bool {
@@ -167,7 +170,7 @@ impl Job {
 
     /// Whether this is a task that has done nothing yet.
     pub(super) fn is_untouched_task(&self) -> bool {
-        self.actor.is_none() && self.partner.is_none() && !self.steps[0].has_run()
+        self.actor.is_none() && self.partner.is_none() && self.annex.is_none() && !self.steps[0].has_run()
     }
 
     pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
@@ -227,6 +230,7 @@ impl Job {
             freed.extend(step.spec.holds().chain(step.held.iter().copied()));
         }
         self.cut = index;
+        self.annex.iter_mut().for_each(|annex| annex.cut(index));
         freed
     }
 
@@ -235,6 +239,7 @@ impl Job {
         let actor = self.actor.as_mut().expect("a task leaves no tombstone");
         (actor.death, actor.checkpoint) = (Some(death), None);
         self.barriers.clear();
+        self.annex = None;
         let open = self.steps.drain(..).filter(|step| step.progress == Progress::Open).map(|step| step.spec);
         let early = std::mem::take(&mut actor.early).into_values().map(|call| call.spec);
         open.chain(actor.service.end()).chain(early).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()

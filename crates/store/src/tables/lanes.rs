@@ -54,6 +54,11 @@ impl Lanes {
         self.lane_of.get(&call).copied()
     }
 
+    pub fn unsent_mut(&mut self, call: TaskId) -> Option<&mut Unsent> {
+        let (caller, actor) = self.find(call)?;
+        self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.iter_mut().find(|unsent| unsent.spec.id == call)
+    }
+
     pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Unsent> {
         self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|call| is_ready(call.spec.id))
     }

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Failure, Map, ObjectId, ShardId, TaskId, codec};
+use upwell_protocol::{ActorId, Cancel, Failure, Map, ObjectId, ShardId, TaskId, codec};
 
-use super::Tables;
 use super::delivery::Delivery;
 use super::groups::{self, Note};
 use super::job::Job;
 use super::objects::Marks;
 use super::record::{Envelope, Errand, Letter};
+use super::{Tables, cancel, streams};
 
 /// Where the results of this shard's submissions must come from. Calls are not here, since their lanes tell.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub(super) struct Expectations {
     kills: BTreeMap<TaskId, ActorId>,
     /// These have failed as lost, but their results may yet come.
     given_up: BTreeSet<TaskId>,
+    /// Tasks that are to be cancelled wherever they go.
+    pub cancels: BTreeMap<TaskId, Cancel>,
 }
 
 /// A submission's latest known move. Either end may have the only copy of it, since the letter may not have arrived.
@@ -39,6 +41,10 @@ impl Expectations {
         self.abroad.insert(task, leg);
     }
 
+    pub fn leg(&self, task: TaskId) -> Option<Leg> {
+        self.abroad.get(&task).copied()
+    }
+
     pub fn expect_kill(&mut self, task: TaskId, actor: ActorId) {
         self.kills.insert(task, actor);
     }
@@ -50,7 +56,8 @@ fn sorted(ids: impl Iterator<Item = TaskId>) -> BTreeSet<TaskId> {
 
 /// Notes that a submission's results are here. Returns false if they come too late.
 pub(super) fn accept_results(tables: &mut Tables, task: TaskId) -> bool {
-    let Expectations { abroad, kills, given_up } = &mut tables.expectations;
+    let Expectations { abroad, kills, given_up, cancels } = &mut tables.expectations;
+    cancels.remove(&task);
     abroad.remove(&task);
     kills.remove(&task);
     !given_up.remove(&task)
@@ -63,6 +70,7 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
         bounce(d, codec::decode::<Envelope>(&envelope).expect("this shard wrote the letter").letter);
     }
     sorted(d.tables.jobs.open().map(|(id, _)| *id)).into_iter().for_each(|job| bury_if_cut_off(d, job));
+    streams::handle_loss(d);
 
     let Tables { expectations: Expectations { abroad, kills, .. }, registry, .. } = &*d.tables;
     let stranded = abroad.iter().filter(|(_, leg)| leg.from == lost || leg.to == lost).map(|(task, _)| *task);
@@ -111,7 +119,11 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
-        Letter::ToActor { errand: Errand::End | Errand::Unbook { .. }, .. }
+        Letter::ToActor { errand: Errand::End | Errand::Unbook { .. } | Errand::Cancel(_), .. }
+        | Letter::Yielded { .. }
+        | Letter::Consumed { .. }
+        | Letter::Cancel(_)
+        | Letter::Chase { .. }
         | Letter::Unname { killer: None, .. }
         | Letter::Results { .. }
         | Letter::Moved { .. }
@@ -143,6 +155,7 @@ pub(super) fn follow(d: &mut Delivery, task: TaskId, leg: Leg) {
     if d.tables.post.is_closed(leg.to) {
         give_up(d, task);
     }
+    cancel::chase(d, task);
 }
 
 /// Fails a submission of this shard's, unless it has ended.

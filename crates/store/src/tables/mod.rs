@@ -4,7 +4,9 @@
 //! rebuilds them from a snapshot and the records after it. Nothing here may act on the order of a hash map, because
 //! that order differs after a snapshot is loaded.
 
+mod annex;
 mod booking;
+mod cancel;
 mod delivery;
 mod groups;
 mod job;
@@ -15,6 +17,8 @@ mod loss;
 mod objects;
 mod post;
 mod record;
+mod restarts;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod transitions;
@@ -22,6 +26,7 @@ mod transitions;
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
+pub use annex::Annex;
 pub use booking::Queue;
 use bytes::Bytes;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
@@ -31,7 +36,8 @@ pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};
 pub use record::{By, MoveReason, Record, Slot};
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, BlobId, GroupId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
+pub use streams::is_news;
+use upwell_protocol::{ActorId, BlobId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tables {
@@ -52,6 +58,7 @@ pub struct Tables {
     groups: Groups,
     post: Post,
     expectations: loss::Expectations,
+    streams: BTreeMap<TaskId, streams::Stream>,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -64,6 +71,9 @@ pub enum Effect {
     Called(TaskId),
     /// The actor's worker must go: for good if the job is dead or gone, and otherwise to be replaced.
     Stopped(TaskId),
+    /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
+    Dismissed(TaskId),
+    Cancelled(StepId),
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
     BlobFreed(BlobId),
@@ -97,6 +107,7 @@ impl Tables {
             groups: Groups::default(),
             post: Post::default(),
             expectations: loss::Expectations::default(),
+            streams: BTreeMap::new(),
         }
     }
 
@@ -147,6 +158,16 @@ impl Tables {
 
     pub fn step(&self, id: StepId) -> Option<&Step> {
         self.jobs.get(&id.job)?.step(id.index)
+    }
+
+    /// How this step has been cancelled, if it has been and is still open.
+    pub fn cancellation(&self, id: StepId) -> Option<Cancel> {
+        self.job(id.job)?.annex.as_ref()?.cancelled.get(&id.index).copied()
+    }
+
+    /// Whether this is an unfinished call that was made here.
+    pub fn is_call(&self, task: TaskId) -> bool {
+        self.lanes.find(task).is_some()
     }
 
     pub fn unfinished(&self) -> u64 {

@@ -332,6 +332,12 @@ impl Objects {
         true
     }
 
+    /// Returns how many times the waiter was waiting for the value.
+    pub(super) fn stop_waiting(&mut self, id: ObjectId, waiter: Waiter) -> usize {
+        let Some(State::Pending { waiters, .. }) = self.state_mut(id) else { return 0 };
+        waiters.extract_if(.., |waiting| *waiting == waiter).count()
+    }
+
     /// In the order of their IDs.
     pub(super) fn lent_by(&self, lender: ShardId) -> Vec<ObjectId> {
         let mut lent: Vec<_> = self.entries.keys().copied().filter(|id| self.source(*id) == Some(lender)).collect();

@@ -42,6 +42,10 @@ impl Post {
         self.closed.contains(&other)
     }
 
+    pub(super) fn has_losses(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
     /// Returns the letters that the other shard never acknowledged.
     pub(super) fn close(&mut self, other: ShardId) -> VecDeque<Bytes> {
         self.closed.insert(other);

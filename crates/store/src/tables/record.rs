@@ -6,11 +6,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Finish;
 use upwell_protocol::{
-    ActorId, BlobId, CallerId, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value,
+    ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
 };
 
 use super::groups::{Decision, Note};
 use super::job::{Call, Job, StepId};
+use super::streams::Piece;
 
 /// One input to the tables. Their whole state follows from these, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +43,16 @@ pub enum Record {
         by: By,
         object: ObjectId,
     },
+    Cancel {
+        by: By,
+        cancel: Cancel,
+    },
+    /// The reader of a paced stream has taken this many items.
+    Consume {
+        by: By,
+        task: TaskId,
+        count: u32,
+    },
     /// The outcome of a `wait`.
     Choose {
         by: By,
@@ -54,6 +65,21 @@ pub enum Record {
     Finish {
         step: StepId,
         finish: Finish,
+    },
+    /// Only if it [is news](super::is_news).
+    Yield {
+        step: StepId,
+        yielded: Yield,
+    },
+    /// An open step fails without being run, or any further.
+    Skip {
+        step: StepId,
+        failure: Failure,
+    },
+    /// More of how a concurrent actor's calls took turns. It outlasts a checkpoint of the steps before `step`.
+    Turns {
+        step: StepId,
+        piece: Bytes,
     },
     /// The actor's state after all steps before `step`.
     Checkpoint {
@@ -162,6 +188,23 @@ pub(super) enum Letter {
         task: TaskId,
         values: Vec<Value>,
     },
+    Yielded {
+        task: TaskId,
+        index: u32,
+        piece: Piece,
+    },
+    /// To a stream's owner.
+    Consumed {
+        task: TaskId,
+        count: u32,
+    },
+    /// To a submission's owner.
+    Cancel(Cancel),
+    /// To the shard that sent the task `to` another, and from there to that one.
+    Chase {
+        cancel: Cancel,
+        to: ShardId,
+    },
     /// To a task's owner, from a shard that passes it on. `hops` counts the task's moves, this one included.
     Moved {
         task: TaskId,
@@ -216,6 +259,7 @@ pub(super) enum Letter {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Errand {
     Call(Call),
+    Cancel(Cancel),
     Kill {
         task: TaskId,
         restart: bool,
@@ -252,6 +296,7 @@ impl Envelope {
         let mut holds: Vec<_> = match &self.letter {
             Letter::Job(job) => job.holds().collect(),
             Letter::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
+            Letter::Yielded { piece, .. } => piece.holds().collect(),
             Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.holds().collect(),
             _ => Vec::new(),
         };

@@ -1,19 +1,20 @@
 //! What each record does to the tables.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use upwell_protocol::session::Finish;
 use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
-use super::Tables;
-use super::booking;
 use super::delivery::Delivery;
 use super::groups;
-use super::job::{Answer, Job, Progress, Step, StepId};
+use super::job::{Answer, Job, Progress, StepId};
 use super::lanes::{Unsent, completion};
 use super::loss::{self, Leg};
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Letter, MoveReason, Record};
+use super::streams::{self, Stream};
+use super::{Effect, Tables, booking, cancel, restarts};
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
@@ -23,6 +24,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Refuse { by, spec, failure } => {
             create(tables, by, spec.id, spec.creates());
             spec.results().for_each(|id| tables.objects.seal(id, failure.clone().into(), Marks::at(d.lsn)));
+            tables.objects.seal(spec.id.link(0), Value::done(), Marks::at(d.lsn));
             tables.objects.release_all(spec.creates());
         }
         Record::Put { by, id, value } => {
@@ -41,11 +43,30 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             hold(tables, by, [], None);
             tables.leases.retain(object, &mut tables.objects);
         }
+        Record::Cancel { by, cancel } => {
+            hold(tables, by, [], None);
+            d.send(cancel.task.owner(), Letter::Cancel(cancel));
+        }
+        Record::Consume { by, task, count } => {
+            hold(tables, by, [], None);
+            d.send(task.owner(), Letter::Consumed { task, count });
+        }
         Record::Choose { by, ready } => hold(tables, by, [], Some(Answer::Ready(ready))),
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
-        Record::Leave(caller) => tables.leases.end(caller, &mut tables.objects),
+        Record::Leave(caller) => {
+            let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
+            tables.leases.end(caller, &mut tables.objects);
+            if is_driver {
+                streams::stop_pacing_for(d, caller);
+            }
+        }
 
         Record::Finish { step, finish } => finish_step(d, step, finish),
+        Record::Yield { step, yielded } => streams::produce(d, step, yielded),
+        Record::Skip { step, failure } => cancel::skip(d, step, failure),
+        Record::Turns { step, piece } => {
+            job_mut(tables, step.job).annex.get_or_insert_default().turns.push((step.index, piece))
+        }
         Record::Checkpoint { step, state } => checkpoint(tables, step, state),
         Record::Crash { job, during } => crash(d, job, during),
         Record::Suspect(job) => job_mut(tables, job).is_suspect = true,
@@ -67,6 +88,8 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Resume => {
             booking::resume(d);
             groups::lapse(d);
+            let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();
+            d.effects.extend(marked.into_iter().map(Effect::Cancelled));
         }
         Record::Hotline(actor) => booking::open_hotline(tables, actor),
         Record::HangUp(actor) => booking::hang_up(d, actor),
@@ -79,10 +102,6 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
 
 fn job_mut(tables: &mut Tables, id: TaskId) -> &mut Job {
     tables.jobs.get_mut(&id).expect("a record names only jobs that are here")
-}
-
-fn step_mut(tables: &mut Tables, id: StepId) -> &mut Step {
-    job_mut(tables, id.job).step_mut(id.index)
 }
 
 /// Has the asker hold `objects`, and remember `answer` if it keeps a history.
@@ -117,6 +136,7 @@ fn admit_copied(tables: &mut Tables, value: &Value) -> Option<BlobId> {
 fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
     create(tables, by, id, spec.creates());
+    tables.streams.extend(spec.stream().map(|flow| (id, Stream::new(flow))));
     // Nothing answers the making of an actor that has no name.
     tables.unfinished += u64::from(spec.returns > 0 || !matches!(spec.kind, Kind::Actor(..)));
     let (caller, parent) = match by {
@@ -141,7 +161,8 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             tables.objects.hold_all(spec.holds().chain([actor]));
             let call = Unsent { spec: spec.clone(), barrier };
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
-            tables.lanes.push(caller, actor, call);
+            let goes_alone = !lacks_nothing && barrier.is_none() && spec.is_concurrent();
+            tables.lanes.push(if goes_alone { id } else { caller }, actor, call);
             booking::call(d, caller, actor, &spec, |d| {
                 if lacks_nothing {
                     d.proceed(id);
@@ -185,7 +206,8 @@ fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = Ob
     lacking == 0
 }
 
-fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoint: state, .. }: Finish) {
+fn finish_step(d: &mut Delivery, id: StepId, Finish { mut results, digest, checkpoint: state, .. }: Finish) {
+    let is_overruled = wind_up(d, id, &mut results);
     let tables = &mut *d.tables;
     let job = tables.jobs.get_mut(&id.job).expect("a running step's job is here");
     let is_actor = job.actor.is_some();
@@ -201,7 +223,8 @@ fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoin
         blobs.push(blob.id);
     }
     let (task, shard) = (step.spec.id, tables.shard);
-    let marks = Marks { copied: d.lsn, reproducible: if step.spec.deterministic { step.rests_on } else { d.lsn } };
+    let is_implied = step.spec.deterministic && !is_overruled;
+    let marks = Marks { copied: d.lsn, reproducible: if is_implied { step.rests_on } else { d.lsn } };
     if is_actor && task == id.job {
         // A constructor has no results: the one that its spec may list is the registry's to give.
     } else if task.owner() == shard {
@@ -215,6 +238,24 @@ fn finish_step(d: &mut Delivery, id: StepId, Finish { results, digest, checkpoin
         Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
         None => {}
     }
+}
+
+/// Ends what only some steps have: a stream, and a cancellation. Returns whether the step was cancelled.
+fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
+    let job = job_mut(d.tables, id.job);
+    if job.annex.is_none() && job.step_mut(id.index).spec.extras.is_none() {
+        return false;
+    }
+    streams::finish(d, id);
+    cancel::spread(d, id);
+    let is_cancelled = d.tables.cancellation(id).is_some();
+    let job = job_mut(d.tables, id.job);
+    job.annex.iter_mut().for_each(|annex| annex.close(id.index));
+    if is_cancelled && job.actor.is_some() {
+        // The call may have taken effect all the same, and is replayed like any other.
+        results.fill(Failure::Cancelled { function: job.step_mut(id.index).spec.label.clone() }.into());
+    }
+    is_cancelled
 }
 
 fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
@@ -234,6 +275,9 @@ fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
 
 fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     let job = job_mut(d.tables, id);
+    if restarts::has_limits(job, during) {
+        return restarts::crash(d, id, during);
+    }
     job.crashes += 1;
     let (crashes, max_retries) = (job.crashes, job.demand().max_retries);
     if crashes <= max_retries {
@@ -241,15 +285,12 @@ fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     }
     let culprit = during.and_then(|index| job.step(index).map(|step| (index, step)));
     let function = culprit.map_or(job.spec(), |(_, step)| &step.spec).label.clone();
-    let failure = Failure::WorkerCrashed { function, crashes };
+    let failure = Failure::WorkerCrashed { function: function.clone(), crashes };
     match (&job.actor, culprit) {
         // One poisonous call need not take its actor with it, unless the actor asked never to be restarted.
         (Some(_), Some((index @ 1.., step))) if step.progress == Progress::Open && max_retries > 0 => {
             job.crashes = 0;
-            let step = step_mut(d.tables, StepId { job: id, index });
-            step.progress = Progress::Skipped;
-            let spec = step.spec.clone();
-            d.fail(&spec, &failure);
+            cancel::skip(d, StepId { job: id, index }, Failure::CallCrashed { function, crashes });
         }
         (Some(actor), _) => {
             let death = actor.died(failure.to_string());
@@ -259,7 +300,7 @@ fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     }
 }
 
-fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
+pub(super) fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
     if job_mut(d.tables, id).actor.is_some() {
         return d.bury(id, failure, None);
     }

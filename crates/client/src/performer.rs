@@ -1,0 +1,106 @@
+//! What a worker says and hears in the middle of its steps, if they stream, overlap or are cancelled.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use upwell_protocol::session::Op;
+use upwell_protocol::{Digest, TaskId, Yield};
+
+use crate::context::Context;
+use crate::digest::Hash;
+use crate::{Error, Host, Outgoing, Session, nudge, waiters::Want};
+
+#[derive(Clone, Copy)]
+pub struct Performer<'a>(pub &'a Session);
+
+impl Performer<'_> {
+    /// `listener` is told of each cancelled step that has been taken. It is called under the session's lock.
+    pub fn on_cancel(self, listener: impl Fn(TaskId) + Send + 'static) -> Result<(), Error> {
+        let exchange = &self.0.author.exchange;
+        exchange.open()?.work.cancellations.listener = Some(Box::new(listener));
+        nudge::listen(exchange.alarm.clone());
+        Ok(())
+    }
+
+    /// By default, of the step for which the calling thread acts.
+    pub fn is_cancelled(self, step: Option<TaskId>) -> Result<bool, Error> {
+        let state = self.0.author.exchange.open()?;
+        let step = step.or_else(|| Some(self.0.author.step(&state)?.id));
+        Ok(step.is_some_and(|step| state.work.cancellations.contains(step)))
+    }
+
+    /// The thread that took this task, while it is running that and not a child of it.
+    pub fn thread_of(self, task: TaskId) -> Result<Option<libc::pthread_t>, Error> {
+        Ok(self.0.author.exchange.open()?.work.thread_of(task))
+    }
+
+    /// Has the step's open gets and waits fail with [`Error::Cancelled`]. Returns whether it had any.
+    pub fn interrupt_reads(self, step: TaskId) -> Result<bool, Error> {
+        let mut state = self.0.author.exchange.open()?;
+        let numbers = state.ledger.interrupt(step);
+        numbers.iter().for_each(|number| _ = state.send(None, false, Op::Abandon(*number), Vec::new()));
+        state.write();
+        state.wake_satisfied();
+        Ok(!numbers.is_empty())
+    }
+
+    /// Makes this the calling thread's step. That is how a concurrent actor's calls get to its other threads.
+    pub fn act_for(self, step: Option<TaskId>) {
+        self.0.author.contexts.set(Context { step, ..self.0.author.contexts.get() });
+    }
+
+    /// How many things this process has named.
+    pub fn named(self) -> u64 {
+        self.0.author.positions.load(Relaxed)
+    }
+
+    /// Adds an item to the stream of the thread's step, or with `None` says that there are no more. `so_far` is the
+    /// digest of the items before it, and the one that is returned covers this too.
+    pub fn yield_item(
+        self,
+        host: &impl Host,
+        index: u32,
+        item: Option<&Outgoing>,
+        so_far: Digest,
+    ) -> Result<Digest, Error> {
+        let (author, mut blobs) = (&self.0.author, Vec::new());
+        let step = author.contexts.get().step.ok_or(Error::NoStep)?;
+        let own = item.map(|item| author.digest(host, item)).unwrap_or_default();
+        let item = item.map(|item| author.stage(host, item, || own, &mut blobs)).transpose()?;
+        let digest = Hash::from(so_far).then(own).into();
+        let mut state = author.exchange.wait(host, Want::Room, None)?;
+        state.send(Some(step), false, Op::Yield(Yield { index, item, digest }), blobs);
+        state.write_soon();
+        Ok(digest)
+    }
+
+    /// Ends the thread's step, which has not begun. Does nothing if it has none.
+    pub fn withdraw(self) -> Result<(), Error> {
+        let author = &self.0.author;
+        let mut state = author.exchange.open()?;
+        if let Some(step) = author.contexts.get().step.filter(|step| state.work.acting_for(Some(*step)).is_some()) {
+            state.withdraw(step);
+        }
+        author.contexts.set(Context::default());
+        Ok(())
+    }
+
+    pub fn report_turns(self, piece: Bytes) -> Result<(), Error> {
+        self.say(Op::Turns(piece))
+    }
+
+    pub fn report_unsure(self) -> Result<(), Error> {
+        self.say(Op::Unsure)
+    }
+
+    pub fn retire(self) -> Result<(), Error> {
+        self.say(Op::Retire)
+    }
+
+    fn say(self, op: Op) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        state.send(None, false, op, Vec::new());
+        state.write_soon();
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! Stops what is running: steps that have been cancelled, and workers that may first finish what they are doing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{Duration, Failure, SessionId, Time};
+use upwell_store::tables::{Record, StepId};
+
+use super::executor::{Executor, Whereabouts};
+use super::ledger::Ledger;
+use crate::context::Context;
+
+/// How long an actor whose last handle has gone may take to clean up.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Interruptions {
+    /// Cancelled steps that may still be open, each with the worker that has been told.
+    cancelled: BTreeMap<StepId, Option<SessionId>>,
+    /// Workers that go once their tasks have finished.
+    retiring: BTreeSet<SessionId>,
+    /// Workers whose actors have ended, and when they go if they have not by themselves.
+    departing: BTreeMap<SessionId, Time>,
+}
+
+impl Interruptions {
+    pub fn cancel(&mut self, step: StepId) {
+        self.cancelled.entry(step).or_default();
+    }
+
+    pub fn retire(&mut self, executor: &mut Executor, worker: SessionId) {
+        executor.withhold(worker);
+        self.retiring.insert(worker);
+    }
+
+    pub fn dismiss(&mut self, cx: &mut Context, worker: SessionId) {
+        cx.reply(worker, Reply::Farewell);
+        self.departing.insert(worker, cx.now + FAREWELL_TIMEOUT);
+    }
+
+    pub fn is_departing(&self, worker: SessionId) -> bool {
+        self.departing.contains_key(&worker)
+    }
+
+    pub fn remove_worker(&mut self, worker: SessionId) {
+        self.retiring.remove(&worker);
+        self.departing.remove(&worker);
+    }
+
+    /// Call this before starting jobs, so that a cancelled step is not run again. Returns a worker that must go.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
+        let mut doomed = None;
+        self.cancelled.retain(|step, told| {
+            let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
+            let function = || ledger.tables().step(*step).expect("a cancelled step is open").spec.label.clone();
+            let failure = match executor.whereabouts(cancel.task) {
+                Whereabouts::Queued => Failure::Cancelled { function: function() },
+                // It will be running, or queued again, in a moment.
+                Whereabouts::Bundled => return true,
+                Whereabouts::Sent(worker) if cancel.force && step.job == cancel.task => {
+                    if doomed.is_some() {
+                        return true;
+                    }
+                    doomed = Some(worker);
+                    Failure::Aborted { function: function() }
+                }
+                Whereabouts::Sent(worker) => {
+                    if told.replace(worker) != Some(worker) {
+                        cx.reply(worker, Reply::Cancel(cancel.task));
+                    }
+                    return true;
+                }
+            };
+            ledger.commit(cx, Record::Skip { step: *step, failure });
+            false
+        });
+        let retired = || self.retiring.iter().copied().find(|worker| !executor.is_busy(*worker));
+        let overdue = || self.departing.iter().find(|(_, by)| **by <= cx.now).map(|(worker, _)| *worker);
+        doomed.or_else(retired).or_else(overdue)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.departing.values().min().copied()
+    }
+}

@@ -1,0 +1,80 @@
+//! What few submissions ask for: streams of results, calls that overlap, limits of their own, and being cancelled.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, ObjectId, TaskId, Value};
+
+/// Most submissions have none, and pay nothing for those that do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extras {
+    /// How the worker is to run it. The core does not look inside.
+    pub manner: Bytes,
+    /// It yields items before its one result. See [`TaskId::link`].
+    pub stream: Option<Flow>,
+    /// An actor whose calls overlap, or a call to one. Such a call keeps none of its caller's later ones waiting.
+    pub is_concurrent: bool,
+    /// How often an actor may be restarted in its whole life. Losing a machine never counts.
+    pub max_restarts: Option<u32>,
+    /// How often a call, or each call of an actor, is begun again after its worker has died in it.
+    pub max_call_retries: Option<u32>,
+    /// When the actor's last handle goes, its worker is given time to clean up.
+    pub says_farewell: bool,
+    /// A call that was cancelled before it could be sent. It only keeps its place in its caller's order.
+    pub is_void: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flow {
+    Free,
+    /// The producer waits for its reader, by reading [`TaskId::receipt`]s.
+    Paced,
+}
+
+/// One item of a stream, or the news that there are no more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Yield {
+    /// How many items this run has yielded before.
+    pub index: u32,
+    pub item: Option<Value>,
+    /// Of all this run's items, this one included. A re-run is checked against it.
+    pub digest: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancel {
+    pub task: TaskId,
+    /// Kill the worker of a running task, rather than interrupt it.
+    pub force: bool,
+    /// Cancel all that it has submitted too.
+    pub recursive: bool,
+}
+
+impl Extras {
+    /// Whether results may be held back to share a write, at the risk that a crash is blamed on the wrong step.
+    pub fn allows_haste(&self) -> bool {
+        let Extras { max_call_retries, says_farewell, .. } = *self;
+        *self == Extras { max_call_retries, says_farewell, ..Extras::default() } && max_call_retries != Some(0)
+    }
+}
+
+/// Each item has three objects. They start at 2, so that a submission's results are never followed directly by one.
+const FIRST_STREAM_INDEX: u32 = 2;
+const OBJECTS_PER_ITEM: u32 = 3;
+
+impl TaskId {
+    /// A stream is a list of links. Each has refs to its item and to the next link, and the last has none. A reader
+    /// holds only the link that it has come to, so what it has passed is collected.
+    pub fn link(self, index: u32) -> ObjectId {
+        self.result(FIRST_STREAM_INDEX + index * OBJECTS_PER_ITEM)
+    }
+
+    pub fn item(self, index: u32) -> ObjectId {
+        self.result(self.link(index).index + 1)
+    }
+
+    /// Sealed once the reader of a paced stream has taken this item, or has gone.
+    pub fn receipt(self, index: u32) -> ObjectId {
+        self.result(self.link(index).index + 2)
+    }
+}

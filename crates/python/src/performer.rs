@@ -1,0 +1,108 @@
+//! `Performer`.
+
+use std::{sync::Arc, thread};
+
+use bytes::Bytes;
+use pyo3::types::PyBytes;
+use pyo3::{ffi, prelude::*};
+use upwell_client as client;
+use upwell_protocol::{Digest, ObjectId, TaskId};
+
+use crate::host::OrRaise;
+use crate::payload::Source;
+use crate::refs::{ObjectRef, id_bytes};
+use crate::session::Session;
+
+type StepId = [u8; ObjectId::BYTES];
+
+fn task_of(step: StepId) -> TaskId {
+    ObjectId::from_bytes(step).task
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Performer(Py<Session>);
+
+impl Performer {
+    fn client(&self) -> client::Performer<'_> {
+        client::Performer(&self.0.get().client)
+    }
+}
+
+#[pymethods]
+impl Performer {
+    #[new]
+    fn new(session: Py<Session>) -> Self {
+        Performer(session)
+    }
+
+    fn on_cancel(&self, listener: Py<PyAny>) -> PyResult<()> {
+        let listener = Arc::new(listener);
+        // The interpreter's lock must not be awaited under the session's.
+        let tell = move |step: TaskId| {
+            let listener = listener.clone();
+            let call =
+                move |py: Python| _ = listener.call1(py, (id_bytes(py, step.result(0)),)).map_err(|it| it.print(py));
+            _ = thread::Builder::new().name("upwell-cancel".into()).spawn(|| Python::attach(call));
+        };
+        self.client().on_cancel(tell).or_raise()
+    }
+
+    #[pyo3(signature = (step=None))]
+    fn is_cancelled(&self, step: Option<StepId>) -> PyResult<bool> {
+        self.client().is_cancelled(step.map(task_of)).or_raise()
+    }
+
+    /// The interpreter's lock is held throughout, so the thread cannot go on to another task meanwhile.
+    fn interrupt(&self, task: StepId, main_thread: libc::pthread_t, signal: libc::c_int) -> PyResult<()> {
+        let Some(thread) = self.client().thread_of(task_of(task)).or_raise()? else { return Ok(()) };
+        if thread == main_thread {
+            // SAFETY: a worker's main thread lives as long as its process.
+            unsafe { libc::pthread_kill(thread, signal) };
+        } else if !self.client().interrupt_reads(task_of(task)).or_raise()? {
+            // SAFETY: the interpreter's lock is held, and the exception's class is static.
+            unsafe { ffi::PyThreadState_SetAsyncExc(thread as _, ffi::PyExc_KeyboardInterrupt) };
+        }
+        Ok(())
+    }
+
+    fn act_for(&self, step: Option<StepId>) {
+        self.client().act_for(step.map(task_of));
+    }
+
+    fn named(&self) -> u64 {
+        self.client().named()
+    }
+
+    fn yield_item<'py>(
+        &self,
+        py: Python<'py>,
+        index: u32,
+        item: Option<&Bound<'py, PyAny>>,
+        so_far: Option<[u8; 16]>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let session = self.0.get();
+        let source = item.map(|item| Source::new(Some(&session.client), item)).transpose()?;
+        let (item, so_far) = (source.as_ref().map(Source::outgoing), so_far.map(Digest).unwrap_or_default());
+        Ok(PyBytes::new(py, &self.client().yield_item(&session.host(py), index, item.as_ref(), so_far).or_raise()?.0))
+    }
+
+    fn receipt(&self, step: StepId, index: u32) -> ObjectRef {
+        ObjectRef(self.0.get().client.adopt(task_of(step).receipt(index)))
+    }
+
+    fn withdraw(&self) -> PyResult<()> {
+        self.client().withdraw().or_raise()
+    }
+
+    fn report_turns(&self, piece: &[u8]) -> PyResult<()> {
+        self.client().report_turns(Bytes::copy_from_slice(piece)).or_raise()
+    }
+
+    fn report_unsure(&self) -> PyResult<()> {
+        self.client().report_unsure().or_raise()
+    }
+
+    fn retire(&self) -> PyResult<()> {
+        self.client().retire().or_raise()
+    }
+}

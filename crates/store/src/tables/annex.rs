@@ -1,0 +1,46 @@
+//! What only a few jobs have to remember. The rest carry an empty pointer.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{Cancel, Digest};
+
+/// Each map goes by the index of a step.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Annex {
+    pub(super) yielded: BTreeMap<u64, Yielded>,
+    pub(super) cancelled: BTreeMap<u64, Cancel>,
+    /// How often the worker has died in each open call.
+    pub(super) crashes: BTreeMap<u64, u32>,
+    pub(super) restarts: u32,
+    /// A concurrent actor's account of how its calls took turns, in pieces, each with the last cut that it outlasts.
+    pub(super) turns: Vec<(u64, Bytes)>,
+}
+
+/// What all the attempts at a step have yielded between them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Yielded {
+    pub count: u32,
+    pub digest: Digest,
+    /// A re-run yielded something else, so the stream has been ended.
+    pub is_broken: bool,
+}
+
+impl Annex {
+    pub fn turns(&self) -> impl Iterator<Item = &Bytes> {
+        self.turns.iter().map(|(_, piece)| piece)
+    }
+
+    /// The step is no longer open.
+    pub(super) fn close(&mut self, step: u64) {
+        self.yielded.remove(&step);
+        self.cancelled.remove(&step);
+        self.crashes.remove(&step);
+    }
+
+    /// A checkpoint covers the steps before this one. No call was running when it was taken.
+    pub(super) fn cut(&mut self, step: u64) {
+        self.turns.retain(|(outlasts, _)| *outlasts >= step);
+    }
+}

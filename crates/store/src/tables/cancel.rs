@@ -1,0 +1,118 @@
+//! Finds a submission that is to be cancelled, wherever it has got to, and marks it.
+//!
+//! Only the node that has the job knows whether the step is running, so it decides what the mark means. A step that has
+//! not begun is *skipped*: it fails, and has no part in its actor's state.
+
+use std::sync::Arc;
+
+use upwell_protocol::{Cancel, Extras, Failure, Kind, Spec, TaskId};
+
+use super::delivery::Delivery;
+use super::job::{Answer, Job, Progress, StepId};
+use super::objects::{Marks, Waiter};
+use super::record::{Errand, Letter};
+use super::{Effect, streams, transitions};
+
+/// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
+pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
+    let task = cancel.task;
+    streams::consume(d, task, u32::MAX);
+    if let Some((_, actor)) = d.tables.lanes.find(task) {
+        if !void(d, task) {
+            d.send_to_actor(actor, Errand::Cancel(cancel));
+        }
+    } else if d.tables.jobs.get(&task).map_or(d.tables.expectations.leg(task).is_some(), |job| job.actor.is_none()) {
+        d.tables.expectations.cancels.insert(task, cancel);
+        chase(d, task);
+    }
+}
+
+/// At the owner, whenever it hears of a task's move. The letter goes the way that the job went, so it cannot overtake.
+pub(super) fn chase(d: &mut Delivery, task: TaskId) {
+    let Some(&cancel) = d.tables.expectations.cancels.get(&task) else { return };
+    match d.tables.expectations.leg(task) {
+        Some(leg) if !d.tables.jobs.contains_key(&task) => d.send(leg.from, Letter::Chase { cancel, to: leg.to }),
+        _ => arrive(d, task, cancel),
+    }
+}
+
+/// `job` is the task itself, or the actor that was called.
+pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
+    let Some(here) = d.tables.job(job).filter(|here| here.actor.is_none() || job != cancel.task) else { return };
+    if d.tables.hotline(job.actor()).is_some() {
+        // The reply may have been shown already.
+        return;
+    }
+    let is_it = |index: &u64| here.step(*index).is_some_and(|step| step.spec.id == cancel.task);
+    if let Some(index) = here.indices().rev().find(is_it) {
+        mark(d, StepId { job, index }, cancel);
+    }
+}
+
+pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
+    let job = d.tables.jobs.get_mut(&id.job).expect("the step was just found");
+    if job.step(id.index).is_some_and(|step| step.progress == Progress::Open) {
+        let marked = job.annex.get_or_insert_default().cancelled.entry(id.index).or_insert(cancel);
+        (marked.force, marked.recursive) = (marked.force || cancel.force, marked.recursive || cancel.recursive);
+        d.effects.push(Effect::Cancelled(id));
+        spread(d, id);
+    }
+}
+
+/// Cancels what a step has submitted, if it is cancelled recursively. It may submit more until it ends.
+pub(super) fn spread(d: &mut Delivery, id: StepId) {
+    let Some(cancel) = d.tables.cancellation(id).filter(|cancel| cancel.recursive) else { return };
+    let history = d.tables.step(id).into_iter().flat_map(|step| &step.history);
+    let made = history.filter_map(|event| if let Answer::Made(task) = event.answer { Some(task) } else { None });
+    for task in made.collect::<Vec<_>>() {
+        d.send(task.owner(), Letter::Cancel(Cancel { task, ..cancel }));
+    }
+}
+
+/// The steps of a job that has just come here, or of a new primary's, on whose marks nobody here has acted.
+pub(super) fn marked_steps(job: &Job) -> impl Iterator<Item = StepId> {
+    let indices = job.annex.iter().flat_map(|annex| annex.cancelled.keys());
+    indices.map(|index| StepId { job: job.spec().id, index: *index })
+}
+
+/// Fails an open step without running it, or any further.
+pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
+    spread(d, id);
+    let job = d.tables.jobs.get_mut(&id.job).expect("a record names only jobs that are here");
+    if job.actor.is_none() {
+        d.tables.lacking.remove(&id.job);
+        return transitions::fail_job(d, id.job, failure);
+    }
+    job.annex.iter_mut().for_each(|annex| annex.close(id.index));
+    let step = job.step_mut(id.index);
+    step.progress = Progress::Skipped;
+    let spec = step.spec.clone();
+    d.fail(&spec, &failure);
+}
+
+/// Fails a call that is still in its lane, if this is one. What is left of it goes on without its arguments, since
+/// the calls of a caller that has moved may be waiting for it to have had its turn.
+fn void(d: &mut Delivery, task: TaskId) -> bool {
+    let Some(call) = d.tables.lanes.unsent_mut(task) else { return false };
+    let Spec { id, driver, ref kind, ref label, returns, .. } = *call.spec;
+    debug_assert!(matches!(kind, Kind::Call(_)));
+    let (args, needs, refs, deterministic) = Default::default();
+    let (kind, label, extras) =
+        (kind.clone(), label.clone(), Some(Box::new(Extras { is_void: true, ..Extras::default() })));
+    let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, extras };
+    let spec = std::mem::replace(&mut call.spec, Arc::new(spec));
+
+    let (objects, failure) = (&mut d.tables.objects, Failure::Cancelled { function: spec.label.clone() });
+    let awaited: usize = spec.needs.iter().map(|need| objects.stop_waiting(*need, Waiter::Submission(task))).sum();
+    objects.release_all(spec.holds());
+    spec.results().for_each(|result| objects.seal(result, failure.clone().into(), Marks::at(d.lsn)));
+    streams::end(d, task, None);
+    if let Some(lacking) = d.tables.lacking.get_mut(&task) {
+        *lacking -= awaited as u32;
+        if *lacking == 0 {
+            d.tables.lacking.remove(&task);
+            d.proceed(task);
+        }
+    }
+    true
+}

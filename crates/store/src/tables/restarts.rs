@@ -1,0 +1,89 @@
+//! What the end of its worker costs an actor that has limits of its own, or whose calls have.
+//!
+//! A call that kills its worker fails alone, and its actor carries on without it. So when the engine tries such a call
+//! again without having been asked to, the restarts that this takes are not counted.
+
+use upwell_protocol::{Extras, Failure, TaskId};
+
+use super::cancel;
+use super::delivery::Delivery;
+use super::job::{Job, Progress, StepId};
+
+/// Whether the crash of this job, in that step, is this module's business.
+pub(super) fn has_limits(job: &Job, during: Option<u64>) -> bool {
+    let step = during.and_then(|index| job.step(index));
+    job.actor.is_some() && (job.spec().extras.is_some() || step.is_some_and(|step| step.spec.extras.is_some()))
+}
+
+pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
+    let job = d.tables.jobs.get_mut(&id).expect("a record names only jobs that are here");
+    let suspects = running_calls(job, during);
+    // A crash outside any new call will come again on every start.
+    job.crashes += u32::from(suspects.is_empty());
+    let is_hopeless = limit(job, |extras| extras.max_restarts).is_none() && job.crashes > job.demand().max_retries;
+    let has_crashed = |index: &u64| job.annex.as_ref().is_some_and(|annex| annex.crashes.contains_key(index));
+    let is_own_retry = suspects.iter().any(|index| has_crashed(index) && retry_limit(job, *index).is_none());
+    if is_hopeless || (!is_own_retry && !may_restart(job)) {
+        let function = during.and_then(|index| job.step(index)).map_or(job.spec(), |step| &step.spec).label.clone();
+        let crashes = job.annex.as_ref().map_or(0, |annex| annex.restarts).max(job.crashes);
+        return bury(d, id, Failure::WorkerCrashed { function, crashes }.to_string());
+    }
+    suspects.into_iter().for_each(|index| charge(d, StepId { job: id, index }));
+}
+
+/// The actor's worker is ended on purpose. That counts only against limits that were asked for.
+pub(super) fn kill(d: &mut Delivery, id: TaskId) {
+    let job = d.tables.jobs.get_mut(&id).expect("the actor was just found");
+    if !may_restart(job) {
+        return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
+    }
+    let first_open = job.indices().find(|index| is_open(job, *index));
+    let mut running = running_calls(job, first_open);
+    running.retain(|index| retry_limit(job, *index).is_some());
+    running.into_iter().for_each(|index| charge(d, StepId { job: id, index }));
+}
+
+fn bury(d: &mut Delivery, id: TaskId, reason: String) {
+    let death = d.tables.jobs.get(&id).and_then(|job| job.actor.as_ref()).expect("only actors restart").died(reason);
+    d.bury(id, death, None);
+}
+
+fn is_open(job: &Job, index: u64) -> bool {
+    job.step(index).is_some_and(|step| step.progress == Progress::Open)
+}
+
+/// The open calls that may have begun, given the first step that the worker had not finished.
+fn running_calls(job: &Job, first: Option<u64>) -> Vec<u64> {
+    let Some(first) = first.filter(|first| *first > 0 && is_open(job, *first)) else { return Vec::new() };
+    let end = if job.spec().is_concurrent() { job.indices().end } else { first + 1 };
+    (first..end).filter(|index| is_open(job, *index)).collect()
+}
+
+fn limit(job: &Job, of: impl FnOnce(&Extras) -> Option<u32>) -> Option<u32> {
+    job.spec().extras.as_deref().and_then(of)
+}
+
+fn retry_limit(job: &Job, index: u64) -> Option<u32> {
+    let own = job.step(index).and_then(|step| step.spec.extras.as_ref()?.max_call_retries);
+    own.or(limit(job, |extras| extras.max_call_retries))
+}
+
+/// Uses a restart up.
+fn may_restart(job: &mut Job) -> bool {
+    let Some(max_restarts) = limit(job, |extras| extras.max_restarts) else { return true };
+    let annex = job.annex.get_or_insert_default();
+    annex.restarts += 1;
+    annex.restarts <= max_restarts
+}
+
+fn charge(d: &mut Delivery, id: StepId) {
+    let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| is_open(job, id.index)) else { return };
+    let max_retries = retry_limit(job, id.index).unwrap_or(job.demand().max_retries);
+    let function = job.step(id.index).expect("it is open").spec.label.clone();
+    let crashes = job.annex.get_or_insert_default().crashes.entry(id.index).or_default();
+    *crashes += 1;
+    if *crashes > max_retries {
+        let failure = Failure::CallCrashed { function, crashes: *crashes };
+        cancel::skip(d, id, failure);
+    }
+}

@@ -1,0 +1,170 @@
+//! Results that come one by one, while their step is still running.
+//!
+//! The job counts what it has yielded, so an item is sent once however often the step is run. The submission's owner
+//! turns the items into a list of objects, which readers follow with ordinary gets and waits.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{CallerId, Cancel, Failure, Flow, ObjectId, Spec, TaskId, Value, Yield};
+
+use super::cancel;
+use super::delivery::Delivery;
+use super::job::{Job, Progress, StepId};
+use super::objects::{Custody, Marks};
+use super::record::Letter;
+
+/// At the owner, until its end has come. It holds the link that is to be sealed next, and every receipt.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Stream {
+    flow: Flow,
+    delivered: u32,
+    /// How many items the reader has taken.
+    consumed: u32,
+    /// What overtook an earlier item, because the job moved.
+    early: BTreeMap<u32, Piece>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Piece {
+    Item(Value),
+    /// With a failure if the stream is cut short and the submission's own result would not say so.
+    End(Option<Failure>),
+}
+
+impl Piece {
+    pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        let item = if let Piece::Item(value) = self { Some(value) } else { None };
+        item.into_iter().flat_map(Value::holds)
+    }
+}
+
+impl Stream {
+    pub fn new(flow: Flow) -> Self {
+        Stream { flow, delivered: 0, consumed: 0, early: BTreeMap::new() }
+    }
+}
+
+/// Whether recording this would do anything. Of the items that a re-run repeats, only the last is compared.
+pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
+    let so_far = job.annex.as_ref().and_then(|annex| annex.yielded.get(&step).copied()).unwrap_or_default();
+    let is_open = job.step(step).is_some_and(|step| step.progress == Progress::Open) && !so_far.is_broken;
+    is_open
+        && match yielded.item {
+            None => yielded.index < so_far.count,
+            Some(_) if yielded.index + 1 == so_far.count => yielded.digest != so_far.digest,
+            Some(_) => yielded.index == so_far.count,
+        }
+}
+
+/// Passes on a new item, or ends a stream whose re-run has not repeated it.
+pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest }: Yield) {
+    let job = d.tables.jobs.get_mut(&id.job).expect("a running step's job is here");
+    let spec = job.step(id.index).expect("a running step is in its job").spec.clone();
+    let so_far = job.annex.get_or_insert_default().yielded.entry(id.index).or_default();
+    match item.filter(|_| index == so_far.count) {
+        Some(item) => {
+            (so_far.count, so_far.digest) = (index + 1, digest);
+            let blob = item.blob().map(|blob| blob.id);
+            blob.inspect(|blob| d.tables.objects.admit_blob(*blob, || Custody::Copied));
+            send(d, &spec, index, Piece::Item(item));
+            d.tables.objects.release_all(blob);
+        }
+        None => {
+            so_far.is_broken = true;
+            let (count, failure) = (so_far.count, Failure::StreamDiverged { function: spec.label.clone() });
+            send(d, &spec, count, Piece::End(Some(failure)));
+            cancel::mark(d, id, Cancel { task: spec.id, force: false, recursive: false });
+        }
+    }
+}
+
+/// The step is over, and so is its stream if it has one.
+pub(super) fn finish(d: &mut Delivery, id: StepId) {
+    let Some(job) = d.tables.jobs.get(&id.job) else { return };
+    let Some(spec) = job.step(id.index).map(|step| &step.spec).filter(|spec| spec.stream().is_some()) else { return };
+    let so_far = job.annex.as_ref().and_then(|annex| annex.yielded.get(&id.index).copied()).unwrap_or_default();
+    if !so_far.is_broken {
+        send(d, &spec.clone(), so_far.count, Piece::End(None));
+    }
+}
+
+fn send(d: &mut Delivery, spec: &Spec, index: u32, piece: Piece) {
+    d.send(spec.id.owner(), Letter::Yielded { task: spec.id, index, piece });
+}
+
+pub(super) fn receive(d: &mut Delivery, task: TaskId, index: u32, piece: Piece) {
+    let Some(stream) = d.tables.streams.get_mut(&task) else { return };
+    d.tables.objects.hold_all(piece.holds());
+    stream.early.insert(index, piece);
+    while let Some(stream) = d.tables.streams.get_mut(&task)
+        && let Some(piece) = stream.early.remove(&stream.delivered)
+    {
+        match piece {
+            Piece::Item(item) => append(d, task, item),
+            Piece::End(failure) => end(d, task, failure),
+        }
+    }
+    end_if_gap_is_lost(d, task);
+}
+
+/// Takes over the holds that `item` has.
+fn append(d: &mut Delivery, task: TaskId, item: Value) {
+    let (stream, objects) = (d.tables.streams.get_mut(&task).expect("it has not ended"), &mut d.tables.objects);
+    let (index, marks, holds) = (stream.delivered, Marks::at(d.lsn), item.holds().collect::<Vec<_>>());
+    stream.delivered += 1;
+    let refs = vec![task.item(index), task.link(index + 1)];
+    refs.iter().for_each(|id| objects.create(*id));
+    objects.seal(task.item(index), item, marks);
+    objects.seal(task.link(index), Value { refs, ..Value::done() }, marks);
+    objects.release_all(holds.into_iter().chain([task.item(index), task.link(index)]));
+    if stream.flow == Flow::Paced {
+        // A re-run may have asked for the receipt before its item came, and been told to go on.
+        let receipt = task.receipt(index);
+        if objects.contains(receipt) {
+            objects.hold(receipt)
+        } else {
+            objects.create(receipt)
+        }
+        if index < stream.consumed {
+            objects.seal(receipt, Value::done(), marks);
+        }
+    }
+}
+
+/// Nothing that comes later is added.
+pub(super) fn end(d: &mut Delivery, task: TaskId, failure: Option<Failure>) {
+    consume(d, task, u32::MAX);
+    let Some(Stream { flow, delivered, early, .. }) = d.tables.streams.remove(&task) else { return };
+    let objects = &mut d.tables.objects;
+    objects.seal(task.link(delivered), failure.map_or_else(Value::done, Value::from), Marks::at(d.lsn));
+    let receipts = (0..delivered).filter(|_| flow == Flow::Paced).map(|index| task.receipt(index));
+    objects.release_all(early.values().flat_map(Piece::holds).chain(receipts).chain([task.link(delivered)]));
+}
+
+/// The reader has taken `count` items. With `u32::MAX` the producer never waits for it again.
+pub(super) fn consume(d: &mut Delivery, task: TaskId, count: u32) {
+    let Some(stream) = d.tables.streams.get_mut(&task).filter(|stream| stream.flow == Flow::Paced) else { return };
+    for index in stream.consumed..count.min(stream.delivered) {
+        d.tables.objects.seal(task.receipt(index), Value::done(), Marks::at(d.lsn));
+    }
+    stream.consumed = stream.consumed.max(count);
+}
+
+/// A driver's saved work goes on without it.
+pub(super) fn stop_pacing_for(d: &mut Delivery, driver: CallerId) {
+    let own: Vec<_> = d.tables.streams.keys().copied().filter(|task| task.caller == driver).collect();
+    own.into_iter().for_each(|task| consume(d, task, u32::MAX));
+}
+
+pub(super) fn handle_loss(d: &mut Delivery) {
+    let all: Vec<_> = d.tables.streams.keys().copied().collect();
+    all.into_iter().for_each(|task| end_if_gap_is_lost(d, task));
+}
+
+/// Nothing says which shard a missing item was to come from, so once any is lost it may never come.
+fn end_if_gap_is_lost(d: &mut Delivery, task: TaskId) {
+    if d.tables.post.has_losses() && d.tables.streams.get(&task).is_some_and(|stream| !stream.early.is_empty()) {
+        end(d, task, Some(Failure::Lost));
+    }
+}

@@ -1,0 +1,1 @@
+"""Actors whose calls overlap: on event loops, or on threads. Only such an actor's worker imports this."""

@@ -1,0 +1,105 @@
+"""What both kinds of concurrent actor do with a call, around running it."""
+
+from __future__ import annotations
+
+import abc
+import threading
+from collections import Counter
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, Protocol
+
+from upwell._native import Performer
+from upwell._process import thread
+from upwell._worker.overlap.turns import Turns
+from upwell._worker.performance import Performance
+
+if TYPE_CHECKING:
+    from upwell._extras import Concurrency
+    from upwell._native import PastTurns, Run, Session
+    from upwell._worker.performance import Outcome
+
+# A checkpoint that is due holds new calls back for as long as the running ones keep finishing this soon.
+_LULL_S = 0.02
+
+
+class Stage(Protocol):
+    """The worker, as its actor's other threads need it."""
+
+    def finish_call(self, outcome: Outcome) -> None: ...
+    def die_of(self, error: BaseException) -> None: ...
+
+
+class Call:
+    def __init__(self, run: Run, label: str) -> None:
+        self.id = run.id
+        self.run = run
+        self.label = label
+        self.is_over = False
+        self._classes_named: Counter[str] = Counter()
+
+    def enter(self, performer: Performer) -> None:
+        """Has the calling thread act for this call. What outlives the call acts for nobody."""
+        if not self.is_over:
+            performer.act_for(self.id)
+            thread.run, thread.label, thread.classes_named = self.run, self.label, self._classes_named
+
+    @staticmethod
+    def leave(performer: Performer) -> None:
+        performer.act_for(None)
+        thread.run = thread.classes_named = None
+
+
+class Overlap(abc.ABC):
+    """The worker's own thread only hands out calls, and takes checkpoints."""
+
+    def __init__(self, session: Session, stage: Stage, concurrency: Concurrency, past: list[PastTurns]) -> None:
+        self.turns = Turns(session, past)
+        self._session = session
+        self._performer = Performer(session)
+        self._stage = stage
+        self._is_async = concurrency.is_async
+        self._open: dict[bytes, Performance] = {}
+        self._changed = threading.Condition()
+
+    def start(self, run: Run, find_method: Callable[[str], Callable[..., Any]]) -> None:
+        performance = Performance(self._session, run, run.open(), is_async=self._is_async)
+        if self._performer.is_cancelled(run.id) and (run.id,) not in self.turns.scripted:
+            return self._performer.withdraw()
+        self._performer.act_for(None)
+        self._open[run.id] = performance
+        self._begin(Call(run, performance.label), performance, lambda: find_method(performance.label))
+        if self._performer.is_cancelled(run.id):
+            self.cancel(run.id)
+
+    def _end(self, call: Call, outcome: Outcome) -> None:
+        self.turns.report()
+        self._stage.finish_call(outcome)
+        self._forget(call)
+
+    def _forget(self, call: Call) -> None:
+        call.is_over = True
+        with self._changed:
+            del self._open[call.id]
+            self._changed.notify()
+
+    def await_lull(self) -> bool:
+        """Whether nothing is running. Only then is the instance all of the actor's state."""
+        with self._changed:
+            while self._open and self._changed.wait(_LULL_S):
+                pass
+        is_still = not self._open and not self._has_background_work()
+        self.turns.report()
+        return is_still
+
+    @abc.abstractmethod
+    def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:
+        """Calls a constructor or a hook where the methods run, and waits for it."""
+
+    @abc.abstractmethod
+    def cancel(self, step: bytes) -> None: ...
+
+    @abc.abstractmethod
+    def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None: ...
+
+    @abc.abstractmethod
+    def _has_background_work(self) -> bool: ...

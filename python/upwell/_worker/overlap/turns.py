@@ -1,0 +1,134 @@
+"""The order in which an actor's calls took turns, which is recorded so that a replay can follow it.
+
+On an event loop a turn is all that a coroutine does between two suspensions, so the order of turns decides the state.
+A thread's only turns are its call's start and end, and what overlapping threads do in between cannot be repeated.
+"""
+
+from __future__ import annotations
+
+import collections
+import pickle
+import threading
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from upwell._native import Performer
+
+if TYPE_CHECKING:
+    from upwell._native import PastTurns, Session
+
+Key = tuple[bytes | int | str, ...]
+"""Whose turn: a step's ID, and then the path to one of the coroutines that it started."""
+
+# Between two replies, no more than this is kept: some 100 MB.
+_MAX_UNREPORTED_TURNS = 1 << 20
+# A replay is given up once a turn is later than this, plus twice the time that it took to come in the first run.
+_PATIENCE_S = 120.0
+_WATCH_TICK_S = 1.0
+
+
+class Turns:
+    def __init__(self, session: Session, past: list[PastTurns]) -> None:
+        self._session = session
+        self._performer = Performer(session)
+        self._lock = threading.RLock()
+        self._script: collections.deque[tuple[Key, float]] = collections.deque()
+        """The turns of earlier runs that are still to be repeated, each with its time."""
+        self._waiting: dict[Key, Callable[[], object]] = {}
+        self._unreported: list[tuple[Key, float]] = []
+        self._is_exact = True
+        self._obstacle: str | None = None
+        self._clock_offset_s = 0.0
+        self.on_skip: Callable[[], None] = lambda: None
+        """Called when the clock jumps."""
+        self._load(past)
+        self.scripted = {key for key, _ in self._script}
+        if self._script:
+            threading.Thread(target=self._watch, args=(list(self._script),), name="upwell-replay", daemon=True).start()
+
+    def _load(self, past: list[PastTurns]) -> None:
+        skipped = {step for order in past for step in order.skipped}
+        was_exact = True
+        for turns, is_exact, obstacle in (pickle.loads(piece) for order in past for piece in order.pieces):
+            if obstacle:
+                self._session.exit(f"it cannot be recovered, because since its last checkpoint {obstacle}")
+            kept = [turn for turn in turns if turn[0][0] not in skipped]
+            was_exact &= is_exact and len(kept) == len(turns)
+            self._script += kept
+        if not was_exact:
+            self._performer.report_unsure()
+
+    @property
+    def is_replaying(self) -> bool:
+        return bool(self._script)
+
+    def now(self) -> float:
+        """A replay does not wait for timers: it is always the time at which the next turn was taken."""
+        with self._lock:
+            return self._script[0][1] if self._script else time.monotonic() + self._clock_offset_s
+
+    def claim(self, key: Key, wake: Callable[[], object]) -> float | None:
+        """The time of the turn if it may be taken now. If not, `wake` is called when it is worth asking again."""
+        with self._lock:
+            now = self.now()
+            if not self._script:
+                self._record(key, now)
+                return now
+            if self._script[0][0] != key:
+                self._waiting[key] = wake
+                return None
+            self._script.popleft()
+            self._clock_offset_s = now - time.monotonic()
+            for due in [self._script[0][0]] if self._script else list(self._waiting):
+                self._waiting.pop(due, lambda: None)()
+            self.on_skip()
+            return now
+
+    def take(self, key: Key) -> None:
+        """Blocks until it is this turn."""
+        is_due = threading.Event()
+        while self.claim(key, is_due.set) is None:
+            is_due.wait()
+            is_due.clear()
+
+    def _record(self, key: Key, now: float) -> None:
+        if len(self._unreported) == _MAX_UNREPORTED_TURNS:
+            self.rule_out_replay("its coroutines have taken too many turns to record")
+        if self._obstacle is None:
+            self._unreported.append((key, now))
+
+    def doubt(self) -> None:
+        """Something is going on whose order a replay cannot repeat."""
+        with self._lock:
+            self._is_exact &= bool(self._script)
+
+    def rule_out_replay(self, obstacle: str) -> None:
+        with self._lock:
+            if self._obstacle is None:
+                self._obstacle, self._unreported = obstacle, []
+                self._performer.report_turns(pickle.dumps(([], False, obstacle)))
+
+    def report(self) -> None:
+        """Call this before a reply or a checkpoint, either of which may show what any turn so far has done."""
+        with self._lock:
+            if self._unreported:
+                self._performer.report_turns(pickle.dumps((self._unreported, self._is_exact, None)))
+                self._unreported, self._is_exact = [], True
+
+    def start_afresh(self) -> None:
+        """A checkpoint has been taken, so nothing before it needs replaying."""
+        with self._lock:
+            self._obstacle = None
+
+    def _watch(self, script: list[tuple[Key, float]]) -> None:
+        began: dict[object, float] = {}
+        allowed_s = [_PATIENCE_S + 2 * (at - began.setdefault(key[0], at)) for key, at in script]
+        left, since = len(script), time.monotonic()
+        del script
+        while left:
+            time.sleep(_WATCH_TICK_S)
+            if left != len(self._script):
+                left, since = len(self._script), time.monotonic()
+            elif time.monotonic() - since > allowed_s[-left]:
+                self._session.exit("it cannot be recovered, because its calls would not take turns as they did before")

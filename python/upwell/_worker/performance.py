@@ -1,0 +1,161 @@
+"""Runs a task or a call that is more than a plain call of a function: one that yields, awaits or is tried again.
+
+It is all written as coroutines, for the sake of async actors. Anywhere else they never suspend.
+"""
+
+from __future__ import annotations
+
+import inspect
+import pickle
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from upwell import _errors
+from upwell._extras import Manner
+from upwell._generators import DynamicObjectRefGenerator
+from upwell._native import Performer
+from upwell._serialization import dumps, forwarded
+from upwell._submission import unpack
+from upwell._worker.results import FAILED, results_of
+from upwell.exceptions import TaskCancelledError
+
+if TYPE_CHECKING:
+    from upwell._native import Failure, Incoming, Outgoing, Run, Session
+
+    Outcome = tuple[list[Outgoing | Failure], Outgoing | None]
+    """The results, and what stands for them in a digest if they do not themselves."""
+
+T = TypeVar("T")
+
+
+def complete(coroutine: Coroutine[Any, Any, T]) -> T:
+    try:
+        coroutine.send(None)
+    except StopIteration as end:
+        return end.value  # type: ignore[no-any-return]
+    raise RuntimeError("Only the methods of an async actor can await anything.")
+
+
+class Performance:
+    def __init__(
+        self, session: Session, run: Run, opened: tuple[str, int, Incoming, list[Incoming]], *, is_async: bool = False
+    ) -> None:
+        self.manner = Manner.decode(run.manner)
+        self.label, self._returns, self._args, self._needed = opened
+        self.is_cancelled = False
+        """Set for a call of a concurrent actor. However it then ends, its results say that it was cancelled."""
+        self._id = run.id
+        self._session = session
+        self._performer = Performer(session)
+        self._is_async = is_async
+        self._yielded: list[Any] = []
+
+    async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
+        """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
+        if failed := next(filter(_errors.is_error, [self._args, *self._needed]), None):
+            return [forwarded(failed)] * self._returns, FAILED
+        retries = self.manner.retries
+        while True:
+            try:
+                self._yielded = []
+                positional, keywords = unpack(self._args, self._needed)
+                results = await self._take(find_function()(*positional, **keywords))
+                return self.cancelled() if self.is_cancelled else (results, None)
+            except SystemExit:
+                raise
+            except BaseException as error:
+                if self.is_cancelled or self._is_interruption(error):
+                    return self.cancelled(error)
+                if not retries or not self._is_worth_retrying(error):
+                    return self._fail(_errors.payload_of(self.label, error)), FAILED
+            retries -= 1
+
+    def cancelled(self, interruption: BaseException | None = None) -> Outcome:
+        return [_errors.cancellation_of(self.label, interruption)] * self._returns, FAILED
+
+    def _is_interruption(self, error: BaseException) -> bool:
+        if self._is_async:
+            import asyncio
+
+            return isinstance(error, asyncio.CancelledError)
+        return isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled()
+
+    def _is_worth_retrying(self, error: BaseException) -> bool:
+        assert self.manner.retry_on is not None
+        cause = _errors.root_cause(error)
+        is_listed = any(isinstance(each, pickle.loads(self.manner.retry_on)) for each in (error, cause))
+        return is_listed and not isinstance(cause, TaskCancelledError) and not self._performer.is_cancelled()
+
+    async def _take(self, returned: Any) -> list[Outgoing | Failure]:
+        if self.manner.yields == "streaming":
+            return await self._stream(self._items(returned))
+        if self.manner.yields == "dynamic":
+            async for item in self._items(returned):
+                self._yielded.append(self._session.put(item))
+            return [dumps(DynamicObjectRefGenerator(self._yielded))]
+        if self.manner.yields == "fixed":
+            async for item in self._items(returned):
+                if len(self._yielded) == self._returns:
+                    raise ValueError(f"{self.label} yielded more than num_returns={self._returns} values.")
+                self._yielded.append(item)
+            if len(self._yielded) < self._returns:
+                raise ValueError(f"{self.label} yielded {len(self._yielded)} values, but num_returns={self._returns}.")
+            return self._yielded
+        if self._is_async and inspect.iscoroutine(returned):
+            returned = await returned
+        return results_of(self.label, self._returns, returned)
+
+    def _fail(self, error: Outgoing) -> list[Outgoing | Failure]:
+        """What was yielded before the error stands."""
+        if self.manner.yields == "streaming":
+            return [_errors.hidden(error)]
+        if self.manner.yields == "dynamic" and self._yielded:
+            return [dumps(DynamicObjectRefGenerator([*self._yielded, self._session.put(error)]))]
+        return self._yielded + [error] * (self._returns - len(self._yielded))
+
+    async def _stream(self, items: AsyncIterator[Outgoing]) -> list[Outgoing | Failure]:
+        count, so_far, backpressure = 0, None, self.manner.backpressure
+        async for item in items:
+            so_far = self._performer.yield_item(count, item, so_far)
+            count += 1
+            if backpressure and count >= backpressure:
+                await self._await_reader(count - backpressure)
+        self._performer.yield_item(count, None, so_far)
+        return [dumps(None)]
+
+    async def _await_reader(self, index: int) -> None:
+        receipt = self._performer.receipt(self._id, index)
+        if not self._is_async:
+            self._session.get([receipt], None)
+            return
+        import asyncio
+
+        from upwell._futures import payload_future_of
+
+        await asyncio.wrap_future(payload_future_of(receipt))
+
+    def _items(self, generator: Any) -> AsyncIterator[Outgoing]:
+        return _Items(self.label, generator, self._is_async)
+
+
+class _Items:
+    """The pickled values of a generator of either kind. It is no async generator itself, which a loop would adopt."""
+
+    def __init__(self, label: str, generator: Any, is_async: bool) -> None:
+        self._label = label
+        self._generator = generator
+        self._is_async = is_async
+
+    def __aiter__(self) -> _Items:
+        return self
+
+    async def __anext__(self) -> Any:
+        if self._is_async:
+            import asyncio
+
+            await asyncio.sleep(0)  # A generator that never awaits would keep other calls out, and its cancellation.
+        try:
+            value = await anext(self._generator) if inspect.isasyncgen(self._generator) else next(self._generator)
+        except StopIteration:
+            raise StopAsyncIteration from None
+        return results_of(self._label, 1, value)[0]

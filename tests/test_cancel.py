@@ -1,0 +1,164 @@
+"""`cancel`, wherever the work has got to."""
+
+import asyncio
+import os
+import time
+
+import pytest
+
+import upwell
+from support import CPUS, Counter, attempt, echo, is_running, once_exists, until
+from upwell import cancel, get, remote
+from upwell.exceptions import RayTaskError, TaskCancelledError, WorkerCrashedError
+
+pytestmark = pytest.mark.usefixtures("engine")
+
+FOR_EVER_S = 10**6
+
+
+@remote(scheduling_strategy="SPREAD")
+def sleeper(path):
+    attempt(path)
+    time.sleep(FOR_EVER_S)
+
+
+def assert_cancelled(*refs):
+    for ref in refs:
+        with pytest.raises(TaskCancelledError):
+            get(ref)
+
+
+@pytest.mark.parametrize("force", [False, True])
+def test_a_running_task_is_stopped_and_not_retried(tmp_path, force):
+    ref = sleeper.remote(tmp_path / "tally")
+    until((tmp_path / "tally").exists)
+    cancel(ref, force=force)
+    assert_cancelled(ref, echo.remote(ref))
+    with pytest.raises(WorkerCrashedError if force else RayTaskError):
+        get(ref)
+    assert (tmp_path / "tally").read_text() == "."
+
+
+def test_a_task_that_catches_the_interrupt_keeps_its_result(tmp_path):
+    @remote
+    def stubborn():
+        try:
+            (tmp_path / "in").touch()
+            while True:
+                pass
+        except KeyboardInterrupt:
+            return upwell.get_runtime_context().is_canceled()
+
+    ref = stubborn.remote()
+    until((tmp_path / "in").exists)
+    cancel(ref)
+    assert get(ref) is True
+
+
+def test_tasks_that_wait_for_a_core_a_resource_or_an_argument_never_run(tmp_path):
+    unplaceable = sleeper.options(resources={"unobtainium": 1}).remote(tmp_path / "ran")
+    dependent = sleeper.remote(unplaceable)
+    crowd = [sleeper.remote(tmp_path / "crowd") for _ in range(5 * CPUS)]
+    for ref in (dependent, unplaceable, *reversed(crowd)):
+        cancel(ref)
+        assert_cancelled(ref)
+    assert not (tmp_path / "ran").exists()
+
+
+def test_blocked_tasks_that_share_processes_are_each_interrupted(tmp_path):
+    @remote
+    def blocked(refs):
+        attempt(tmp_path / "tally")
+        return get(refs)
+
+    awaited = once_exists.remote(tmp_path / "go", 1)
+    refs = [blocked.remote([awaited]) for _ in range(60)]
+    until(lambda: (tmp_path / "tally").exists() and len((tmp_path / "tally").read_text()) == 60)
+    for ref in refs[::2]:
+        cancel(ref)
+    assert_cancelled(*refs[::2])
+    (tmp_path / "go").touch()
+    assert get(refs[1::2]) == [[1]] * 30
+
+
+@pytest.mark.parametrize("recursive", [False, True])
+def test_children_are_cancelled_only_if_asked(tmp_path, recursive):
+    @remote
+    def parent():
+        child = once_exists.remote(tmp_path / "go", "done")
+        (tmp_path / "draft").write_text(child.hex())
+        (tmp_path / "draft").rename(tmp_path / "child")
+        get(child)
+
+    ref = parent.remote()
+    until((tmp_path / "child").exists)
+    child = upwell.ObjectRef.from_hex((tmp_path / "child").read_text())
+    cancel(ref, recursive=recursive)
+    assert_cancelled(ref, *[child] * recursive)
+    (tmp_path / "go").touch()
+    assert recursive or get(child) == "done"
+
+
+def test_what_has_finished_is_left_alone():
+    done, stored = echo.remote(1), upwell.put(2)
+    get(done)
+    cancel(done, force=True)
+    cancel(stored)
+    assert get([done, stored]) == [1, 2]
+    with pytest.raises(TypeError, match="object refs"):
+        cancel(Counter.remote())
+
+
+def test_a_queued_call_takes_no_effect_and_a_running_one_goes_on_to_its_end(tmp_path):
+    def linger(self):
+        (tmp_path / "in").touch()
+        until(upwell.get_runtime_context().is_canceled)
+        self.count += 100
+
+    counter = Counter.remote()
+    running, queued, kept = counter.__ray_call__.remote(linger), counter.add.remote(10), counter.add.remote(1)
+    until((tmp_path / "in").exists)
+    with pytest.raises(ValueError, match="force"):
+        cancel(running, force=True)
+    cancel(queued)
+    cancel(running)
+    assert_cancelled(running, queued)
+    assert get(kept) == 101
+
+
+def test_a_call_that_lacks_an_argument_makes_way_for_those_behind_it(tmp_path):
+    counter = Counter.remote()
+    stuck, behind = counter.add.remote(once_exists.remote(tmp_path / "go", 10)), counter.add.remote()
+    cancel(stuck)
+    assert_cancelled(stuck)
+    assert get(behind) == 1
+    (tmp_path / "go").touch()
+
+
+def test_a_coroutine_is_cancelled_at_the_same_point_when_it_is_replayed(tmp_path):
+    @remote
+    class Waiter:
+        def __init__(self):
+            self.events = []
+
+        async def wait(self):
+            self.events.append("began")
+            try:
+                await asyncio.sleep(FOR_EVER_S)
+            finally:
+                self.events.append("ended")
+
+        async def read(self):
+            (tmp_path / "pid").write_text(str(os.getpid()))
+            return self.events
+
+    waiter = Waiter.remote()
+    cancelled, _waiting = waiter.wait.remote(), waiter.wait.remote()
+    until(lambda: len(get(waiter.read.remote())) == 2)
+    cancel(cancelled)
+    assert_cancelled(cancelled)
+    pid = int((tmp_path / "pid").read_text())
+    upwell.kill(waiter, no_restart=False)
+    until(lambda: not is_running(pid))
+    assert get(waiter.read.remote()) == ["began", "began", "ended"]
+    upwell.kill(waiter)

@@ -1,0 +1,244 @@
+"""Async and threaded actors, and refs that can be awaited."""
+
+import asyncio
+import concurrent.futures
+import os
+import random
+import signal
+import threading
+from pathlib import Path
+
+import pytest
+
+import upwell
+from support import Counter, echo, is_running, once_exists, until
+from upwell import get, method, remote
+from upwell.actor import exit_actor
+from upwell.exceptions import ActorDiedError, PendingCallsLimitExceeded, RayTaskError
+
+pytestmark = pytest.mark.usefixtures("engine")
+
+
+@remote
+class Gate:
+    def __init__(self):
+        self.opened = asyncio.Event()
+        self.waiting = 0
+
+    async def wait(self):
+        self.waiting += 1
+        await self.opened.wait()
+        return self.waiting
+
+    def open(self):
+        self.opened.set()
+
+    def count(self):
+        return self.waiting
+
+
+def crash_process_of(actor, tmp_path):
+    """No reply has the process's ID, since a replay would not repeat it."""
+    get(
+        actor.__ray_call__.remote(
+            lambda _self, path: Path(path).write_text(str(os.getpid())) and None, tmp_path / "pid"
+        )
+    )
+    pid = int((tmp_path / "pid").read_text())
+    os.kill(pid, signal.SIGKILL)
+    until(lambda: not is_running(pid))
+
+
+def test_an_async_actor_serves_calls_while_hundreds_wait():
+    gate = Gate.remote()
+    with upwell.batch():
+        waits = [gate.wait.remote() for _ in range(600)]
+    until(lambda: get(gate.count.remote()) == 600)
+    gate.open.remote()
+    assert get(waits) == [600] * 600
+
+
+def test_max_concurrency_limits_each_group_alone():
+    @remote(max_concurrency=2, concurrency_groups={"io": 1})
+    class Limited:
+        def __init__(self):
+            self.running = self.most = 0
+
+        async def work(self):
+            self.running += 1
+            self.most = max(self.most, self.running)
+            await asyncio.sleep(0.01)
+            self.running -= 1
+
+        async def hang(self):
+            await asyncio.Event().wait()
+
+        @method(concurrency_group="io")
+        async def peak(self):
+            return self.most
+
+    limited = Limited.remote()
+    get([limited.work.remote() for _ in range(6)])
+    hanging = [limited.hang.remote() for _ in range(3)]
+    assert get(limited.peak.remote()) == 2
+    get(limited.work.options(concurrency_group="io").remote())
+    with pytest.raises(ValueError, match="nowhere"):
+        limited.work.options(concurrency_group="nowhere").remote()
+    upwell.kill(limited)
+    with pytest.raises(ActorDiedError):
+        get(hanging[0])
+
+
+def test_a_threaded_actor_runs_calls_side_by_side_and_each_makes_calls_of_its_own():
+    @remote(max_concurrency=3)
+    class Meeting:
+        def __init__(self):
+            self.barrier = threading.Barrier(3)
+
+        def attend(self, number):
+            self.barrier.wait()
+            return get(echo.remote(number))
+
+    meeting = Meeting.remote()
+    assert get([meeting.attend.remote(number) for number in range(6)]) == list(range(6))
+
+
+def test_a_call_that_lacks_an_argument_holds_up_no_other_call_of_an_async_actor(tmp_path):
+    gate = Gate.remote()
+    late = gate.__ray_call__.remote(lambda _self, value: value, once_exists.remote(tmp_path / "go", 7))
+    assert get(gate.count.remote()) == 0
+    (tmp_path / "go").touch()
+    assert get(late) == 7
+
+
+def test_refs_can_be_awaited_in_drivers_tasks_and_actors():
+    async def total(numbers):
+        return sum(await asyncio.gather(*map(echo.remote, numbers)))
+
+    @remote
+    class Adder:
+        async def __init__(self):
+            self.first = await echo.remote(10)
+
+        async def add(self, numbers):
+            return self.first + await total(numbers)
+
+    assert asyncio.run(total(range(4))) == get(remote(lambda: asyncio.run(total(range(4)))).remote()) == 6
+    assert get(Adder.remote().add.remote(range(4))) == 16
+
+
+def test_a_future_carries_the_value_or_the_error():
+    good, bad = echo.remote(1).future(), remote(lambda: 1 / 0).remote().future()
+    assert concurrent.futures.wait([good, bad]).not_done == set()
+    assert good.result() == 1
+    assert isinstance(bad.exception(), ZeroDivisionError)
+    assert isinstance(bad.exception(), RayTaskError)
+
+
+def test_a_restored_async_actor_has_taken_its_turns_in_the_same_order(tmp_path):
+    @remote
+    class Racer:
+        def __init__(self, counter):
+            self.counter, self.order, self.unpicklable = counter, [], threading.Lock()
+
+        async def race(self, name):
+            for lap in range(3):
+                await asyncio.wait_for(asyncio.sleep(random.SystemRandom().random() / 1e6), 60)
+                self.order.append((name, lap, await self.counter.add.remote()))
+
+        async def read(self):
+            return self.order
+
+    counter = Counter.remote()
+    racer = Racer.remote(counter)
+    get([racer.race.remote(name) for name in range(20)])
+    before = get(racer.read.remote())
+    crash_process_of(racer, tmp_path)
+    assert get(racer.read.remote()) == before
+    assert get(counter.add.remote(0)) == 60
+
+
+def test_calls_that_were_waiting_go_on_waiting_in_the_restored_actor(tmp_path):
+    gate = Gate.remote()
+    waits = [gate.wait.remote() for _ in range(5)]
+    until(lambda: get(gate.count.remote()) == 5)
+    crash_process_of(gate, tmp_path)
+    gate.open.remote()
+    assert get(waits) == [5] * 5
+
+
+def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tmp_path):
+    @remote(max_concurrency=2)
+    class Racer:
+        def __init__(self):
+            self.barrier = threading.Barrier(2)
+
+        def race(self):
+            self.barrier.wait()
+            return os.urandom(8)
+
+    racer = Racer.remote()
+    get([racer.race.remote(), racer.race.remote()])
+    crash_process_of(racer, tmp_path)
+    with pytest.raises(ActorDiedError, match="race did something different"):
+        until(lambda: get(racer.__ray_ready__.remote()) is None)
+
+
+def test_an_actor_whose_background_task_made_calls_is_not_replayed(tmp_path):
+    @remote
+    class Reporter:
+        async def start(self, counter):
+            self.task = asyncio.create_task(self.report(counter))
+
+        async def report(self, counter):
+            await counter.add.remote()
+            await asyncio.Event().wait()
+
+    counter, reporter = Counter.remote(), Reporter.remote()
+    get(reporter.start.remote(counter))
+    until(lambda: get(counter.add.remote(0)) == 1)
+    crash_process_of(reporter, tmp_path)
+    with pytest.raises(ActorDiedError, match="outlived its method"):
+        get(reporter.__ray_ready__.remote())
+    assert get(counter.add.remote(0)) == 1
+
+
+@pytest.mark.parametrize("ending", ["exit_actor", "terminate", "last handle"])
+@pytest.mark.parametrize("is_async", [False, True])
+def test_an_actor_that_ends_in_good_order_runs_its_shutdown_hook(tmp_path, ending, is_async):
+    class Tidy:
+        def __ray_shutdown__(self):
+            (tmp_path / "tidied").touch()
+
+        def leave(self):
+            exit_actor()
+
+    class AsyncTidy(Tidy):
+        async def leave(self):
+            exit_actor()
+
+    tidy = remote(AsyncTidy if is_async else Tidy).remote()
+    get(tidy.__ray_ready__.remote())
+    if ending == "last handle":
+        del tidy
+    else:
+        with pytest.raises(ActorDiedError):
+            get((tidy.leave if ending == "exit_actor" else tidy.__ray_terminate__).remote())
+    until((tmp_path / "tidied").exists)
+
+
+def test_a_handle_refuses_calls_beyond_max_pending_calls():
+    gate = Gate.options(max_pending_calls=2).remote()
+    other = get(echo.remote([gate]))[0]
+    waits = [gate.wait.remote(), gate.wait.remote()]
+    with pytest.raises(PendingCallsLimitExceeded):
+        gate.count.remote()
+    other.open.remote()
+    get(waits)
+    assert get(gate.count.remote()) == 2
+
+
+@pytest.mark.parametrize("options", [{"deterministic": True}, {"allow_out_of_order_execution": False}])
+def test_overlapping_calls_cannot_be_declared_to_be_in_order(options):
+    with pytest.raises(ValueError, match=next(iter(options))):
+        Gate.options(**options).remote()
