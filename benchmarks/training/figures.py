@@ -89,6 +89,7 @@ def fault_figures(useful: np.ndarray, window: Window, busy_cores_before: float) 
     return {
         "work_lost_s": round(max(0.0, float(lost_s.max())), 2),
         "longest_stall_s": round(_longest_stall_s(useful, window.fault_s, window.end_s), 2),
+        "share_each_second": _share_each_second(useful, window, expected_rate),
         "surviving_share": round(window.surviving_share, 4),
         "rate_after_over_before": round(float(done_s[-1]) / (window.end_s - window.fault_s) / busy_cores_before, 3)
         if busy_cores_before
@@ -105,6 +106,13 @@ def bystanders(calls: np.ndarray, ran: np.ndarray, window: Window, spared: Colle
     kind, simulator, _, _ = split_call_id(calls["call"])
     in_aftermath = (calls["at_s"] >= window.fault_s) & (_due_s(calls) < window.fault_s + AFTERMATH_S)
     return calls[in_aftermath & np.isin(kind, (Kind.STEP, *TASKS)) & ~np.isin(simulator, involved)]
+
+
+def _share_each_second(useful: np.ndarray, window: Window, expected_rate: float) -> list[float]:
+    """The useful rate in each whole second from the fault, over what the surviving CPUs had been doing."""
+    edges_s = np.arange(window.fault_s, window.end_s)
+    done_s = np.histogram(useful["at_s"], edges_s, weights=useful["nominal_ms"].astype(float) / 1e3)[0]
+    return (done_s / expected_rate).round(2).tolist() if expected_rate else []
 
 
 def _due_s(calls: np.ndarray) -> np.ndarray:
