@@ -6,9 +6,13 @@ use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Tim
 
 use crate::gpus::Gpus;
 
-/// How long a job waits here before another node is worth the two saves that moving it costs.
+/// How long a job waits here, at least, before another node is worth a move.
 const PATIENCE: Duration = Duration::from_micros(1000);
-/// The same, for a job that should not be moved lightly. It must not wait for ever beside an idle node.
+/// A job that moves gets its result home about this many saves later than one that starts at once.
+const SAVES_PER_MOVE: u32 = 3;
+/// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
+const BRIEF: Duration = Duration::from_micros(900);
+/// How long a job waits here if it should not be moved lightly. It must not wait for ever beside an idle node.
 const LONG_PATIENCE: Duration = Duration::from_millis(200);
 /// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
 const TRIFLE: Duration = Duration::from_micros(100);
@@ -38,6 +42,7 @@ pub struct Local {
     gpus: Gpus,
     queues: BTreeMap<(Shape, Mobility), Queue>,
     next_starved_turn: Time,
+    move_time: Duration,
 }
 
 /// Jobs by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing on
@@ -56,13 +61,22 @@ impl Queue {
         self.levels.values().next().expect("an empty queue is removed")[0].1
     }
 
-    /// When a job that is free to leave should.
-    fn overflows_at(&self) -> Time {
+    /// When a job that is free to leave should, if `cores` serve the queue.
+    fn overflows_at(&self, move_time: Duration, cores: u32) -> Time {
         let since = self.shallowest_since();
-        match self.run_time < TRIFLE {
-            true => (since.max(self.served_at) + STALL).min(since + LONG_PATIENCE),
-            false => since + PATIENCE,
+        match self.run_time {
+            run_time if run_time < TRIFLE => {
+                (since.max(self.served_at) + STALL.max(move_time)).min(since + LONG_PATIENCE)
+            }
+            _ if self.drains_soon(move_time, cores) => since + move_time,
+            _ => since + PATIENCE,
         }
+    }
+
+    fn drains_soon(&self, move_time: Duration, cores: u32) -> bool {
+        (TRIFLE..BRIEF).contains(&self.run_time)
+            && move_time > PATIENCE
+            && self.run_time * self.len / cores < move_time / 2
     }
 
     fn deepest(&self) -> TaskId {
@@ -85,11 +99,21 @@ impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
         let load = Load { free: total.clone(), capacity: total, queued: 0, actors: 0 };
-        Local { load, gpus, queues: BTreeMap::new(), next_starved_turn: Time(0) }
+        Local { load, gpus, queues: BTreeMap::new(), next_starved_turn: Time(0), move_time: PATIENCE }
     }
 
     pub fn load(&self) -> &Load {
         &self.load
+    }
+
+    /// Tells how slow the network and the disks are, and so what moving a job costs.
+    pub fn set_save_time(&mut self, save_time: Duration) {
+        self.move_time = (save_time * SAVES_PER_MOVE).max(PATIENCE);
+    }
+
+    /// Those that actors do not hold, or else one.
+    fn task_cores(&self) -> u32 {
+        (self.load.capacity.cpu / UNIT).max(1) as u32
     }
 
     /// The devices of a job that has started.
@@ -157,7 +181,7 @@ impl Local {
 
     /// The queued jobs for each core that tasks have.
     pub fn even_share(&self) -> usize {
-        self.load.queued.div_ceil((self.load.capacity.cpu / UNIT).max(1) as u32) as usize
+        self.load.queued.div_ceil(self.task_cores()) as usize
     }
 
     pub fn stop(&mut self, job: TaskId, taken: &Shape) {
@@ -233,7 +257,7 @@ impl Local {
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since + LONG_PATIENCE)),
-                Mobility::Free => Some((key, queue, queue.overflows_at())),
+                Mobility::Free => Some((key, queue, queue.overflows_at(self.move_time, self.task_cores()))),
             }
         })
     }
@@ -250,8 +274,11 @@ impl Local {
 
     /// Gives up a job of this shape, if one is still waiting.
     pub fn surrender(&mut self, now: Time, shape: &Shape) -> Option<TaskId> {
-        let is_willing = |mobility, at| mobility == Mobility::Free || at <= now;
-        let found = self.movable().find(|((queued, mobility), _, at)| queued == shape && is_willing(*mobility, *at));
+        let is_willing = |mobility, queue: &Queue, at| {
+            at <= now || (mobility == Mobility::Free && !queue.drains_soon(self.move_time, self.task_cores()))
+        };
+        let found =
+            self.movable().find(|((queued, mobility), queue, at)| queued == shape && is_willing(*mobility, queue, *at));
         let key = found?.0.clone();
         self.pop(&key, true)
     }
@@ -339,6 +366,15 @@ mod tests {
         (0..2).for_each(|position| local.push(Time(0), job(position), shape.clone(), 0, Mobility::Free, TRIFLE / 10));
         local.start(Time(0) + 2 * PATIENCE);
         assert_eq!(local.surplus_at(), Some(Time(0) + 2 * PATIENCE + STALL));
+    }
+
+    #[test]
+    fn where_saves_are_slow_only_the_brief_jobs_that_would_wait_longer_than_a_move_leave() {
+        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+        local.set_save_time(4 * PATIENCE);
+        (0..20).for_each(|at| local.push(Time(0), job(at), shape.clone(), 0, Mobility::Free, PATIENCE / 2));
+        assert_eq!(std::iter::from_fn(|| local.surrender(Time(0) + PATIENCE, &shape)).count(), 9);
+        assert_eq!(local.surplus_at(), Some(Time(0) + 12 * PATIENCE));
     }
 
     #[test]

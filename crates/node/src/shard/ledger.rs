@@ -10,6 +10,7 @@ use upwell_store::tables::{Effect, Marks, Record, Tables};
 
 use super::reads::ReadId;
 use super::snapshots::Snapshots;
+use super::stopwatch::Stopwatch;
 use crate::context::Context;
 
 /// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
@@ -28,6 +29,7 @@ pub(super) struct Ledger {
     awaited: Lsn,
     flush_at: Option<Time>,
     pub snapshots: Snapshots,
+    pub stopwatch: Stopwatch,
     gate: BTreeMap<(Lsn, u64), Deferred>,
     gated: u64,
     /// By the value or the blob that each lacks.
@@ -104,6 +106,7 @@ impl Ledger {
             awaited: end,
             flush_at: None,
             snapshots,
+            stopwatch: Stopwatch::default(),
             gate: BTreeMap::new(),
             gated: 0,
             parked: Map::default(),
@@ -232,9 +235,11 @@ impl Ledger {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        self.stopwatch.poll(cx.now, self.saved);
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
             cx.copies.flush(cx.now, self.shard);
+            self.stopwatch.handle_flushed(cx.now, self.flushed);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);
         }
         self.snapshots.poll(cx, self.shard, &self.tables);

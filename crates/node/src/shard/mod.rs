@@ -22,6 +22,7 @@ mod requests;
 mod reruns;
 mod seats;
 mod snapshots;
+mod stopwatch;
 mod streak;
 mod surveys;
 

@@ -276,6 +276,7 @@ impl Placer {
             self.stranded.pop_first();
             self.place_since(cx, ledger, executor, job, since);
         }
+        executor.local.set_save_time(ledger.stopwatch.mean());
         let load = executor.local.load();
         if self.reporter.deadline(load) <= cx.now {
             for scheduler in self.reporter.report(cx.now, load, Schedulers::of(cx.view, cx.me())) {
