@@ -99,11 +99,12 @@ class Run:
                 node, rng.randrange(10**6), first_due_s, per_s, round((WARM_UP_S + plan.seconds) * per_s)
             )
 
+        def timetables(node: str, per_s: float) -> list[rate.Timetable]:
+            producers = max(1, round(plan.producers * per_s / plan.per_node))
+            return [timetable(node, per_s / producers) for _ in range(producers)]
+
         rates = zip(self._nodes, rate.node_rates(len(self._nodes), plan.per_node, plan.skewed), strict=True)
-        return {
-            node: (self._notes, plan.declared, [timetable(node, per_s / plan.producers) for _ in range(plan.producers)])
-            for node, per_s in rates
-        }
+        return {node: (self._notes, plan.declared, timetables(node, per_s)) for node, per_s in rates}
 
     def _start_pings(self, start_s: float, end_s: float) -> dict:
         hosts = {node["NodeID"]: node["NodeManagerAddress"] for node in self._engine.api.nodes()}
