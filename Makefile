@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build test lint test-rust test-python chaos demo bench rust-tools
+.PHONY: build test lint test-rust test-python chaos demo bench scale rust-tools
 .NOTPARALLEL:
 
 build: .venv/built
@@ -51,6 +51,12 @@ bench: build .venv-ray/tools
 	$(BIN)/python -m venv .venv-ray
 	.venv-ray/bin/pip install --quiet ray numpy psutil matplotlib
 	touch $@
+
+# See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 40 GB.
+SCALE ?= small
+scale: .venv/build-tools
+	$(BIN)/pip install --quiet "matplotlib>=3.7"
+	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),docs/scale,build/scale)
 
 rust-tools:
 	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy

@@ -54,6 +54,11 @@ impl Replay {
         Replay { shard, epoch, registry, max_open_jobs, contents, purpose }
     }
 
+    /// Of the snapshot and the log that it reads.
+    pub fn size_bytes(&self) -> usize {
+        self.contents.snapshot.iter().chain(&self.contents.batches).map(Bytes::len).sum()
+    }
+
     pub fn run(self) -> Replayed {
         let Replay { shard, epoch, registry, max_open_jobs, contents, purpose } = self;
         let Contents { snapshot, batches, end } = contents;

@@ -112,14 +112,12 @@ impl Cluster {
     pub fn run_until(&mut self, what: &'static str, has_happened: impl Fn(&Self) -> bool) -> Result<(), Failure> {
         let began = self.now;
         while !has_happened(self) {
-            self.keep_patience(began, what)?;
+            if self.now - began >= PATIENCE {
+                return Err(Failure::Stuck(what));
+            }
             self.run_for(GLANCE)?;
         }
         Ok(())
-    }
-
-    pub fn keep_patience(&self, since: Time, awaited: &'static str) -> Result<(), Failure> {
-        if self.now - since < PATIENCE { Ok(()) } else { Err(Failure::Stuck(awaited)) }
     }
 
     /// Starts a driver. It stays connected after its script has ended, so it goes on holding what it made.
@@ -128,7 +126,7 @@ impl Cluster {
         self.machines[machine].launch(script);
     }
 
-    pub fn have_scripts_ended(&self) -> bool {
+    fn have_scripts_ended(&self) -> bool {
         self.machines.iter().map(|machine| machine.meter.endings.len()).sum::<usize>() == self.open_scripts
     }
 

@@ -7,26 +7,26 @@ use upwell_protocol::Duration;
 #[command(next_help_heading = "Costs")]
 pub struct Costs {
     /// Between any two machines. A short one makes the simulation slow, since machines meet every half of it.
-    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(2..))]
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(2..))]
     pub round_trip_us: u64,
     /// Of a machine's link, each way, in MB a second.
     #[arg(long, default_value_t = 1250.0)]
     pub link_mb_s: f64,
     /// For the disk to sync a small write.
-    #[arg(long, default_value_t = 300.0)]
+    #[arg(long, default_value_t = 600.0)]
     pub sync_us: f64,
     /// Of the disk's writes, in MB a second.
     #[arg(long, default_value_t = 500.0)]
     pub disk_mb_s: f64,
 
     /// For a thread that was asleep to wake and refill its caches.
-    #[arg(long, default_value_t = 25.0)]
+    #[arg(long, default_value_t = 40.0)]
     pub wake_us: f64,
-    /// For a node to send or receive one packet: all that it has for one peer in one turn.
+    /// For a node to send or receive one packet: all that it has for one peer in one turn. On loopback it is 8.
     #[arg(long, default_value_t = 40.0)]
     pub packet_us: f64,
     /// For a node to read from or write to one client, or to hand work to one of its own threads.
-    #[arg(long, default_value_t = 10.0)]
+    #[arg(long, default_value_t = 8.0)]
     pub syscall_us: f64,
     /// For a node to act on one request, message or piece of news.
     #[arg(long, default_value_t = 4.0)]
@@ -34,9 +34,9 @@ pub struct Costs {
     /// For a node to encrypt, copy and check a thousand bytes.
     #[arg(long, default_value_t = 1.0)]
     pub kilobyte_us: f64,
-    /// For a node to apply a thousand bytes of letters to its tables.
+    /// For a node to apply a thousand bytes of letters, or of a log, to its tables.
     #[arg(long, default_value_t = 30.0)]
-    pub letters_kilobyte_us: f64,
+    pub records_kilobyte_us: f64,
     /// Make a node's turn last at least as long as its code took on this computer. That shows work which no count
     /// reflects, such as a scan of all members, but the run is no longer the same each time.
     #[arg(long)]
@@ -61,6 +61,10 @@ impl Costs {
 
     pub fn write(&self, size_bytes: u64) -> Duration {
         micros(size_bytes as f64 / self.disk_mb_s)
+    }
+
+    pub fn applying_us(&self, size_bytes: u64) -> f64 {
+        self.records_kilobyte_us * size_bytes as f64 / 1e3
     }
 
     pub fn handling_us(&self, size_bytes: u64) -> f64 {

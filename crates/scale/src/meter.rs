@@ -146,6 +146,7 @@ impl Overhead {
 #[derive(Clone, Debug, Serialize)]
 pub struct Period {
     pub seconds: f64,
+    pub nodes: usize,
     pub counts: EnumMap<Count, Spread>,
     pub step_overhead: Overhead,
     pub task_overhead: Overhead,
@@ -165,6 +166,7 @@ impl Period {
         let spread = |count| Spread::of(tallies.iter().map(|(machine, tally)| (*machine, tally[count])));
         Period {
             seconds: length.as_secs_f64(),
+            nodes: tallies.len(),
             counts: EnumMap::from_fn(spread),
             step_overhead: Overhead::of(&steps),
             task_overhead: Overhead::of(&tasks),

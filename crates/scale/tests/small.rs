@@ -5,7 +5,7 @@ use upwell_scale::Count;
 use upwell_scale::scenarios::{Disaster, Steady};
 
 /// A tenth of the full load, on machines to match.
-const LIGHT: &str = "--cores 6 --actors 2 --rate 76 --round-trip-us 2000";
+const LIGHT: &str = "--cores 6 --actors 2 --rate 76";
 
 fn scenario<S: Parser>(options: &str) -> S {
     S::parse_from(format!("scenario {LIGHT} {options}").split_whitespace())

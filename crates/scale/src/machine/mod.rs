@@ -6,7 +6,7 @@ mod runtime;
 
 use std::sync::Arc;
 
-use upwell_node::{Config, Legacy, Limits};
+use upwell_node::{Config, Legacy, Limits, Replay};
 use upwell_protocol::{
     BlobId, Counts, Duration, Incarnation, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
 };
@@ -29,6 +29,7 @@ const START_WINDOW: Duration = Duration::from_millis(250);
 pub enum Event {
     Packet(Packet),
     Synced(Volume, u64),
+    Replay(Box<Replay>),
     BlobArrived(BlobId, Content),
     BlobWritten(BlobId),
     WorkerUp,
@@ -98,8 +99,8 @@ impl Machine {
         self.runtime.as_ref().map(|runtime| runtime.node().status().counts).unwrap_or_default()
     }
 
-    pub fn open_connections(&self) -> usize {
-        self.runtime.as_ref().map_or(0, |runtime| runtime.link.open_connections(self.agenda.now()))
+    pub fn peers_since(&self, time: Time) -> usize {
+        self.runtime.as_ref().map_or(0, |runtime| runtime.link.peers_since(time))
     }
 
     pub fn launch(&mut self, script: Function) {

@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use upwell_protocol::{BlobId, Duration, Map, Message, Peer, PlacementMessage, Time, codec};
+use upwell_protocol::{BlobId, Map, Message, Peer, PlacementMessage, Time, codec};
 use upwell_sim::host_at;
 
 use crate::client::Content;
@@ -14,8 +14,6 @@ use crate::meter::{Count, Meter};
 
 /// Of TCP and TLS, before the first byte of a new connection leaves.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
-/// The runtime closes a connection that has been idle for this long.
-const CONNECTION_LIFE: Duration = Duration::from_secs(60);
 
 pub struct Packet {
     pub from: Peer,
@@ -59,8 +57,8 @@ pub fn count(message: &Message, size_bytes: u64, costs: &Costs, meter: &mut Mete
 }
 
 impl Link {
-    pub fn open_connections(&self, now: Time) -> usize {
-        self.connections.values().filter(|used_at| now - **used_at < CONNECTION_LIFE).count()
+    pub fn peers_since(&self, time: Time) -> usize {
+        self.connections.values().filter(|used_at| **used_at >= time).count()
     }
 
     /// Returns the CPU that it takes, in microseconds. Unless it is `shared`, the receiver gets its own copy.

@@ -92,6 +92,7 @@ impl Runtime {
         match event {
             Event::Packet(packet) => self.receive(packet, cx),
             Event::Synced(volume, ticket) => self.input(Input::Synced { volume, ticket }, cx),
+            Event::Replay(replay) => self.input(Input::Replayed(replay.run()), cx),
             Event::BlobArrived(blob, content) => self.store(blob, content, cx),
             Event::BlobWritten(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobPersisted(blob), cx),
             Event::WorkerUp => {
@@ -132,7 +133,7 @@ impl Runtime {
                 for (message, size_bytes) in messages {
                     self.owed_us += network::count(&message, size_bytes, costs, cx.meter);
                     if matches!(message, Message::Mail(_)) {
-                        self.owed_us += costs.letters_kilobyte_us * size_bytes as f64 / 1e3;
+                        self.owed_us += costs.applying_us(size_bytes);
                     }
                     self.input(Input::Message { from, message }, cx);
                 }
@@ -249,10 +250,16 @@ impl Runtime {
                 self.forked_at = self.forked_at.max(now) + micros(costs.worker_start_us / FORKS_AT_ONCE);
                 cx.agenda.add(self.forked_at + micros(costs.worker_start_us), Event::WorkerUp);
             }
-            Output::Close(session) => _ = self.clients.remove(&session),
+            Output::Close(session) | Output::Dismiss(session) => _ = self.clients.remove(&session),
             Output::Hotline(_) => {}
             Output::Restart { .. } => self.has_ended = true,
-            output => cx.meter.wrong.push(format!("nothing here carries out {output:?}")),
+            Output::Replay(replay) => {
+                let done_at = now + micros(costs.applying_us(replay.size_bytes() as u64));
+                cx.agenda.add(done_at, Event::Replay(replay.into()));
+            }
+            Output::Send { .. } | Output::Reply { .. } | Output::Exit { .. } => {
+                unreachable!("writes are queued during the turn, and no node is told to drain")
+            }
         }
     }
 }

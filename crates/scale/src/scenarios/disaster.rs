@@ -5,31 +5,37 @@ use serde::Serialize;
 use upwell_protocol::{Duration, Time};
 use upwell_sim::Rng;
 
-use super::{bring_to_full_load, slowest_s};
+use super::bring_to_full_load;
 use crate::cluster::{Cluster, Failure};
 use crate::meter::{Count, Period, Spread, Stint};
 use crate::programs::{Chain, Function};
 use crate::shape::{Shape, node_on};
 
-const SAMPLE: Duration = Duration::from_millis(250);
 const BASELINE: Duration = Duration::from_millis(500);
+/// Lineage is cut at regular depths, so chains of one length would all have the same stretch to recompute.
+const DEPTH_VARIETY: u32 = 50;
 const VOTERS_KILLED: usize = 2;
 /// Of the victims, when they are chosen for their roles, one in this many is a global scheduler.
 const VICTIMS_PER_SCHEDULER: usize = 5;
 
-/// Many machines die together at full load. Each had made two deep chains, and the end of one is then read.
+/// Many machines die together at full load. Each had made some deep chains, and the ends of half are then read.
 #[derive(Parser)]
 pub struct Disaster {
     #[arg(long, default_value_t = 2)]
     deaths: usize,
     #[arg(long, value_enum, default_value_t = Victims::Random)]
     victims: Victims,
+    /// On each victim.
+    #[arg(long, default_value_t = 8)]
+    chains: usize,
     /// Of each chain.
     #[arg(long, default_value_t = 5_000)]
     depth: u32,
-    /// How long to observe for, at least. It goes on until every chain that is read has answered.
-    #[arg(long, default_value_t = 8.0)]
-    seconds: f64,
+    /// How long to observe for.
+    #[arg(long, default_value_t = 6)]
+    seconds: u64,
+    #[arg(long, default_value_t = 250)]
+    sample_ms: u64,
     #[command(flatten)]
     shape: Shape,
 }
@@ -56,7 +62,9 @@ pub struct Report {
     pub work_lost_s: f64,
     /// The longest that each simulator went without a new step.
     pub stall_s: Spread,
-    pub chains_back_s: f64,
+    pub chains_read: usize,
+    /// For those that answered in time, in rising order.
+    pub chains_back_s: Vec<f64>,
     pub recomputed: Recomputed,
     /// The most moves of any job that was started.
     pub most_moves: f64,
@@ -79,25 +87,26 @@ impl Disaster {
         bring_to_full_load(cluster, self.shape.nodes)?;
         let before = cluster.observe(BASELINE)?;
 
-        let died_at = cluster.now();
+        let (died_at, chains_read) = (cluster.now(), reads.len());
         cluster.meters().for_each(|meter| meter.links.clear());
         victims.iter().for_each(|victim| cluster.kill(*victim));
         survivors.iter().rev().cycle().zip(reads).for_each(|(machine, read)| cluster.launch(*machine, read));
         let (mut timeline, mut detected_s, mut restored_s) = (Vec::new(), None, None);
-        while (cluster.now() - died_at).as_secs_f64() < self.seconds || !cluster.have_scripts_ended() {
-            timeline.push(cluster.observe(SAMPLE)?);
+        while cluster.now() - died_at < Duration::from_secs(self.seconds) {
+            timeline.push(cluster.observe(Duration::from_millis(self.sample_ms))?);
             let elapsed_s = (cluster.now() - died_at).as_secs_f64();
             let is_buried = |victim: &usize| cluster.view().is_some_and(|view| view.living(node_on(*victim)).is_none());
             detected_s = detected_s.or(victims.iter().all(is_buried).then_some(elapsed_s));
             restored_s = restored_s.or(cluster.is_settled().then_some(elapsed_s));
-            cluster.keep_patience(died_at, "the return of every chain")?;
         }
+        let endings = cluster.meters().flat_map(|meter| &meter.endings);
+        let mut chains_back_s: Vec<_> = endings.map(|(at, _)| (*at - died_at).as_secs_f64()).collect();
+        chains_back_s.sort_by(f64::total_cmp);
 
         let fair_rate = before.rate(Count::UsefulUs) * survivors.len() as f64 / self.shape.nodes as f64;
         Ok(Report {
             work_lost_s: work_lost_s(&timeline, fair_rate),
             stall_s: stalls(cluster, self.shape.nodes * self.shape.work.actors as usize),
-            chains_back_s: slowest_s(died_at, &cluster.finish_scripts()?),
             recomputed: recomputed(cluster),
             most_moves: cluster.spread(|machine| machine.counts().most_moves as usize).most,
             victims,
@@ -105,6 +114,8 @@ impl Disaster {
             timeline,
             detected_s,
             restored_s,
+            chains_read,
+            chains_back_s,
         })
     }
 
@@ -134,9 +145,8 @@ impl Disaster {
         victims: &[usize],
         holders: &[usize],
     ) -> Result<Vec<Function>, Failure> {
-        let homes = victims.iter().flat_map(|victim| [*victim; 2]);
-        // Lineage is cut at regular depths, so chains of one length would all have the same stretch to recompute.
-        let chain = |(number, machine)| Chain { number, machine, depth: self.depth + number / 2 };
+        let homes = victims.iter().flat_map(|victim| std::iter::repeat_n(*victim, self.chains));
+        let chain = |(number, machine)| Chain { number, machine, depth: self.depth + number / 2 % DEPTH_VARIETY };
         let chains: Vec<_> = (0..).zip(homes).map(chain).collect();
         chains.iter().zip(holders.iter().cycle()).for_each(|(it, by)| cluster.launch(*by, Function::MakeChain(*it)));
         let ends = cluster.finish_scripts()?.into_iter().filter(|(_, end)| end.word % 2 == 0);

@@ -7,7 +7,7 @@ mod membership;
 mod old_actors;
 mod steady;
 
-use upwell_protocol::{Duration, Time};
+use upwell_protocol::Duration;
 
 pub use self::actor_start::ActorStart;
 pub use self::disaster::Disaster;
@@ -15,7 +15,6 @@ pub use self::hot_things::HotThings;
 pub use self::membership::Membership;
 pub use self::old_actors::OldActors;
 pub use self::steady::Steady;
-use crate::client::Datum;
 use crate::cluster::{Cluster, Failure};
 use crate::programs::Function;
 
@@ -26,9 +25,4 @@ fn bring_to_full_load(cluster: &mut Cluster, machines: usize) -> Result<(), Fail
     (0..machines).for_each(|machine| cluster.launch(machine, Function::Train { machine }));
     cluster.finish_scripts()?;
     cluster.run_for(WARM_UP)
-}
-
-/// The seconds until the last script ended.
-fn slowest_s(since: Time, endings: &[(Time, Datum)]) -> f64 {
-    endings.iter().map(|(at, _)| *at - since).max().unwrap_or_default().as_secs_f64()
 }

@@ -1,7 +1,6 @@
 use clap::Parser;
 use serde::Serialize;
 
-use super::slowest_s;
 use crate::cluster::{Cluster, Failure};
 use crate::meter::Period;
 use crate::programs::Function;
@@ -43,7 +42,7 @@ impl OldActors {
         for (nth, (_, actor)) in aged.into_iter().enumerate() {
             cluster.launch(nth % victim, Function::Visit { actor: actor.refs[0], state: actor.word });
         }
-        let return_s = slowest_s(died_at, &cluster.finish_scripts()?);
-        Ok(Report { life, return_s, recovery: cluster.read() })
+        let answered_at = cluster.finish_scripts()?.into_iter().map(|(at, _)| at).max().unwrap_or(died_at);
+        Ok(Report { life, return_s: (answered_at - died_at).as_secs_f64(), recovery: cluster.read() })
     }
 }

@@ -1,10 +1,9 @@
 use clap::Parser;
 use serde::Serialize;
-use upwell_protocol::Duration;
+use upwell_protocol::{Duration, Time};
 
 use super::bring_to_full_load;
 use crate::cluster::{Cluster, Failure};
-use crate::machine::Machine;
 use crate::meter::{Period, Spread};
 use crate::shape::Shape;
 
@@ -24,8 +23,11 @@ pub struct Report {
     pub voters: Vec<usize>,
     pub schedulers: Vec<usize>,
     pub load: Period,
-    /// Including those that the cluster's start left open.
-    pub connections: Spread,
+    pub tasks_offered_per_s: u32,
+    /// The nodes that each exchanged messages with meanwhile.
+    pub peers: Spread,
+    /// Since the cluster's start. The runtime closes a connection only when it has been idle for a while.
+    pub peers_ever: Spread,
     pub heap_bytes: Option<Spread>,
 }
 
@@ -34,6 +36,7 @@ impl Steady {
         let mut cluster = Cluster::start(self.shape)?;
         let start_s = cluster.read().seconds;
         bring_to_full_load(&mut cluster, self.shape.nodes)?;
+        let began = cluster.now();
         let load = cluster.observe(Duration::from_secs_f64(self.seconds))?;
         let view = cluster.view().expect("the cluster has started");
         Ok(Report {
@@ -41,7 +44,9 @@ impl Steady {
             voters: cluster.machines_of(&view.voters),
             schedulers: cluster.machines_of(&view.schedulers),
             load,
-            connections: cluster.spread(Machine::open_connections),
+            tasks_offered_per_s: (0..self.shape.nodes).map(|machine| self.shape.work.rate_at(machine)).sum(),
+            peers: cluster.spread(|machine| machine.peers_since(began)),
+            peers_ever: cluster.spread(|machine| machine.peers_since(Time(0))),
             heap_bytes: (!self.shape.share_memory).then(|| cluster.weigh()),
         })
     }

@@ -1,0 +1,1 @@
+"""The failures that appear only at scale, simulated with and without their defences. See docs/scale.md."""

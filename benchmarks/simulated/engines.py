@@ -1,0 +1,61 @@
+"""Builds the simulator around the engine as it is, or around a copy from which some defences have been cut."""
+
+import functools
+import shutil
+import subprocess
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path(__file__).resolve().parents[2]
+WORKSHOP = ROOT / "target" / "undefended"
+CRATES = ["protocol", "store", "coordinator", "scheduler", "node", "sim", "scale"]
+DEFENDED = "defended"
+
+
+class Cut(NamedTuple):
+    file: str
+    defence: str
+    instead: str
+
+
+ENGINES = {
+    DEFENDED: [],
+    # One global scheduler places every task that needs a core.
+    "top-down": [
+        Cut("coordinator/src/plan/roles.rs", "FEWEST_SCHEDULERS: usize = 2", "FEWEST_SCHEDULERS: usize = 1"),
+        Cut("coordinator/src/plan/roles.rs", "NODES_PER_SCHEDULER: usize = 8", "NODES_PER_SCHEDULER: usize = 1 << 20"),
+        Cut("node/src/shard/placer.rs", "is_fresh && job.actor.is_some() &&", "is_fresh && needs.cpu > 0 &&"),
+    ],
+    # Every reader fetches from the source, and the leader tells every member itself.
+    "no-trees": [
+        Cut("node/src/spreading.rs", "FAN_OUT: usize = 2", "FAN_OUT: usize = 1 << 20"),
+        Cut("coordinator/src/topology.rs", "TREE_FANOUT: usize = 6", "TREE_FANOUT: usize = 1 << 20"),
+    ],
+    # Lineage is never cut, and recomputing is not rationed.
+    "whole-lineage": [
+        Cut("node/src/shard/reruns.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
+        Cut("node/src/shard/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, ledger.shard));", ""),
+    ],
+}
+
+
+def cut_out(cut: Cut, text: str) -> str:
+    if text.count(cut.defence) != 1:
+        raise ValueError(f"{cut.file} has changed, and no longer says {cut.defence!r} exactly once")
+    return text.replace(cut.defence, cut.instead)
+
+
+@functools.cache
+def simulator(engine: str) -> Path:
+    # Copies get new times, so that Cargo notices a file whose defence has been put back.
+    shutil.rmtree(WORKSHOP / "crates", ignore_errors=True)
+    for crate in CRATES:
+        shutil.copytree(ROOT / "crates" / crate, WORKSHOP / "crates" / crate, copy_function=shutil.copy)
+    for name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy(ROOT / name, WORKSHOP)
+    for cut in ENGINES[engine]:
+        path = WORKSHOP / "crates" / cut.file
+        path.write_text(cut_out(cut, path.read_text()))
+    build = ["cargo", "build", "--quiet", "--release", "--package=upwell-scale", "--target-dir=target"]
+    subprocess.run(build, cwd=WORKSHOP, check=True, capture_output=bool(ENGINES[engine]))
+    return Path(shutil.copy(WORKSHOP / "target/release/upwell-scale", WORKSHOP / engine))

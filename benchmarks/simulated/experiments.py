@@ -1,0 +1,77 @@
+"""Which simulations there are, at each size."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .engines import DEFENDED
+
+
+class Size(NamedTuple):
+    nodes: tuple[int, int, int]
+    deaths: int
+    old_calls: tuple[int, ...]
+
+
+SIZES = {
+    "small": Size((20, 40, 80), 2, (10_000, 100_000, 1_000_000)),
+    "full": Size((20, 200, 2000), 50, (10_000, 100_000, 1_000_000, 10_000_000)),
+}
+VICTIMS = ["random", "rack", "roles"]
+DEPTHS = [50, 500, 5000]
+RATES = [0, 750, 3000]
+
+
+class Run(NamedTuple):
+    """One point of a curve."""
+
+    curve: str
+    point: int | str
+    command: str
+    engine: str = DEFENDED
+
+    @property
+    def name(self) -> str:
+        return f"{self.curve}-{self.point}"
+
+
+def runs(size: Size) -> Iterator[Run]:
+    yield from _nothing_sees_every_task(size)
+    yield from _machines_die_together(size)
+    yield from _old_actors(size)
+
+
+def _nothing_sees_every_task(size: Size) -> Iterator[Run]:
+    for nodes in size.nodes:
+        # Long enough for every actor to take a checkpoint, and every log a snapshot.
+        yield Run("steady", nodes, f"steady --nodes {nodes} --seconds 2.5")
+        yield Run("steady-top-down", nodes, f"steady --nodes {nodes} --seconds 1 --share-memory", "top-down")
+        # Brief tasks would never fill 64 cores, and so would never meet a global scheduler.
+        yield Run("skewed", nodes, f"steady --nodes {nodes} --seconds 0.5 --share-memory --skewed --task-us 20000")
+        yield Run("undeclared", nodes, f"steady --nodes {nodes} --seconds 0.5 --share-memory --undeclared")
+        yield Run("actor-start", nodes, f"actor-start --nodes {nodes} --share-memory")
+        for scenario in ["membership", "hot-things"]:
+            yield Run(scenario, nodes, f"{scenario} --nodes {nodes} --share-memory")
+            yield Run(f"{scenario}-no-trees", nodes, f"{scenario} --nodes {nodes} --share-memory", "no-trees")
+    for rate in RATES:
+        yield Run("rate", rate, f"steady --nodes {size.nodes[1]} --seconds 1 --share-memory --actors 0 --rate {rate}")
+
+
+def _machines_die_together(size: Size) -> Iterator[Run]:
+    disaster = f"disaster --nodes {size.nodes[-1]} --deaths {size.deaths} --rack-size {size.deaths} --share-memory"
+    for victims in VICTIMS:
+        yield Run("disaster", victims, f"{disaster} --victims {victims}")
+    yield Run("disaster-whole-lineage", "random", f"{disaster} --victims random", "whole-lineage")
+    for depth in DEPTHS:
+        # An idle cluster, since the undefended engine needs more simulated time than a busy one can be given.
+        deep = f"disaster --nodes 40 --deaths 1 --chains 2 --actors 0 --rate 2 --depth {depth} --seconds 60"
+        yield Run("depth", depth, f"{deep} --sample-ms 30000 --threads 1")
+        yield Run("depth-whole-lineage", depth, f"{deep} --sample-ms 30000 --threads 1", "whole-lineage")
+
+
+def _old_actors(size: Size) -> Iterator[Run]:
+    # Python is quick at calls that come a thousand at a time.
+    old = "old-actors --nodes 8 --threads 1 --share-memory --python-us 3"
+    for calls in size.old_calls:
+        yield Run("old", calls, f"{old} --calls {calls}")
+        yield Run("old-unpicklable", calls, f"{old} --calls {calls} --unpicklable")
+    yield Run("old-hundred", 100, f"{old} --cores 128 --old-actors 100 --calls {size.old_calls[-1] // 100}")
