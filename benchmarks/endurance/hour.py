@@ -20,7 +20,7 @@ SAMPLE_PERIOD_S = 1.0
 # The run is cut into periods, each with a kill in its middle. The end of the last is compared with the end of this one.
 BASE_PERIOD = 2
 # Logs grow and are cut every few seconds, so a level is the mean over this much of its period's end.
-LEVEL_SHARE = 0.3
+LEVEL_SHARE = 0.4
 DOWN_SHARE = 0.05
 ALLOWED_GROWTH = 0.1
 

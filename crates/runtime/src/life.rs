@@ -18,7 +18,7 @@ use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, Peers, Transfers};
 use crate::os::threads::{self, Priority};
-use crate::os::{self, clock, clock::Alarm, signals};
+use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
 use crate::sessions::{Sessions, Template};
 use crate::{Error, tokens};
 
@@ -66,6 +66,7 @@ pub struct Life<C> {
     volumes: Option<[VolumeWriter; 2]>,
     poll: Poll,
     alarm: Alarm,
+    heap: HeapTrimmer,
     mailbox: Mailbox,
     mail: Receiver<Event>,
     inbox: Inbox,
@@ -120,6 +121,7 @@ impl<C: Core> Life<C> {
             peers: Peers::new(peer.address, door, registry, tokens::PEERS)?,
             transfers: Transfers::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
             alarm: Alarm::new(registry, tokens::ALARM)?,
+            heap: HeapTrimmer::default(),
             blobs,
             volumes,
             poll,
@@ -313,5 +315,6 @@ impl<C: Core> Life<C> {
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.blobs.scrub(now);
         self.blobs.trim(now);
+        self.heap.poll(now, || self.blobs.janitor());
     }
 }
