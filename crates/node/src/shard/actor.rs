@@ -21,6 +21,10 @@ const CHECKPOINT_COST_RATIO: u32 = 50;
 const COPY_COST_NS_PER_BYTE: u64 = 2;
 /// A concurrent actor has no such limit, since its calls may be waiting for one that is yet to be sent.
 const MAX_STEPS_IN_FLIGHT: usize = 256;
+/// A checkpoint waits behind the steps that are in flight, and so they add to a replay. They are kept to this much work.
+const WORK_IN_FLIGHT: Duration = Duration::from_millis(250);
+/// The worker always has its next step.
+const MIN_STEPS_IN_FLIGHT: usize = 2;
 const TURN_PIECES_PER_ORDER: usize = 16;
 
 pub(super) struct Host {
@@ -41,7 +45,8 @@ pub(super) struct Host {
     pub warned: bool,
     /// The worker has said that its replay may not take effect in the first run's order.
     pub is_unsure: bool,
-    max_in_flight: usize,
+    /// It is cut by each slow step, and grows by one with each quick one. `None` if calls may overlap.
+    max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
     /// While it has one, it is sent nothing else.
@@ -89,7 +94,7 @@ impl Host {
             window: (now, now),
             warned: false,
             is_unsure: false,
-            max_in_flight: MAX_STEPS_IN_FLIGHT,
+            max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
             hotline: None,
             rests_until: now,
@@ -100,7 +105,7 @@ impl Host {
 
     /// Lets the actor's calls overlap, and tells its new worker how they did before.
     pub fn allow_overlap(&mut self, cx: &mut Context, job: &Job) {
-        self.max_in_flight = usize::MAX;
+        self.max_in_flight = None;
         let steps = job.indices().filter_map(|index| job.step(index));
         let mut skipped = steps.filter(|step| step.progress == Progress::Skipped).map(|step| step.spec.id).collect();
         let pieces: Vec<_> = job.annex.iter().flat_map(|annex| annex.turns()).cloned().collect();
@@ -125,7 +130,7 @@ impl Host {
 
     /// The next step to send, with the values that it needs.
     pub fn next_step(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<(StepId, Vec<Value>)> {
-        if self.stalled || self.is_leaving || self.in_flight.len() >= self.max_in_flight {
+        if self.stalled || self.is_leaving || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
         let mut index = self.next.or_else(|| self.restore(cx, ledger))?;
@@ -178,7 +183,10 @@ impl Host {
         Some(first)
     }
 
-    pub fn handle_finished(&mut self, now: Time, step: StepId, with_checkpoint: bool) {
+    pub fn handle_finished(&mut self, now: Time, step: StepId, took: Duration, with_checkpoint: bool) {
+        let affordable = (WORK_IN_FLIGHT.as_micros() / took.as_micros().max(1)) as usize;
+        let adapt = |max: usize| affordable.min(max + 1).clamp(MIN_STEPS_IN_FLIGHT, MAX_STEPS_IN_FLIGHT);
+        self.max_in_flight = self.max_in_flight.map(adapt);
         if let Some(position) = self.in_flight.iter().position(|sent| *sent == step) {
             self.in_flight.remove(position);
         }

@@ -429,7 +429,8 @@ impl Executor {
         let mut must_repeat = step.spec.deterministic;
         if let Some(host) = self.hosts.get_mut(&id.job) {
             must_repeat |= host.is_unsure;
-            host.handle_finished(cx.now, id, is_new && finish.checkpoint.is_some());
+            let took = Duration::from_micros(finish.took_us.into());
+            host.handle_finished(cx.now, id, took, is_new && finish.checkpoint.is_some());
             if !faithful && !must_repeat && !std::mem::replace(&mut host.warned, true) {
                 let class = &job.spec().label;
                 let text = format!("{class} was restored, but {}. Its state may differ from before.", divergence());
@@ -449,7 +450,7 @@ impl Executor {
     /// The worker will not begin this step, because it is cancelled.
     pub fn withdraw(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId) {
         let id = self.end_attempt(cx.now, ledger, task).step;
-        self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, false));
+        self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, Duration::ZERO, false));
         if let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) {
             let failure = Failure::Cancelled { function: step.spec.label.clone() };
             ledger.commit(cx, Record::Skip { step: id, failure });
