@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
+use upwell_protocol::session::{Child, Notice, Op, Reply, Request, Stage};
 use upwell_protocol::{CallerId, Digest, Failure, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
@@ -15,6 +15,16 @@ use super::ledger::{Deferred, Ledger, Sight};
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::surveys::Surveys;
 use crate::context::Context;
+
+/// Some tens of megabytes, and some seconds to replay.
+const LONG_HISTORY: usize = 100_000;
+
+fn long_history(function: &str) -> Notice {
+    Notice::Warning(format!(
+        "One run of {function} has made {LONG_HISTORY} calls. They and their results are kept until it returns, and would \
+         all be replayed to recover it. An endless loop belongs in a driver, or in an actor that calls itself."
+    ))
+}
 
 /// The parts of a shard that serve requests.
 pub(super) struct Desk<'a> {
@@ -217,6 +227,9 @@ impl Desk<'_> {
             Some(place) => attempt.consult_children(step, place, question),
             None => attempt.consult(step, question),
         };
+        if matches!(verdict, Verdict::New(_)) && step.history.len() + step.children.len() == LONG_HISTORY {
+            cx.notify(step.spec.driver, long_history(&step.spec.label));
+        }
         let (id, record) = match verdict {
             Verdict::Known(Answer::Made(id)) => (id, None),
             Verdict::New(by) => (proposed, Some(record(by, None))),
