@@ -93,6 +93,25 @@ BUGS = {
         "Standing::Early => caller.closed = Some(for_good)",
         "Standing::Early => self.detach(cx, session, for_good)",
     ),
+    "cut-the-log-past-a-snapshot": ("node/src/shard/snapshots.rs", "shard, Some(at), tables", "shard, None, tables"),
+    "never-delete-a-blob": ("node/src/shard/keeper.rs", "cx.copies.drop_blob(cx.now, blob);", ""),
+    "delete-a-blob-before-that-is-saved": (
+        "node/src/shard/keeper.rs",
+        "ledger.eventually_after(ledger.appended(), Deferred::DropBlob",
+        "ledger.eventually_after(Default::default(), Deferred::DropBlob",
+    ),
+    "never-delete-a-segment": (
+        "store/src/copies/disk/wal.rs",
+        "events.extend((self.oldest..first_kept).map(remove));",
+        "",
+    ),
+    "delete-a-segment-in-use": ("store/src/copies/disk/wal.rs", "needed.unwrap_or(self.attested).min", "self.end.min"),
+    "keep-a-dead-actor": ("store/src/tables/delivery.rs", "self.tables.jobs.remove(&actor.task);", ""),
+    "keep-old-checkpoints": (
+        "store/src/tables/job.rs",
+        "replace(state).iter().flat_map(Value::holds)",
+        "replace(state).iter().flat_map(Value::holds).take(0)",
+    ),
     "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
 }
 

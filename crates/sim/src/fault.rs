@@ -28,6 +28,13 @@ pub enum Fault {
     },
     /// The node's next sync fails, and takes the unsynced writes with it.
     FailDisk(HostId),
+    /// The disk has room for only this much more. The write that does not fit is cut short and stops the node, which
+    /// starts again and again on a disk that is still full.
+    FillDisk {
+        host: HostId,
+        room_bytes: usize,
+        span: Duration,
+    },
     StallDisk(HostId, Duration),
     /// Takes the copy that [`Damage::Old`] puts back.
     BackUpDisks,
@@ -37,6 +44,8 @@ pub enum Fault {
     Noise(Noise, Duration),
     ResetConnections(HostId),
     BreakSession(DriverId),
+    /// The driver cannot reach these nodes. What it sends to one of them arrives only afterwards.
+    CutOffDriver(DriverId, Vec<HostId>, Duration),
     KillDriver {
         driver: DriverId,
         noticed: bool,

@@ -34,6 +34,7 @@ enum Kind {
     WipeLonePrimary,
     DestroyMachine,
     FailDisk,
+    FillDisk,
     StallDisk,
     Freeze,
     JumpClock,
@@ -44,6 +45,7 @@ enum Kind {
     Noise,
     ResetConnections,
     BreakSession,
+    CutOffDriver,
     KillDriver,
 }
 
@@ -56,7 +58,7 @@ pub struct Nemesis {
 }
 
 impl Kind {
-    const ALL: [Kind; 21] = {
+    const ALL: [Kind; 23] = {
         use Kind::*;
         [
             CrashWorkers,
@@ -69,6 +71,7 @@ impl Kind {
             WipeLonePrimary,
             DestroyMachine,
             FailDisk,
+            FillDisk,
             StallDisk,
             Freeze,
             JumpClock,
@@ -79,6 +82,7 @@ impl Kind {
             Noise,
             ResetConnections,
             BreakSession,
+            CutOffDriver,
             KillDriver,
         ]
     };
@@ -88,8 +92,8 @@ impl Kind {
         let is_on_disk = setup.charter.durability == Durability::Disk;
         let has_copies = setup.charter.copies > 1;
         match self {
-            CrashWorkers | StallDisk | BreakSession | KillDriver | ResetConnections => true,
-            KillSeveral | PowerOffEverything | FailDisk => is_on_disk,
+            CrashWorkers | StallDisk | BreakSession | CutOffDriver | KillDriver | ResetConnections => true,
+            KillSeveral | PowerOffEverything | FailDisk | FillDisk => is_on_disk,
             DamageDisk | DestroyMachine => has_copies,
             WipeLonePrimary => is_on_disk && has_copies,
             // Even a fault that only makes a node restart loses its shard, if that is nowhere but in its memory.
@@ -229,6 +233,7 @@ impl Nemesis {
             }
             Kind::WipeLonePrimary => unreachable!("it takes two strikes"),
             Kind::FailDisk => Fault::FailDisk(host),
+            Kind::FillDisk => Fault::FillDisk { host, room_bytes: self.rng.pick(&[0, 300, 5_000]), span },
             Kind::StallDisk => Fault::StallDisk(host, span),
             Kind::Freeze => Fault::Freeze(if self.rng.percent(70) { vec![host] } else { side }, span),
             Kind::JumpClock => Fault::JumpClock(host, span / 2),
@@ -247,6 +252,10 @@ impl Nemesis {
             }
             Kind::ResetConnections => Fault::ResetConnections(host),
             Kind::BreakSession => Fault::BreakSession(self.rng.try_pick(&sim.living_drivers())?),
+            Kind::CutOffDriver => {
+                let hosts = if self.rng.percent(50) { everyone } else { side };
+                Fault::CutOffDriver(self.rng.try_pick(&sim.living_drivers())?, hosts, span)
+            }
             Kind::KillDriver => {
                 Fault::KillDriver { driver: self.rng.try_pick(&sim.living_drivers())?, noticed: self.rng.percent(50) }
             }

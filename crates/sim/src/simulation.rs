@@ -193,6 +193,7 @@ impl Simulation {
             Fault::FailDisk(host) => {
                 self.hosts[host].process.iter_mut().for_each(|process| process.set_disk_failing(true))
             }
+            Fault::FillDisk { host, room_bytes, span } => self.hosts[host].fill_disk(room_bytes, lasting(span)),
             Fault::StallDisk(host, span) => {
                 self.hosts[host].process.iter_mut().for_each(|process| process.stall_disk(lasting(span)));
             }
@@ -206,6 +207,7 @@ impl Simulation {
             Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),
             Fault::ResetConnections(host) => self.hosts[host].reset_connections(cx),
             Fault::BreakSession(driver) => self.drivers[driver].drop_session(cx),
+            Fault::CutOffDriver(driver, hosts, span) => self.drivers[driver].cut_off(hosts, lasting(span), cx),
             Fault::KillDriver { driver, noticed } => self.drivers[driver].leave(noticed, cx),
             Fault::DeclareLost(home) => {
                 let command = Command::DeclareLost(ShardId(home as u32));

@@ -94,6 +94,11 @@ fn a_rollout_that_reads_kept_children_between_its_steps_sees_the_same_replies_af
 }
 
 #[test]
+fn a_rerun_that_asks_for_room_where_the_first_run_did_not_keeps_its_booking() {
+    kill_a_shared_simulator(|library| scenes::paced_rollout(library, GO_AWAY));
+}
+
+#[test]
 fn a_booking_outlasts_an_actor_that_is_slow_to_come_back() {
     kill_a_shared_simulator(|library| {
         let slow_start =

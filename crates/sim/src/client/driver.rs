@@ -1,7 +1,7 @@
-//! A driver: a script that follows its shard from node to node. No partition comes between it and any of them.
+//! A driver: a script that follows its shard from node to node.
 
 use upwell_protocol::session::{Notice, Reply};
-use upwell_protocol::{Duration, SessionId, ShardId};
+use upwell_protocol::{Duration, SessionId, ShardId, Time};
 
 use super::caller::Caller;
 use super::memory::Memory;
@@ -14,6 +14,8 @@ use crate::trace::Detail;
 use crate::workload::FunctionId;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(30);
+/// How long it listens to a node that has fallen silent.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 pub enum DriverEvent {
     Redial,
@@ -33,6 +35,10 @@ pub struct Driver {
     greeting: Option<Pipe>,
     /// From the first welcome on.
     running: Option<(Caller, Thread)>,
+    /// The nodes that it cannot reach, and until when.
+    cut: (Vec<HostId>, Time),
+    /// A session whose replies no longer arrive.
+    silent: Option<SessionId>,
     pub is_gone: bool,
 }
 
@@ -40,7 +46,17 @@ impl Driver {
     pub fn start(id: DriverId, script: FunctionId, first: HostId, nodes: usize, cx: &mut Context) -> Self {
         cx.tell(Detail::Faults, format_args!("d{id} starts {script:?} at n{first}"));
         cx.after(Duration::ZERO, Event::Driver(id, DriverEvent::Redial));
-        Driver { id, script, nodes, hint: Some(first), greeting: None, running: None, is_gone: false }
+        Driver {
+            id,
+            script,
+            nodes,
+            hint: Some(first),
+            greeting: None,
+            running: None,
+            cut: Default::default(),
+            silent: None,
+            is_gone: false,
+        }
     }
 
     pub fn shard(&self) -> Option<ShardId> {
@@ -63,11 +79,15 @@ impl Driver {
             _ if self.is_gone => {}
             DriverEvent::Redial => {
                 let host = self.hint.take().unwrap_or_else(|| cx.rng.below(self.nodes));
+                if cx.now() < self.cut.1 && self.cut.0.contains(&host) {
+                    return cx.after_about(REDIAL_PAUSE, Event::Driver(self.id, DriverEvent::Redial));
+                }
                 let resume = self.running.as_ref().map(|(caller, _)| caller.id);
                 cx.after_about(cx.costs.session_latency, Event::Dial { host, driver: self.id, resume });
             }
             DriverEvent::Connected(pipe) => self.greeting = Some(pipe),
             DriverEvent::Heard(session, _) | DriverEvent::Broken(session) if !self.is_in(session) => {}
+            DriverEvent::Heard(session, _) if self.silent == Some(session) => {}
             DriverEvent::Heard(_, delivery) => match self.greeting.take() {
                 Some(pipe) => self.greeted(pipe, &delivery.reply, cx),
                 None => self.hear(&delivery, cx),
@@ -128,6 +148,16 @@ impl Driver {
             Pause::Minding(_) => unreachable!("only a task keeps children"),
             Pause::Done | Pause::Crashed => self.leave(true, cx),
         }
+    }
+
+    pub fn cut_off(&mut self, hosts: Vec<HostId>, until: Time, cx: &mut Context) {
+        let pipe = self.greeting.as_mut().or_else(|| self.running.as_mut()?.0.pipe.as_mut());
+        if let Some(pipe) = pipe.filter(|pipe| hosts.contains(&pipe.life.host)) {
+            pipe.stall(until);
+            self.silent = Some(pipe.session);
+            cx.after_about(PATIENCE, Event::Driver(self.id, DriverEvent::Broken(pipe.session)));
+        }
+        self.cut = (hosts, until);
     }
 
     /// The connection breaks, and the driver looks for its shard again.

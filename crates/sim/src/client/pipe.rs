@@ -37,6 +37,11 @@ impl Pipe {
         Pipe { life, session, last_upload: Time(0), unwritten: None }
     }
 
+    /// What is sent from now on arrives no sooner than this.
+    pub fn stall(&mut self, until: Time) {
+        self.last_upload = self.last_upload.max(until);
+    }
+
     /// Until the next flush, nothing is written.
     pub fn hold_back(&mut self) {
         self.unwritten.get_or_insert_default();

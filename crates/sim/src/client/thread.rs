@@ -22,6 +22,7 @@ use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, Out
 
 /// Small enough that a run's actors can never take the last core from its tasks.
 const ACTOR_CPU: i64 = UNIT / 500;
+const PACE_PERCENT: usize = 30;
 const CRASHER_RETRIES: u32 = 2;
 /// Stands for the number of a get that waits on a hotline, and has not been put to the node.
 const UNASKED: u64 = 0;
@@ -177,6 +178,10 @@ impl Thread {
                     self.ask(Op::Wait { objects, count, timeout: *timeout }, false, caller, cx);
                 }
             }
+            Instruction::Pace if cx.rng.percent(PACE_PERCENT) => {
+                self.ask(Op::AwaitRoom { below: u64::MAX }, false, caller, cx)
+            }
+            Instruction::Pace => {}
             Instruction::AwaitRoom(below) => self.ask(Op::AwaitRoom { below: *below }, false, caller, cx),
             Instruction::Glance(slot) => {
                 let number = caller.send(self.step, false, Op::Get(vec![memory.slots[*slot]?]), cx);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Files, Volume};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Files, Time, Volume};
 
 use crate::rng::Rng;
 
@@ -33,6 +33,8 @@ pub struct Disk {
     pub blobs: BTreeMap<BlobId, Bytes>,
     /// Blobs whose bytes no longer match their checksums, which nobody has noticed yet.
     pub rotten: BTreeSet<BlobId>,
+    /// The most that it holds, and until when.
+    capacity: (usize, Time),
 }
 
 fn apply(folder: &mut Folder, op: DiskOp) {
@@ -41,6 +43,13 @@ fn apply(folder: &mut Folder, op: DiskOp) {
         DiskOp::Replace { file, bytes } => drop(folder.insert(file, bytes.to_vec())),
         DiskOp::Remove { file } => drop(folder.remove(&file)),
         DiskOp::Sync { .. } => {}
+    }
+}
+
+pub fn written_bytes(op: &DiskOp) -> usize {
+    match op {
+        DiskOp::Append { bytes, .. } | DiskOp::Replace { bytes, .. } => bytes.len(),
+        DiskOp::Remove { .. } | DiskOp::Sync { .. } => 0,
     }
 }
 
@@ -83,6 +92,21 @@ impl Disk {
             drive.last_append_bytes.insert(file.clone(), bytes.len());
         }
         drive.unsynced.push_back(op);
+    }
+
+    pub fn fill(&mut self, room_bytes: usize, until: Time) {
+        self.capacity = (self.taken_bytes() + room_bytes, until);
+    }
+
+    /// `None` unless the disk is nearly full.
+    pub fn room_bytes(&self, now: Time) -> Option<usize> {
+        let (capacity_bytes, until) = self.capacity;
+        (now < until).then(|| capacity_bytes.saturating_sub(self.taken_bytes()))
+    }
+
+    fn taken_bytes(&self) -> usize {
+        let unsynced = self.drives.iter().flat_map(|drive| &drive.unsynced).map(written_bytes);
+        self.used_bytes() + unsynced.chain(self.blobs.values().map(Bytes::len)).sum::<usize>()
     }
 
     /// Completes the oldest sync that was asked for.

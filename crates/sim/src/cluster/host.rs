@@ -174,6 +174,12 @@ impl Host {
                 self.kill(cx);
                 cx.after(leave, Event::Boot(self.id));
             }
+            Err(Exit::DiskFull) => {
+                cx.tell(Detail::Faults, format_args!("n{} stops, since its disk is full", self.id));
+                self.disk.settle();
+                self.kill(cx);
+                cx.after_about(REPAIR_TIME / 4, Event::Boot(self.id));
+            }
             Err(Exit::DiskFailed) => {
                 cx.tell(Detail::Faults, format_args!("n{} stops, since its disk failed a write", self.id));
                 self.disk.lose_power(&mut cx.rng);
@@ -228,6 +234,10 @@ impl Host {
             process.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
             process.end(silence, cx);
         }
+    }
+
+    pub fn fill_disk(&mut self, room_bytes: usize, until: Time) {
+        self.disk.fill(room_bytes, until);
     }
 
     pub fn back_up_disk(&mut self) {

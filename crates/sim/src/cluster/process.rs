@@ -8,7 +8,7 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, CallerId, Command, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
 
 use super::blobs::Blobs;
-use super::disk::Disk;
+use super::disk::{Disk, written_bytes};
 use super::network::{Cargo, Packet, address_of, host_at};
 use crate::client::{Delivery, DriverEvent, End, Pipe, Signal, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
@@ -66,6 +66,7 @@ pub enum Exit {
     Restart(Legacy),
     Drained,
     DiskFailed,
+    DiskFull,
 }
 
 pub struct Process {
@@ -177,6 +178,9 @@ impl Process {
             }
             HostEvent::BlobWritten(blob, ticket) => {
                 if let Some(bytes) = self.blobs.end_persisting(blob, ticket) {
+                    if disk.room_bytes(cx.now()).is_some_and(|room_bytes| room_bytes < bytes.len()) {
+                        return Err(Exit::DiskFull);
+                    }
                     disk.blobs.insert(blob, bytes);
                     self.input(Input::BlobPersisted(blob), cx);
                 }
@@ -350,6 +354,14 @@ impl Process {
         }
         match output {
             Output::Send { to, message } => self.send(host_at(to), Cargo::Message(self.peer, message), cx),
+            Output::Disk(volume, op)
+                if let Some(room_bytes) = disk.room_bytes(cx.now()).filter(|room| *room < written_bytes(&op)) =>
+            {
+                if let DiskOp::Append { file, bytes } = op {
+                    self.write(volume, DiskOp::Append { file, bytes: bytes.slice(..room_bytes) }, disk, cx);
+                }
+                return Err(Exit::DiskFull);
+            }
             Output::Disk(volume, op) => self.write(volume, op, disk, cx),
             Output::Replay(replay) => {
                 let done_at = cx.now() + cx.rng.span_ms(1..=LONGEST_REPLAY_MS);

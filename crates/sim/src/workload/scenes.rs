@@ -3,7 +3,7 @@
 use upwell_protocol::{Duration, Placement};
 
 use super::Instruction::*;
-use super::{Checkpoints, Function, FunctionId, Library};
+use super::{Checkpoints, Function, FunctionId, Instruction, Library};
 
 /// A script, and the function in it whose progress tells when to strike.
 #[derive(Clone, Copy, Debug)]
@@ -45,11 +45,20 @@ pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
 
 /// A declared rollout steps a declared simulator, which the driver also steps now and then. The star is the step.
 pub fn shared_simulator(library: &mut Library, constructor: Function, placement: Placement) -> Scene {
+    share_simulator(library, constructor, placement, &[])
+}
+
+/// The same, with a rollout that asks for room between a step and its reply.
+pub fn paced_rollout(library: &mut Library, placement: Placement) -> Scene {
+    share_simulator(library, Function::default(), placement, &[Pace])
+}
+
+fn share_simulator(library: &mut Library, constructor: Function, placement: Placement, aside: &[Instruction]) -> Scene {
     let (steps, step_time) = (200, Duration::from_millis(2));
     let declared = |body: Vec<_>| Function { declared: true, ..Function::of(body) };
     let (simulator, step) =
         (library.add(Function { declared: true, ..constructor }), library.add(declared(vec![Compute(step_time)])));
-    let turn = |reply| [Call(0, step.with(&[], &[])), Get(vec![reply])];
+    let turn = |reply| [&[Call(0, step.with(&[], &[]))], aside, &[Get(vec![reply])]].concat();
     let task = library.add(declared((1..=steps).flat_map(turn).collect()));
     let mut body = vec![Actor(simulator.with(&[], &[]), placement, None), Task(task.with(&[], &[0]), placement)];
     let interruptions = (2..2 + steps / 20).flat_map(|reply| [Compute(step_time * 30)].into_iter().chain(turn(reply)));
