@@ -3,19 +3,20 @@
 import os
 import random
 import statistics
+import threading
 import time
 
 import psutil
 
 from ..training import clusters
 from ..training.check import check
-from ..training.driver import Driver, Periodic
+from ..training.driver import Driver
 from ..training.engines import Engine
 from ..training.report import Progress
 from . import gauges, testbed
 from .gauges import MB
 
-SIMULATORS_PER_CORE = 0.75
+SIMULATORS = max(1, round(0.75 * testbed.CORES))
 SAMPLE_PERIOD_S = 1.0
 # The run is cut into periods, each with a kill in its middle. The end of the last is compared with the end of this one.
 BASE_PERIOD = 2
@@ -28,17 +29,19 @@ ALLOWED_GROWTH = 0.1
 class Watch:
     """Kills nodes and takes samples. It keeps one level for each period, and no samples beyond that."""
 
-    def __init__(self, cluster: clusters.UpwellCluster, periods: int, period_s: float, seed: int, progress: Progress):
-        self._cluster, self._periods, self._period_s, self._progress = cluster, periods, period_s, progress
+    def __init__(self, cluster: clusters.UpwellCluster, period_s: float, seed: int, progress: Progress):
+        self._cluster, self._period_s, self._progress = cluster, period_s, progress
         self._random = random.Random(seed)
         # One node is never killed, since restarts would hide a leak.
         self._elder = self._random.choice(cluster.nodes()).id
         self._began_s = time.monotonic()
         self.levels: list[dict[str, float]] = []
 
-    def pass_period(self) -> None:
-        if len(self.levels) == self._periods:
-            return
+    def pass_periods(self, periods: int) -> None:
+        while len(self.levels) < periods:
+            self._pass_period()
+
+    def _pass_period(self) -> None:
         self._sleep_until(0.5)
         victim = self._random.choice([node for node in self._cluster.nodes() if node.id != self._elder])
         clusters.kill(victim)
@@ -77,22 +80,23 @@ class Watch:
         }
 
 
-def measure(minutes: float = 60, kill_every_s: float = 300, declared: bool = False, seed: int = 1) -> dict:
+def measure(
+    minutes: float = 60, kill_every_s: float = 300, declared: bool = False, simulators: int = SIMULATORS, seed: int = 1
+) -> dict:
     """Memory and disk over an hour of the main job, with a node killed and restarted every five minutes."""
-    periods, progress, failures = round(60 * minutes / kill_every_s), Progress(), []
+    periods, progress = round(60 * minutes / kill_every_s), Progress()
     if periods <= BASE_PERIOD:
         raise ValueError(f"the run must have time for more than {BASE_PERIOD} kills")
-    simulators = max(1, round(SIMULATORS_PER_CORE * testbed.CORES))
     with testbed.connected() as cluster:
         driver = Driver(Engine("upwell", declared), declared, seed, simulators, progress, lasting=True)
-        watch = Watch(cluster, periods, kill_every_s, seed, progress)
-        watching = Periodic(watch.pass_period, 0.1, failures)
-        record = driver.run(periods * kill_every_s + 2 * SAMPLE_PERIOD_S, fault=None).record
-        watching.stop()
+        watch = Watch(cluster, kill_every_s, seed, progress)
+        watching = threading.Thread(target=watch.pass_periods, args=[periods], daemon=True)
+        watching.start()
+        record = driver.run(60 * minutes + testbed.PATIENCE_S, fault=None, until=lambda: not watching.is_alive()).record
     progress.say("replaying the schedule")
-    problems = failures + check(record).problems
+    problems = check(record).problems
     if len(watch.levels) < periods:
-        return {"levels": watch.levels, "problems": problems, "right": False}
+        return {"levels": watch.levels, "problems": [*problems, "the run ended early"], "right": False}
     base, last = watch.levels[BASE_PERIOD - 1], watch.levels[-1]
     growth = {name: round(last[f"{name}_mb"] / base[f"{name}_mb"] - 1, 3) for name in ("memory", "disk")}
     return {

@@ -10,12 +10,13 @@ import numpy as np
 
 import upwell
 
+from ..training import clusters
 from . import gauges, testbed
 from .gauges import MB
 
 TASKS_PER_BATCH = 10_000
 # Long enough for snapshots to have been copied, and for the allocator to give back what they took.
-SETTLE_S = 8.0
+SETTLE_S = 12.0
 
 
 @upwell.remote
@@ -47,8 +48,8 @@ def _block_every_core(cluster, folder: str) -> list[Path]:
     return list(gates)
 
 
-def measure_queue(tasks: int = 1_000_000, settle_s: float = SETTLE_S) -> dict:
-    """The memory that each queued task takes, while its driver keeps its ref."""
+def measure_queue(tasks: int = 1_000_000, settle_s: float = SETTLE_S, kill: bool = False) -> dict:
+    """The memory that each queued task takes while its driver keeps its ref. With --kill, their node then dies."""
     with testbed.connected(cpus=1) as cluster, tempfile.TemporaryDirectory() as folder:
         home = testbed.own_node(cluster)
         pids = [os.getpid(), home.pid, *(node.pid for node in cluster.nodes() if node != home)]
@@ -61,15 +62,17 @@ def measure_queue(tasks: int = 1_000_000, settle_s: float = SETTLE_S) -> dict:
         driver, node, *others = [
             round((gauges.private_bytes(pid) - was) / tasks) for pid, was in zip(pids, before, strict=True)
         ]
+        began_s = time.monotonic()
+        if kill:
+            clusters.kill(home)
         for gate in gates:
             gate.unlink()
-        began_s = time.monotonic()
         right = upwell.get(refs, timeout=testbed.PATIENCE_S) == list(range(0, 2 * tasks, 2))
         drained_s = round(time.monotonic() - began_s, 1)
         del refs
         upwell.get(double.remote(0))
         time.sleep(2 * settle_s)
-        left_mb = round((gauges.private_bytes(home.pid) - before[1]) / MB, 1)
+        left_mb = None if kill else round((gauges.private_bytes(home.pid) - before[1]) / MB, 1)
     return {
         **{"tasks": tasks, "bytes_on_its_node": node, "bytes_on_a_copy": max(others), "bytes_in_the_driver": driver},
         **{"drained_s": drained_s, "left_on_its_node_mb": left_mb, "right": right},
@@ -101,8 +104,11 @@ def measure_spill(store_mb: int = 256, times: float = 3, object_mb: float = 4, s
         def level() -> dict:
             footprints = [gauges.footprint(node.pid) for node in cluster.nodes()]
             disk_bytes = gauges.folder_bytes(cluster.dir) + sum(footprint.spilled for footprint in footprints)
-            fullest_bytes = max(footprint.node + footprint.store for footprint in footprints)
-            return {"fullest_node_mb": round(fullest_bytes / MB), "disk_mb": round(disk_bytes / MB)}
+            return {
+                "largest_node_mb": round(max(footprint.node for footprint in footprints) / MB),
+                "fullest_store_mb": round(max(footprint.store for footprint in footprints) / MB),
+                "disk_mb": round(disk_bytes / MB),
+            }
 
         refs = [
             make.remote(seed, size_bytes) if seed % 2 else upwell.put(_pattern(seed, size_bytes))

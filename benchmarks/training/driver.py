@@ -102,17 +102,23 @@ class Driver:
                 for index, (simulator, home) in enumerate(zip(self._simulators, homes, strict=True))
             }
 
-    def run(self, seconds: float, fault: Callable[[], float] | None, start_at_s: float = 0) -> Outcome:
-        """`fault` strikes half way, and returns when it did. `start_at_s` is on the wall clock."""
+    def run(
+        self,
+        seconds: float,
+        fault: Callable[[], float] | None,
+        start_at_s: float = 0,
+        until: Callable[[], bool] = lambda: False,
+    ) -> Outcome:
+        """`fault` strikes half way and returns when it did. `start_at_s` is wall-clock time. `until` cuts it short."""
         record = self._record
         updates = Periodic(self._update, UPDATE_PERIOD_S, record.failures)
         fetches = Periodic(self._collector.fetch, FETCH_PERIOD_S, record.failures)
         self._follow("warming up", PATIENCE_S, until=self._is_warm)
         self._follow("waiting for the start", start_at_s - time.time())
         start_s = time.monotonic()
-        self._follow("running", seconds / 2)
+        self._follow("running", seconds / 2, until)
         fault_s = fault() if fault else None
-        self._follow("running after the fault" if fault else "running", start_s + seconds - time.monotonic())
+        self._follow("running after the fault" if fault else "running", start_s + seconds - time.monotonic(), until)
         end_s = time.monotonic()
         updates.stop()
         try:
