@@ -1,5 +1,6 @@
 """The `upwell` command."""
 
+import os
 import signal
 import sys
 
@@ -9,6 +10,10 @@ from upwell import _native
 def main() -> None:
     # Python's own handler only sets a flag, which nothing would look at while Rust runs.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    # A script is waiting for its embedded node, so there the time to start again matters more than the memory.
+    if sys.argv[1:2] == ["node"] and "--embedded" not in sys.argv:
+        lean = os.path.join(os.path.dirname(__file__), "_lean.py")
+        os.execv(sys.executable, [sys.executable, "-S", lean, *sys.argv[1:]])
     sys.exit(_native.main(["upwell", *sys.argv[1:]]))
 
 

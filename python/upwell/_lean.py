@@ -1,0 +1,10 @@
+"""Runs the `upwell` command without importing the package, which would be a third of an idle node's memory."""
+
+import signal
+import sys
+
+if __name__ == "__main__":
+    import _native  # type: ignore[import-not-found]  # It lies beside this script.
+
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    sys.exit(_native.main(["upwell", *sys.argv[1:]]))
