@@ -112,6 +112,7 @@ BUGS = {
         "replace(state).iter().flat_map(Value::holds)",
         "replace(state).iter().flat_map(Value::holds).take(0)",
     ),
+    "remember-a-freed-name": ("store/src/tables/names.rs", "listing.told.insert(shard);", ""),
     "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
 }
 

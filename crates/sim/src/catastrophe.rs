@@ -24,6 +24,7 @@ const COPIES: u8 = 2;
 pub fn run_catastrophe(seed: u64, detail: Detail) -> Report {
     let mut setup = Setup::plain(seed, MACHINES);
     setup.charter.copies = COPIES;
+    setup.limits.name_fan_out = [1, 2, 4][seed as usize % 3];
     let Workload { library, scripts } = Workload::draw(seed, MACHINES, false);
     let mut simulation = Simulation::new(setup, library, detail);
     let verdict = catching_panics(|| play(&mut simulation, &scripts, &mut Rng::new(seed, "catastrophe")));

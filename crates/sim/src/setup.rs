@@ -86,6 +86,7 @@ impl Setup {
                 snapshot_after_bytes: 4 * unit_bytes,
                 segment_bytes: 8 * unit_bytes,
                 open_jobs: unit_bytes / 128,
+                name_fan_out: unit_bytes.div_ceil(512),
             };
         }
         setup

@@ -15,6 +15,7 @@ mod keeper;
 mod ledger;
 mod lookout;
 mod mailer;
+mod name_route;
 mod placer;
 mod planner;
 mod reads;

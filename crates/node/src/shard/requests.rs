@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Notice, Op, Reply, Request, Stage};
-use upwell_protocol::{CallerId, Digest, Failure, ObjectId, SessionId, Spec, TaskId};
+use upwell_protocol::{CallerId, Digest, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
 use super::attempt::Verdict;
@@ -12,6 +12,7 @@ use super::hotline;
 use super::interruptions::Interruptions;
 use super::keeper::Keeper;
 use super::ledger::{Deferred, Ledger, Sight};
+use super::name_route;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::surveys::Surveys;
 use crate::context::Context;
@@ -172,6 +173,9 @@ impl Desk<'_> {
 
     fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest, child: Option<Child>) {
         let (proposed, callee) = (spec.id, spec.callee());
+        if matches!(spec.kind, Kind::Lookup(_)) {
+            name_route::review(cx, self.ledger);
+        }
         let id = self.make(cx, asker, proposed, digest, child.map(|child| child.place as usize), |by, divergence| {
             match divergence {
                 Some(failure) => Record::Refuse { by, spec, failure },

@@ -24,8 +24,11 @@ pub struct Actors {
     /// Those that there were when each call was made. A fork's calls queue behind them.
     behind: Map<TaskId, Vec<u64>>,
     saved: Set<TaskId>,
-    /// Someone has tried to end these.
-    doomed: Set<ActorId>,
+    /// How often someone has tried to end each.
+    doomed: Map<ActorId, u32>,
+    /// The actors whose kills have been answered, in order, and how many there were when each lookup was made.
+    killed: Vec<ActorId>,
+    killed_before: Map<TaskId, usize>,
     all_doomed: bool,
     /// An actor ends with its placement group.
     groups: Map<ActorId, GroupId>,
@@ -45,7 +48,10 @@ impl Actors {
             }
             Kind::Actor(_, options) => self.claims.extend(options.name.clone().map(|name| (spec.id.actor(), name.key))),
             Kind::Kill { actor, restart: false } => self.doom(*actor),
-            Kind::Lookup(name) => self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone()))),
+            Kind::Lookup(name) => {
+                self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone())));
+                self.killed_before.insert(spec.id, self.killed.len());
+            }
             Kind::Task(_) | Kind::Kill { .. } | Kind::ListNames(_) => {}
         }
     }
@@ -92,7 +98,11 @@ impl Actors {
     }
 
     pub fn doom(&mut self, actor: ActorId) {
-        self.doomed.insert(actor);
+        *self.doomed.entry(actor).or_default() += 1;
+    }
+
+    pub fn was_killed(&mut self, actor: ActorId) {
+        self.killed.push(actor);
     }
 
     /// Nothing outside the engine can tell which actors have been through a shard that is lost.
@@ -106,8 +116,8 @@ impl Actors {
 
     fn may_be_dead(&self, actor: ActorId) -> bool {
         self.all_doomed
-            || self.doomed.contains(&actor)
-            || self.groups.get(&actor).is_some_and(|group| self.doomed.contains(group))
+            || self.doomed.contains_key(&actor)
+            || self.groups.get(&actor).is_some_and(|group| self.doomed.contains_key(group))
     }
 
     pub fn is_doomed(&self, actor: ActorId) -> bool {
@@ -129,17 +139,26 @@ impl Actors {
         if !winners.contains(&actor) {
             winners.push(actor);
         }
-        match winners.iter().filter(|winner| !self.all_doomed && !self.doomed.contains(winner)).count() {
+        match winners.iter().filter(|winner| !self.all_doomed && !self.doomed.contains_key(winner)).count() {
             0 | 1 => Ok(()),
             _ => Promise::Names.broken(format!("{winners:?} all have the name {name:?}")),
         }
     }
 
-    pub fn found(&mut self, name: &str, actor: Option<ActorId>) -> Result<(), Violation> {
+    pub fn found(&mut self, lookup: TaskId, name: &str, actor: Option<ActorId>) -> Result<(), Violation> {
         match actor.filter(|actor| self.claims.get(actor).is_some_and(|claimed| claimed == name)) {
+            Some(actor) if self.had_lost_name(actor, lookup) => {
+                Promise::Names.broken(format!("a lookup of {name:?} found {actor:?}, whose kill had been answered"))
+            }
             Some(actor) => self.won_name(actor),
             None => Promise::Names.broken(format!("a lookup of {name:?} found {actor:?}, which never claimed it")),
         }
+    }
+
+    /// The kill of an actor that is dead already is answered at once, so only a sole kill proves anything.
+    fn had_lost_name(&self, actor: ActorId, lookup: TaskId) -> bool {
+        let killed = &self.killed[..self.killed_before.get(&lookup).copied().unwrap_or(0)];
+        killed.contains(&actor) && self.doomed[&actor] == 1 && !self.all_doomed
     }
 
     pub fn may_find_nothing(&self, lookup: TaskId) -> bool {

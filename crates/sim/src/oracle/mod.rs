@@ -265,7 +265,11 @@ impl Oracle {
             let verdict = match (self.ledger.kind(object.task), product, outcome) {
                 (Some(Kind::Call(actor)), Some(product), _) => self.actors.acknowledge(*actor, &product.applied),
                 (Some(Kind::Actor(..)), _, Ok(_)) => self.actors.won_name(object.task.actor()),
-                (Some(Kind::Lookup(name)), _, Ok(datum)) => self.actors.found(name, datum.inner),
+                (Some(Kind::Lookup(name)), _, Ok(datum)) => self.actors.found(object.task, name, datum.inner),
+                (Some(&Kind::Kill { actor, restart: false }), _, Ok(_)) => {
+                    self.actors.was_killed(actor);
+                    Ok(())
+                }
                 _ => Ok(()),
             };
             self.judge(verdict);

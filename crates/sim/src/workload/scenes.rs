@@ -102,7 +102,14 @@ pub fn named_actor(library: &mut Library, name: &str, pause: Duration, kill: boo
         Call(0, star.with(&[], &[])),
         Get(vec![4, 5]),
     ];
-    body.extend(kill.then_some([Kill { actor: 3, restart: false }, Get(vec![6])]).into_iter().flatten());
+    // Lookups on other nodes race with the kill, and more of them follow it.
+    let seeker = library.add(Function::of([Lookup(name.to_owned()), Get(vec![0])]));
+    let seekers = || (0..4).map(|_| Task(seeker.with(&[], &[]), Placement::Spread));
+    body.extend(seekers().chain([Get(vec![6, 7])]));
+    if kill {
+        body.extend([Kill { actor: 3, restart: false }, Get(vec![10])].into_iter().chain(seekers()));
+    }
+    body.push(Get((6..if kill { 15 } else { 10 }).collect()));
     Scene { script: library.add(Function::of(body)), star }
 }
 

@@ -35,6 +35,8 @@ pub struct Limits {
     pub segment_bytes: usize,
     /// A shard keeps this many jobs ready for use, and places this many in one turn.
     pub open_jobs: usize,
+    /// How many shards ask the registry for a name, once there are more nodes than the square of this.
+    pub name_fan_out: usize,
 }
 
 impl Default for Limits {
@@ -45,6 +47,7 @@ impl Default for Limits {
             snapshot_after_bytes: 4 << 20,
             segment_bytes: 8 << 20,
             open_jobs: 16 << 10,
+            name_fan_out: 4,
         }
     }
 }

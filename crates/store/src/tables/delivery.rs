@@ -7,6 +7,7 @@ use super::groups;
 use super::job::Call;
 use super::lanes::completion;
 use super::loss::{self, Leg};
+use super::names::{self, Asker};
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
 use super::{Effect, Tables};
@@ -108,28 +109,11 @@ impl Delivery<'_> {
             }
             Letter::Value(_) => {}
             Letter::Group(group, note) => groups::read(self, from, group, note),
-            Letter::Claim { actor, name } => {
-                let holder = tables.names.entry(name.key.clone()).or_insert((actor, name.handle)).0;
-                self.answer(
-                    actor.task,
-                    if holder == actor { Value::done() } else { Failure::NameTaken(name.key).into() },
-                );
-            }
-            Letter::Lookup { task, key } => {
-                let found = tables.names.get(&key).map(|(actor, handle)| [&actor.to_bytes()[..], handle].concat());
-                self.answer(task, found.map_or_else(|| Failure::NameUnknown(key).into(), Value::inline));
-            }
-            Letter::ListNames { task, prefix } => {
-                let keys = tables.names.range(prefix.clone()..).map(|(key, _)| key);
-                let keys = codec::encode(&keys.take_while(|key| key.starts_with(&prefix)).collect::<Vec<_>>());
-                self.answer(task, Value::inline(keys));
-            }
-            Letter::Unname { actor, key, killer } => {
-                if tables.names.get(&key).is_some_and(|(holder, _)| *holder == actor) {
-                    tables.names.remove(&key);
-                }
-                self.answer_killer(killer);
-            }
+            Letter::Claim { actor, name } => names::claim(self, actor, name),
+            Letter::Lookup { task, key } => names::look_up(self, &key, vec![Asker::Task(task)], Vec::new()),
+            Letter::ListNames { task, prefix } => names::list(self, task, prefix),
+            Letter::Unname { actor, key, killer } => names::unname(self, actor, &key, killer),
+            Letter::Hearsay(key, hearsay) => names::hear(self, from, &key, hearsay),
         }
     }
 
@@ -169,7 +153,7 @@ impl Delivery<'_> {
         }
     }
 
-    fn answer(&mut self, task: TaskId, value: Value) {
+    pub fn answer(&mut self, task: TaskId, value: Value) {
         self.send(task.owner(), Letter::Results { task, values: vec![value] });
     }
 

@@ -12,6 +12,7 @@ use upwell_protocol::{ActorId, Cancel, Failure, Map, ObjectId, ShardId, TaskId, 
 use super::delivery::Delivery;
 use super::groups::{self, Note};
 use super::job::Job;
+use super::names;
 use super::objects::Marks;
 use super::record::{Envelope, Errand, Letter};
 use super::{Tables, cancel, streams};
@@ -78,7 +79,8 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
     let unanswerable = kills.keys().copied().filter(|_| lost == *registry);
     sorted(stranded.chain(unanswerable)).into_iter().for_each(|task| give_up(d, task));
 
-    let named = d.tables.names.values().map(|(actor, _)| *actor);
+    names::mourn_shard(d, lost);
+    let named = d.tables.names.holders(d.tables.shard);
     let actors: BTreeSet<_> = errands(d.tables).map(|(_, actor)| actor).chain(named).collect();
     actors.into_iter().for_each(|actor| d.send_to_actor(actor, Errand::Probe { asker: d.tables.shard, lost }));
 }
@@ -131,6 +133,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::ActorLost(_)
         | Letter::Hosting(_)
         | Letter::Forget(_)
+        | Letter::Hearsay(..)
         | Letter::Group(..)
         | Letter::Lent(_)
         | Letter::Release(_)
@@ -175,7 +178,7 @@ pub(super) fn give_up(d: &mut Delivery, task: TaskId) {
 
 /// Fails the calls and kills that were sent to an actor that is lost, and frees its name.
 pub(super) fn mourn(d: &mut Delivery, actor: ActorId) {
-    d.tables.names.retain(|_, (holder, _)| *holder != actor);
+    names::mourn_actor(d, actor);
     let doomed = sorted(errands(d.tables).filter(|(_, target)| *target == actor).map(|(task, _)| task));
     doomed.into_iter().for_each(|task| give_up(d, task));
 }

@@ -14,6 +14,7 @@ mod jobs;
 mod lanes;
 mod leases;
 mod loss;
+mod names;
 mod objects;
 mod post;
 mod record;
@@ -23,12 +24,12 @@ mod streams;
 mod tests;
 mod transitions;
 
-use std::collections::BTreeMap;
 use std::hash::Hash;
+
+use std::collections::BTreeMap;
 
 pub use annex::Annex;
 pub use booking::Queue;
-use bytes::Bytes;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
 pub use job::{Actor, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
@@ -53,8 +54,7 @@ pub struct Tables {
     /// Where the actors that left this shard went.
     forwards: Map<ActorId, ShardId>,
     leases: Leases,
-    /// Only in the registry.
-    names: BTreeMap<String, (ActorId, Bytes)>,
+    names: names::Names,
     groups: Groups,
     post: Post,
     expectations: loss::Expectations,
@@ -103,7 +103,7 @@ impl Tables {
             lanes: lanes::Lanes::default(),
             forwards: Map::default(),
             leases: Leases::default(),
-            names: BTreeMap::new(),
+            names: names::Names::default(),
             groups: Groups::default(),
             post: Post::default(),
             expectations: loss::Expectations::default(),
@@ -168,6 +168,10 @@ impl Tables {
     /// Whether this is an unfinished call that was made here.
     pub fn is_call(&self, task: TaskId) -> bool {
         self.lanes.find(task).is_some()
+    }
+
+    pub fn name_route(&self) -> &[ShardId] {
+        &self.names.route
     }
 
     pub fn unfinished(&self) -> u64 {

@@ -11,6 +11,7 @@ use upwell_protocol::{
 
 use super::groups::{Decision, Note};
 use super::job::{Call, Job, StepId};
+use super::names::Hearsay;
 use super::streams::Piece;
 
 /// One input to the tables. Their whole state follows from these, in order.
@@ -61,6 +62,8 @@ pub enum Record {
     /// Someone here wants the values of these objects of other shards.
     Want(Vec<ObjectId>),
     Leave(CallerId),
+    /// The shards that later lookups ask in turn. The last is the registry.
+    NameRoute(Vec<ShardId>),
 
     Finish {
         step: StepId,
@@ -248,6 +251,7 @@ pub(super) enum Letter {
         task: TaskId,
         prefix: String,
     },
+    Hearsay(String, Hearsay),
     /// `killer` is answered once the name is free.
     Unname {
         actor: ActorId,

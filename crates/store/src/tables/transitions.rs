@@ -11,6 +11,7 @@ use super::groups;
 use super::job::{Answer, Job, Progress, StepId};
 use super::lanes::{Unsent, completion};
 use super::loss::{self, Leg};
+use super::names::{self, Asker};
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Letter, MoveReason, Record};
 use super::streams::{self, Stream};
@@ -53,6 +54,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Choose { by, ready } => hold(tables, by, [], Some(Answer::Ready(ready))),
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
+        Record::NameRoute(route) => tables.names.route = route,
         Record::Leave(caller) => {
             let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
             tables.leases.end(caller, &mut tables.objects);
@@ -174,8 +176,18 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             d.send_to_actor(actor, Errand::Kill { task: id, restart });
         }
         Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
-        Kind::Lookup(key) => ask_registry(d, id, Letter::Lookup { task: id, key: key.clone() }),
+        Kind::Lookup(key) => look_up(d, id, key),
     }
+}
+
+fn look_up(d: &mut Delivery, id: TaskId, key: &str) {
+    let Tables { shard, registry, expectations, names, post, .. } = &mut *d.tables;
+    if names.route.is_empty() || post.is_closed(*registry) {
+        return ask_registry(d, id, Letter::Lookup { task: id, key: key.to_owned() });
+    }
+    expectations.expect(id, Leg { from: *shard, to: *registry, hops: 0 });
+    let route = names.route.clone();
+    names::look_up(d, key, vec![Asker::Task(id)], route);
 }
 
 fn ask_registry(d: &mut Delivery, id: TaskId, question: Letter) {

@@ -9,8 +9,14 @@ use super::machine::{Led, Machine, Record};
 use super::{Dice, coordinator::Coordinator, disk::Disk};
 use crate::copies::{Contents, Copies, Event, Limits};
 
-pub const LIMITS: Limits =
-    Limits { message_bytes: 400, window_bytes: 3_000, snapshot_after_bytes: 4_000, segment_bytes: 6_000, open_jobs: 0 };
+pub const LIMITS: Limits = Limits {
+    message_bytes: 400,
+    window_bytes: 3_000,
+    snapshot_after_bytes: 4_000,
+    segment_bytes: 6_000,
+    open_jobs: 0,
+    name_fan_out: 1,
+};
 
 #[derive(Clone)]
 enum Arrival {

@@ -1,0 +1,231 @@
+//! Names. The registry decides who has each, and in a large cluster other shards answer lookups for it.
+//!
+//! A lookup climbs a route of ever more senior shards until one knows the name, and each that it passed remembers the
+//! answer. A name is free again, and its actor's killer is answered, only once all of those have forgotten it. That a
+//! name is unknown is never remembered, so a lookup finds every name that was claimed before it began.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, Failure, Name, ShardId, TaskId, Value, codec};
+
+use super::delivery::Delivery;
+use super::record::Letter;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Names {
+    /// Whom this shard's own lookups ask, in turn. While it is empty they go to the registry, and nothing is remembered.
+    pub route: Vec<ShardId>,
+    listings: BTreeMap<String, Listing>,
+    inquiries: BTreeMap<String, Inquiry>,
+    recalls: BTreeMap<String, Recall>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Listing {
+    holder: Holder,
+    /// The shard that said so, and will take it back. For the registry that is itself.
+    source: ShardId,
+    told: BTreeSet<ShardId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Holder {
+    actor: ActorId,
+    handle: Bytes,
+}
+
+/// A question that is on its way to the first shard of `route`.
+#[derive(Debug, Serialize, Deserialize)]
+struct Inquiry {
+    route: Vec<ShardId>,
+    askers: Vec<Asker>,
+    /// These came after the question had left, so a "no" would be too old for them.
+    latecomers: Vec<Asker>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Asker {
+    Task(TaskId),
+    Shard(ShardId),
+}
+
+/// A listing that is gone from here, while shards that were told it may still have it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Recall {
+    awaited: Vec<ShardId>,
+    sequels: Vec<Sequel>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Sequel {
+    Confirm(ShardId),
+    AnswerKiller(TaskId),
+    /// These two keep their order, or an actor that was killed at birth would have its name for ever.
+    Claim(ActorId, Name),
+    Unname(ActorId, Option<TaskId>),
+}
+
+/// What shards say to each other about one name. None needs to bounce, since each shard acts on a loss by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Hearsay {
+    /// With the rest of the route.
+    Ask(Vec<ShardId>),
+    Tell(Option<Holder>),
+    Forget,
+    Forgotten,
+}
+
+impl Names {
+    /// The actors whose names this shard decides on.
+    pub fn holders(&self, me: ShardId) -> impl Iterator<Item = ActorId> {
+        self.listings.values().filter(move |listing| listing.source == me).map(|listing| listing.holder.actor)
+    }
+
+    fn keys(&self, wanted: impl Fn(&Listing) -> bool) -> Vec<String> {
+        self.listings.iter().filter(|(_, listing)| wanted(listing)).map(|(key, _)| key.clone()).collect()
+    }
+}
+
+pub(super) fn claim(d: &mut Delivery, actor: ActorId, name: Name) {
+    let (source, names) = (d.tables.shard, &mut d.tables.names);
+    if let Some(recall) = names.recalls.get_mut(&name.key) {
+        return recall.sequels.push(Sequel::Claim(actor, name));
+    }
+    let listing = Listing { holder: Holder { actor, handle: name.handle }, source, told: BTreeSet::new() };
+    let is_won = names.listings.entry(name.key.clone()).or_insert(listing).holder.actor == actor;
+    d.answer(actor.task, if is_won { Value::done() } else { Failure::NameTaken(name.key).into() });
+}
+
+pub(super) fn list(d: &mut Delivery, task: TaskId, prefix: String) {
+    let keys = d.tables.names.listings.range(prefix.clone()..).map(|(key, _)| key);
+    let keys = codec::encode(&keys.take_while(|key| key.starts_with(&prefix)).collect::<Vec<_>>());
+    d.answer(task, Value::inline(keys));
+}
+
+pub(super) fn unname(d: &mut Delivery, actor: ActorId, key: &str, killer: Option<TaskId>) {
+    if let Some(recall) = d.tables.names.recalls.get_mut(key) {
+        return recall.sequels.push(Sequel::Unname(actor, killer));
+    }
+    let sequel = killer.map(Sequel::AnswerKiller);
+    match d.tables.names.listings.get(key) {
+        Some(listing) if listing.holder.actor == actor => forget(d, key, sequel),
+        _ => sequel.into_iter().for_each(|sequel| follow_up(d, key, sequel)),
+    }
+}
+
+/// `route` is whom to ask if this shard does not know. The registry is given none.
+pub(super) fn look_up(d: &mut Delivery, key: &str, askers: Vec<Asker>, mut route: Vec<ShardId>) {
+    let (names, post) = (&mut d.tables.names, &d.tables.post);
+    if names.listings.contains_key(key) || d.tables.shard == d.tables.registry {
+        return tell(d, key, askers);
+    }
+    if let Some(inquiry) = names.inquiries.get_mut(key) {
+        return inquiry.latecomers.extend(askers);
+    }
+    route.retain(|shard| !post.is_closed(*shard));
+    // Without the registry there is no route, and each asker's own shard fails its lookups.
+    if let Some((&next, rest)) = route.split_first().filter(|_| !post.is_closed(d.tables.registry)) {
+        let question = Hearsay::Ask(rest.to_vec());
+        names.inquiries.insert(key.to_owned(), Inquiry { route, askers, latecomers: Vec::new() });
+        say(d, next, key, question);
+    }
+}
+
+pub(super) fn hear(d: &mut Delivery, from: ShardId, key: &str, hearsay: Hearsay) {
+    let names = &mut d.tables.names;
+    match hearsay {
+        Hearsay::Ask(route) => look_up(d, key, vec![Asker::Shard(from)], route),
+        Hearsay::Tell(holder) => {
+            let Some(Inquiry { route, askers, latecomers }) = names.inquiries.remove(key) else { return };
+            let listing = holder.map(|holder| Listing { holder, source: from, told: BTreeSet::new() });
+            names.listings.extend(listing.map(|listing| (key.to_owned(), listing)));
+            tell(d, key, askers);
+            if !latecomers.is_empty() {
+                look_up(d, key, latecomers, route);
+            }
+        }
+        Hearsay::Forget => forget(d, key, Some(Sequel::Confirm(from))),
+        Hearsay::Forgotten => {
+            let awaited = &mut names.recalls.get_mut(key).expect("only a recall is answered so").awaited;
+            awaited.swap_remove(awaited.iter().position(|shard| *shard == from).expect("it was asked"));
+            end_recall_if_done(d, key);
+        }
+    }
+}
+
+/// Frees the name of an actor that is lost.
+pub(super) fn mourn_actor(d: &mut Delivery, actor: ActorId) {
+    let me = d.tables.shard;
+    for key in d.tables.names.keys(|listing| listing.source == me && listing.holder.actor == actor) {
+        forget(d, &key, None);
+    }
+}
+
+/// A lost shard answers nothing more, and takes back nothing that it has told.
+pub(super) fn mourn_shard(d: &mut Delivery, lost: ShardId) {
+    let (names, is_registry) = (&mut d.tables.names, lost == d.tables.registry);
+    names.recalls.values_mut().for_each(|recall| recall.awaited.retain(|shard| *shard != lost));
+    let recalled: Vec<_> = names.recalls.keys().cloned().collect();
+    let orphaned = names.keys(|listing| listing.source == lost);
+    let unanswered: Vec<_> = names.inquiries.extract_if(.., |_, it| is_registry || it.route[0] == lost).collect();
+    recalled.iter().for_each(|key| end_recall_if_done(d, key));
+    orphaned.iter().for_each(|key| forget(d, key, None));
+    for (key, Inquiry { route, askers, latecomers }) in unanswered {
+        look_up(d, &key, [askers, latecomers].concat(), route);
+    }
+}
+
+fn say(d: &mut Delivery, to: ShardId, key: &str, hearsay: Hearsay) {
+    d.send(to, Letter::Hearsay(key.to_owned(), hearsay));
+}
+
+fn tell(d: &mut Delivery, key: &str, askers: Vec<Asker>) {
+    for asker in askers {
+        let listing = d.tables.names.listings.get_mut(key);
+        match asker {
+            Asker::Task(task) => {
+                let found = listing.map(|it| [&it.holder.actor.to_bytes()[..], &it.holder.handle].concat());
+                d.answer(task, found.map_or_else(|| Failure::NameUnknown(key.to_owned()).into(), Value::inline));
+            }
+            Asker::Shard(shard) => {
+                let holder = listing.map(|listing| {
+                    listing.told.insert(shard);
+                    listing.holder.clone()
+                });
+                say(d, shard, key, Hearsay::Tell(holder));
+            }
+        }
+    }
+}
+
+fn forget(d: &mut Delivery, key: &str, sequel: Option<Sequel>) {
+    let (names, post) = (&mut d.tables.names, &d.tables.post);
+    let mut told = names.listings.remove(key).map(|listing| listing.told).unwrap_or_default();
+    told.retain(|shard| !post.is_closed(*shard));
+    let recall = names.recalls.entry(key.to_owned()).or_default();
+    recall.awaited.extend(&told);
+    recall.sequels.extend(sequel);
+    told.into_iter().for_each(|shard| say(d, shard, key, Hearsay::Forget));
+    end_recall_if_done(d, key);
+}
+
+fn end_recall_if_done(d: &mut Delivery, key: &str) {
+    let recalls = &mut d.tables.names.recalls;
+    let Some(recall) = recalls.get_mut(key).filter(|recall| recall.awaited.is_empty()) else { return };
+    let sequels = mem::take(&mut recall.sequels);
+    recalls.remove(key);
+    sequels.into_iter().for_each(|sequel| follow_up(d, key, sequel));
+}
+
+fn follow_up(d: &mut Delivery, key: &str, sequel: Sequel) {
+    match sequel {
+        Sequel::Confirm(shard) => say(d, shard, key, Hearsay::Forgotten),
+        Sequel::AnswerKiller(task) => d.answer(task, Value::done()),
+        Sequel::Claim(actor, _) if d.tables.post.is_closed(actor.owner()) => {}
+        Sequel::Claim(actor, name) => claim(d, actor, name),
+        Sequel::Unname(actor, killer) => unname(d, actor, key, killer),
+    }
+}
