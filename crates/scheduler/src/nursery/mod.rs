@@ -21,8 +21,10 @@ use self::pace::{Pace, TRIFLE};
 
 /// Children that nobody has asked for are submitted after this long, plus the time that it takes to make and run them.
 const PATIENCE: Duration = Duration::from_millis(50);
-/// No child waits behind one that has run for this long.
+/// Each time that a child has run for this long, more of those behind it are submitted: this many, and then four times as
+/// many as before. It may only have lost its core for a moment, and submitting thousands would take far longer than that.
 const STALL: Duration = Duration::from_millis(2);
+const FIRST_RESCUE: usize = 16;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// About what a child takes up, beyond its arguments.
 const OVERHEAD_BYTES: usize = 512;
@@ -40,7 +42,7 @@ pub struct Nursery {
     waiting: BTreeMap<TaskId, Kept>,
     backlog: Backlog,
     /// There is one at most, so children add at most one busy core to their parents'.
-    running: Option<(Kept, Time)>,
+    running: Option<(Kept, Watch)>,
     finished: Map<TaskId, (Kept, Finish)>,
     /// How many of `finished` still had refs at the last sweep.
     survivors: usize,
@@ -63,6 +65,12 @@ struct Kept {
     place: u64,
     /// How much it adds to the backlog.
     work: Duration,
+}
+
+struct Watch {
+    began: Time,
+    stalls_at: Time,
+    next_rescue: usize,
 }
 
 #[derive(Default)]
@@ -148,7 +156,7 @@ impl Nursery {
         let code = self.paces.get_mut(&child.code()).filter(|_| is_welcome)?.start(child.work)?;
         let child = self.take_waiting(id)?;
         let run = Run::implied(child.spec.clone(), vec![code]);
-        self.running = Some((child, now));
+        self.running = Some((child, Watch { began: now, stalls_at: now + STALL, next_rescue: FIRST_RESCUE }));
         Some(run)
     }
 
@@ -202,15 +210,23 @@ impl Nursery {
 
     /// When [`Nursery::poll`] will have news, unless things move on.
     pub fn deadline(&self) -> Option<Time> {
-        let is_awaited = !self.waiting.is_empty();
-        let stalls_at = self.running.as_ref().map(|(_, since)| *since + if is_awaited { STALL } else { PATIENCE });
-        earliest([stalls_at, is_awaited.then_some(self.backlog.due_at)])
+        let stalls_at = self.running.as_ref().filter(|_| !self.waiting.is_empty()).map(|(_, watch)| watch.stalls_at);
+        earliest([stalls_at, self.patience_ends_at()])
+    }
+
+    fn patience_ends_at(&self) -> Option<Time> {
+        let for_running = self.running.as_ref().map(|(_, watch)| watch.began + PATIENCE);
+        earliest([for_running, (!self.waiting.is_empty()).then_some(self.backlog.due_at)])
     }
 
     pub fn poll(&mut self, now: Time) -> News {
         let mut news = News::new();
-        if self.deadline().is_some_and(|at| at <= now) {
+        if self.patience_ends_at().is_some_and(|at| at <= now) {
             self.reveal_unfinished(|_| true, &mut news);
+        } else if let Some((_, watch)) = self.running.as_mut().filter(|(_, watch)| watch.stalls_at <= now) {
+            let rescued: Vec<_> = self.waiting.keys().copied().take(watch.next_rescue).collect();
+            (watch.stalls_at, watch.next_rescue) = (now + STALL, watch.next_rescue.saturating_mul(4));
+            rescued.into_iter().for_each(|id| self.reveal(id, &mut news));
         }
         news
     }

@@ -6,8 +6,12 @@ use upwell_protocol::{Duration, Value};
 pub const TRIFLE: Duration = Duration::from_micros(12);
 /// Other children are kept while they come to no more than this, which a few round trips to other workers would cost.
 pub const MOST_KEPT_WORK: Duration = Duration::from_micros(600);
-/// One run moves the mean as if it had taken at most this many times as long, since it may only have lost its core.
-const MAX_SURPRISE: u32 = 4;
+/// A run counts as at most this many times the mean, since it may only have lost its core. Nor does a worker's clock
+/// tell anything finer than the tick.
+const MAX_SURPRISE: u32 = 2;
+const TICK: Duration = Duration::from_micros(1);
+/// The mean is over about this many runs.
+const MEMORY: u32 = 8;
 /// After this many children in a row were kept for nothing, only a few are kept, on trial.
 const MAX_MISSES: u32 = 4;
 /// How often a trial is made, and how seldom the node is asked about a function that it has not called brief.
@@ -17,6 +21,8 @@ const RETRY_EVERY: u64 = 64;
 pub struct Pace {
     /// The code and its mean run time, once the node has called it brief.
     brief: Option<(Value, Duration)>,
+    /// How many runs the mean is over. The node's word counts as one, since its runs had colder caches.
+    runs: u32,
     offered: u64,
     /// Submissions since the function was last doubted.
     submitted: u64,
@@ -50,13 +56,14 @@ impl Pace {
 
     pub fn note(&mut self, took: Duration) {
         if let Some((_, mean)) = &mut self.brief {
-            *mean = (*mean * 7 + took.min(TRIFLE.max(*mean) * MAX_SURPRISE)) / 8;
+            self.runs = (self.runs + 1).clamp(2, MEMORY);
+            *mean = (*mean * (self.runs - 1) + took.min(*mean * MAX_SURPRISE + TICK)) / self.runs;
         }
     }
 
     /// A child has run long, or has used the engine.
     pub fn doubt(&mut self) {
-        (self.brief, self.submitted) = (None, 0);
+        (self.brief, self.runs, self.submitted) = (None, 0, 0);
     }
 
     /// A child is being submitted. Returns whether to ask the node about the function.

@@ -63,13 +63,13 @@ fn the_node_hears_only_of_the_children_that_are_named_each_at_its_own_stage() {
 }
 
 #[test]
-fn a_child_that_runs_long_is_revealed_together_with_those_behind_it() {
+fn a_child_that_runs_long_loses_ever_more_of_those_behind_it_and_is_revealed_in_the_end() {
     let mut nursery = nursery(Duration::ZERO);
-    (10..12).for_each(|position| assert!(keep(&mut nursery, position)));
+    (10..111).for_each(|position| assert!(keep(&mut nursery, position)));
     nursery.start(Time(0), Some(PARENT), id(10));
-    assert!(nursery.poll(Time(1)).is_empty());
-    assert_eq!(transcript(nursery.poll(Time(0) + STALL)), ["begun 0", "waiting 1"]);
-    assert!(!keep(&mut nursery, 12));
+    assert_eq!([0, 1, 2, 3].map(|stalls| nursery.poll(Time(0) + STALL * stalls).len()), [0, 16, 64, 20]);
+    assert_eq!(transcript(nursery.poll(Time(0) + PATIENCE)), ["begun 0"]);
+    assert!(!keep(&mut nursery, 111));
 }
 
 #[test]
