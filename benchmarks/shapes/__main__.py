@@ -1,0 +1,56 @@
+"""Runs workloads of many shapes on one engine, and checks every answer."""
+
+import argparse
+import json
+import os
+
+from benchmarks.training import clusters
+from benchmarks.training.engines import Engine
+
+from .shapes import SHAPES, Bench
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.shapes", description=__doc__)
+    parser.add_argument("shapes", nargs="*", metavar="SHAPE", help=f"default: all of {', '.join(SHAPES)}")
+    parser.add_argument("--engine", choices=["upwell", "ray"], default="upwell")
+    parser.add_argument("--nodes", type=int, default=0, help="0: embedded, by init() alone")
+    parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="of all nodes together")
+    parser.add_argument("--declared", action="store_true", help="tell Upwell which functions are deterministic")
+    parser.add_argument("--seconds", type=float, default=2, help="for each shape, after a warm-up")
+    parser.add_argument("--json", action="store_true")
+    options = parser.parse_args()
+    if unknown := set(options.shapes) - set(SHAPES):
+        parser.error(f"no such shape: {', '.join(sorted(unknown))}")
+    return options
+
+
+def start_cluster(options: argparse.Namespace) -> clusters.UpwellCluster | clusters.RayCluster | None:
+    if not options.nodes:
+        return None
+    size = options.nodes, max(1, options.cores // options.nodes)
+    return clusters.RayCluster(*size) if options.engine == "ray" else clusters.UpwellCluster(*size, "disk")
+
+
+def main() -> None:
+    options = parse()
+    if options.engine == "ray":
+        clusters.isolate()
+    engine, cluster, figures = Engine(options.engine, options.declared), start_cluster(options), {}
+    try:
+        engine.api.init(**{"address": cluster.address} if cluster else {"num_cpus": options.cores})
+        bench = Bench(engine, options.declared, options.cores, options.seconds)
+        for name in options.shapes or SHAPES:
+            figures[name] = SHAPES[name](bench)
+            if not options.json:
+                print(f"{name:18}", *(f"{key} {value:,}" for key, value in figures[name].items()), sep="  ", flush=True)
+    finally:
+        engine.api.shutdown()
+        if cluster:
+            cluster.close(keep_logs=False)
+    if options.json:
+        print(json.dumps({"engine": options.engine, "nodes": options.nodes, "declared": options.declared, **figures}))
+
+
+if __name__ == "__main__":
+    main()
