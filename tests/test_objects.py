@@ -6,7 +6,7 @@ import numpy
 import pytest
 
 from support import echo, once_exists
-from upwell import ObjectRef, _native, get, put, remote, wait
+from upwell import ObjectRef, _native, batch, get, put, remote, wait
 from upwell.exceptions import GetTimeoutError, ObjectExpiredError
 
 pytestmark = pytest.mark.usefixtures("engine")
@@ -146,3 +146,16 @@ def test_simple_values_are_pickled_as_python_would():
         copies = [pickle.loads(ours), _native.unpickle(ours), _native.unpickle(theirs)]
         assert [repr(copy) for copy in copies] == 3 * [repr(value)]
         assert _native.digest(ours) == _native.digest(theirs)
+
+
+def test_a_loop_of_waits_over_many_refs_yields_each_once_and_the_first_that_is_ready(tmp_path):
+    with batch():
+        held, refs = once_exists.remote(tmp_path / "go"), [echo.remote(number) for number in range(500)]
+    pending, seen = [held, *refs], []
+    while len(seen) < len(refs) // 2:
+        (ready,), pending = wait(pending)
+        seen.append(ready)
+    (tmp_path / "go").touch()
+    get([held, *refs])
+    assert wait(pending) == ([held], pending[1:])
+    assert sorted(get(seen + pending[1:])) == list(range(500))

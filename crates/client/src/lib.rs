@@ -27,6 +27,7 @@ mod outbox;
 mod pacing;
 mod payload;
 mod performer;
+mod readiness;
 mod recipe;
 mod scout;
 mod session;

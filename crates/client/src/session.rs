@@ -19,8 +19,10 @@ use crate::dial::{self, Dialled};
 use crate::exchange::Exchange;
 use crate::ledger::Answer;
 use crate::payload::ARGS_ELSEWHERE;
+use crate::readiness::Readiness;
+use crate::state::{Role, State};
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
-use crate::{alarm::Bell, fork::Birthplace, hotline, keeper, lease::Lease, state::State, waiters::Want};
+use crate::{alarm::Bell, fork::Birthplace, hotline, keeper, lease::Lease, waiters::Want};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -40,6 +42,8 @@ pub struct Session {
     pub(crate) lease: Arc<Lease>,
     /// Shards that are known to be this cluster's.
     shards: Mutex<BTreeSet<ShardId>>,
+    /// `None` in a worker, whose steps' waits are choices in their histories.
+    readiness: Option<Mutex<Readiness>>,
 }
 
 impl Session {
@@ -55,7 +59,12 @@ impl Session {
         let exchange = Arc::new(Exchange { state, alarm, birthplace });
         keeper::spawn(exchange.clone(), roaming)?;
         let author = Author { exchange, contexts: Contexts::new(), caller, role, saves, positions: AtomicU64::new(1) };
-        Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()) })
+        Ok(Session {
+            author,
+            lease,
+            shards: Mutex::new([caller.shard].into()),
+            readiness: (role != Role::Worker).then(Mutex::default),
+        })
     }
 
     pub fn caller(&self) -> CallerId {
@@ -154,6 +163,7 @@ impl Session {
             }
         }
         let mut deliveries = Children(self).values(objects)?;
+        self.readiness.iter().for_each(|known| known.lock().note_read(objects));
         let lacking: Vec<_> = (0..objects.len()).filter(|index| deliveries[*index].is_none()).collect();
         for part in lacking.chunks(OBJECTS_PER_GET) {
             let fetched = self.fetch(host, &part.iter().map(|index| objects[*index]).collect::<Vec<_>>())?;
@@ -181,9 +191,17 @@ impl Session {
         count: usize,
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
-        let op = Op::Wait { objects: objects.to_vec(), count: count.min(objects.len()) as u32, timeout };
-        match self.ask(host, op, timeout)? {
-            Some(Answer::Ready(indices)) => Ok(indices),
+        let (count, known) = (count.min(objects.len()), self.readiness.as_ref());
+        drop(self.author.exchange.open()?);
+        if let Some(indices) = known.and_then(|known| known.lock().answer(Instant::now(), objects, count)) {
+            return Ok(indices);
+        }
+        match self.ask(host, Op::Wait { objects: objects.to_vec(), count: count as u32, timeout }, timeout)? {
+            Some(Answer::Ready(mut indices)) => {
+                known.inspect(|known| known.lock().learn(Instant::now(), objects, &indices));
+                indices.truncate(count);
+                Ok(indices)
+            }
             None => Ok(Vec::new()),
             Some(_) => Err(breach("gave a wait the wrong answer").into()),
         }

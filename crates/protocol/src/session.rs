@@ -197,7 +197,8 @@ pub enum Reply {
         number: u64,
         values: Vec<Value>,
     },
-    /// Indices into the objects asked about: ascending, and at most `count`.
+    /// Indices into the objects asked about: ascending, and at most `count` for a step. Any other reader is told of
+    /// all that it could be shown at once.
     Ready {
         number: u64,
         indices: Vec<u32>,

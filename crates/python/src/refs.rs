@@ -112,7 +112,8 @@ pub struct Refs<'py> {
 
 impl<'py> Refs<'py> {
     pub fn new(client: &Session, items: impl Iterator<Item = PyResult<Bound<'py, PyAny>>>) -> PyResult<Self> {
-        let mut refs = Refs::default();
+        let (count, _) = items.size_hint();
+        let mut refs = Refs { objects: Vec::with_capacity(count), ids: Vec::with_capacity(count) };
         for item in items {
             let object = item?.cast_into::<ObjectRef>().map_err(|error| {
                 PyTypeError::new_err(format!("expected only ObjectRefs, but got {}", error.into_inner().get_type()))

@@ -149,17 +149,16 @@ impl Session {
         count: usize,
         timeout_s: Option<f64>,
     ) -> PyResult<(Bound<'py, PyList>, Bound<'py, PyList>)> {
-        let (py, Refs { objects, ids }) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
-        if ids.iter().collect::<Set<_>>().len() < ids.len() {
+        let (py, Refs { mut objects, ids }) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
+        // Refs usually come in the order made, which shows at once that they differ.
+        if !ids.is_sorted_by(|a, b| a < b) && ids.iter().collect::<Set<_>>().len() < ids.len() {
             return Err(PyValueError::new_err("Wait requires a list of unique object refs."));
         }
         let indices = self.client.wait(&self.host(py), &ids, count, timeout_from(timeout_s)).or_raise()?;
-        let mut indices = indices.into_iter().peekable();
-        let (ready, rest) = (PyList::empty(py), PyList::empty(py));
-        for (index, object) in (0..).zip(objects) {
-            (if indices.next_if_eq(&index).is_some() { &ready } else { &rest }).append(object)?;
-        }
-        Ok((ready, rest))
+        let (mut indices, mut positions) = (indices.into_iter().peekable(), 0..);
+        let ready: Vec<_> =
+            objects.extract_if(.., |_| indices.next_if_eq(&positions.next().unwrap_or(0)).is_some()).collect();
+        Ok((PyList::new(py, ready)?, PyList::new(py, objects)?))
     }
 
     fn kill(&self, py: Python, actor: &ObjectRef, restart: bool) -> PyResult<ObjectRef> {

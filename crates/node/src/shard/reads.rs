@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Digest, Duration, ObjectId, SessionId, TaskId, Time, codec};
+use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, codec};
 use upwell_store::tables::{Answer, Record};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -228,10 +228,15 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
     let indices = match outcome {
         Outcome::Replayed(indices) => indices.clone(),
         Outcome::First { count, question } => {
-            let ready = (0..).zip(&read.objects).filter(|(_, id)| !ledger.tables().objects().is_pending(**id));
-            let (indices, objects): (Vec<u32>, Vec<ObjectId>) =
-                ready.take(*count).map(|(index, id)| (index, *id)).unzip();
+            let mut ready = (0..).zip(&read.objects).filter(|(_, id)| !ledger.tables().objects().is_pending(**id));
+            let (mut indices, objects): (Vec<u32>, Vec<ObjectId>) =
+                ready.by_ref().take(*count).map(|(index, id)| (index, *id)).unzip();
             lsn = lsn.max(ledger.showable_at(objects.into_iter(), read.reader.sight));
+            if read.reader.task.is_none() {
+                let showable_at = |id: &ObjectId| ledger.showable_at([*id].into_iter(), read.reader.sight);
+                let is_free = |at: Lsn| at <= lsn || ledger.is_saved(at);
+                indices.extend(ready.filter(|(_, id)| is_free(showable_at(id))).map(|(index, _)| index));
+            }
             let verdict = attempt
                 .zip(*question)
                 .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));

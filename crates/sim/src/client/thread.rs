@@ -1,5 +1,6 @@
 //! The interpreter: one run of one function, on a driver or a worker.
 
+use std::cmp::Ordering;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -388,7 +389,7 @@ impl Thread {
             (Some(Awaited::Answer { number: awaited, question, .. }), Reply::Ready { number, indices })
                 if awaited == *number =>
             {
-                if !answers(indices, &question) {
+                if !answers(indices, &question, self.step.is_some()) {
                     cx.oracle.flag(Promise::Contract, format!("{indices:?} is no answer to {question:?}"));
                 }
                 indices.iter().for_each(|index| self.memory.learn(u64::from(*index)));
@@ -436,8 +437,12 @@ fn kind_has_code(kind: &Kind) -> bool {
     matches!(kind, Kind::Task(_) | Kind::Actor(..))
 }
 
-fn answers(indices: &[u32], question: &Op) -> bool {
+fn answers(indices: &[u32], question: &Op, is_step: bool) -> bool {
     let Op::Wait { objects, count, timeout } = question else { return indices.is_empty() };
-    let is_enough = indices.len() == *count as usize || (timeout.is_some() && indices.len() < *count as usize);
+    let is_enough = match indices.len().cmp(&(*count as usize)) {
+        Ordering::Less => timeout.is_some(),
+        Ordering::Equal => true,
+        Ordering::Greater => !is_step,
+    };
     is_enough && indices.is_sorted_by(|a, b| a < b) && indices.iter().all(|index| (*index as usize) < objects.len())
 }
