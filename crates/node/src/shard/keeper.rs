@@ -26,6 +26,14 @@ impl Keeper {
         new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id))
     }
 
+    /// The request that names this value must wait its turn, but its blob need not. [`Keeper::let_go`] must follow.
+    pub fn copy_ahead(&mut self, cx: &mut Context, ledger: &Ledger, value: &Value) {
+        let is_new = |blob: &&Blob| cx.blobs.is_present(blob.id) && !ledger.tables().objects().contains(blob.id);
+        if let Some(blob) = value.blob().filter(is_new) {
+            self.start_copying(cx, blob.id);
+        }
+    }
+
     fn copy(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, blob: BlobId) -> bool {
         let copied = self.start_copying(cx, blob);
         if !copied {

@@ -376,6 +376,9 @@ impl Shard {
 
     pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
         let Some(caller) = self.callers.get(session) else { return };
+        if let (Op::Put { value, .. }, false) = (&request.op, caller.backlog.is_empty()) {
+            self.keeper.copy_ahead(cx, &self.ledger, value);
+        }
         caller.backlog.push_back(request);
         if caller.backlog.len() == 1 {
             self.serve_backlog(cx, session);
