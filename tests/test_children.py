@@ -140,7 +140,10 @@ class TestKeptChildren:
 
         assert in_parent(draw) == random.Random(1).random()
 
-    @pytest.mark.parametrize("options", [{"deterministic": False}, {"max_retries": 0}, {"num_cpus": 2}])
+    @pytest.mark.parametrize(
+        "options",
+        [{"deterministic": False}, {"max_retries": 0}, {"num_cpus": 2}, {"runtime_env": {"env_vars": {"A": "b"}}}],
+    )
     def test_one_that_asks_for_more_is_not_kept(self, options):
         assert in_parent(lambda: never_runs_here(child.options(**options).remote))
 

@@ -34,7 +34,7 @@ def successor(number: int) -> int:
 
 
 def counted_successor(number: int) -> int:
-    global _runs_here  # noqa: PLW0603
+    global _runs_here
     _runs_here += 1
     return number + 1
 

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Finish, Op, Run, Stage};
 use upwell_protocol::{
-    Demand, Digest, Duration, Kind, Map, ObjectId, Placement, Resources, Spec, TaskId, Terms, Time, Value, earliest,
+    Conditions, Demand, Digest, Duration, Kind, Map, ObjectId, Placement, Resources, Spec, TaskId, Time, Value,
+    earliest,
 };
 
 pub use self::pace::MOST_KEPT_WORK;
@@ -53,6 +54,7 @@ struct Parent {
     /// How many declared tasks it has made, kept or not.
     children: u64,
     may_keep: bool,
+    environment: u64,
     /// Its node must then see all its reads, since they end its streaks and bookings.
     has_called: bool,
 }
@@ -81,11 +83,11 @@ struct Backlog {
 }
 
 /// Whether the task asks for nothing that running in its parent's stead could not give it.
-fn is_keepable(spec: &Spec) -> bool {
+fn is_keepable(spec: &Spec, environment: u64) -> bool {
     let Spec { kind, needs, refs, deterministic, extras, id: _, driver: _, label: _, args: _, returns: _ } = spec;
     let Kind::Task(Demand { resources, placement, max_retries, terms }) = kind else { return false };
-    let is_plain =
-        *placement == Placement::Anywhere && *terms == Terms::default() && Resources::cpus(1).covers(resources);
+    let is_usual = **terms == Conditions { environment, ..Conditions::default() };
+    let is_plain = is_usual && *placement == Placement::Anywhere && Resources::cpus(1).covers(resources);
     is_plain && *deterministic && *max_retries > 0 && needs.len() == 1 && refs.is_empty() && extras.is_none()
 }
 
@@ -110,7 +112,8 @@ impl Nursery {
         if run.spec.is_declared_task() {
             // A child's crash would look like its parent's.
             let may_keep = run.unhurried && run.gpus.is_empty();
-            self.parents.insert(run.spec.id, Parent { may_keep, ..Parent::default() });
+            let environment = run.spec.demand().map_or(0, |demand| demand.terms.environment);
+            self.parents.insert(run.spec.id, Parent { may_keep, environment, ..Parent::default() });
         }
     }
 
@@ -125,7 +128,8 @@ impl Nursery {
 
     /// Keeps the child, unless it is better submitted. The parent must be implied, and not replaying.
     pub fn keep(&mut self, now: Time, parent: TaskId, spec: &Arc<Spec>, digest: Digest) -> bool {
-        let Some(state) = self.parents.get_mut(&parent).filter(|it| it.may_keep && is_keepable(spec)) else {
+        let Some(state) = self.parents.get_mut(&parent).filter(|it| it.may_keep && is_keepable(spec, it.environment))
+        else {
             return false;
         };
         let Some(work) = self.paces.entry(spec.needs[0]).or_default().offer() else { return false };
