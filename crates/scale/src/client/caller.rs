@@ -7,7 +7,8 @@ use upwell_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Content, Datum, Order, Upload};
+use super::hotline::Calling;
+use super::{Content, Datum, Order, Signal, Upload};
 use crate::costs::micros;
 use crate::machine::{Context, Event};
 use crate::meter::Count;
@@ -18,10 +19,16 @@ const MAX_RETRIES: u32 = 3;
 const ARGUMENT_BYTES: usize = 48;
 
 pub struct Caller {
+    /// From the welcome on.
     pub id: CallerId,
     pub session: SessionId,
     /// How far the process has got. It runs ahead of the machine's clock while it has no need to wait.
     pub clock: Time,
+    pub calling: Option<Calling>,
+    /// The last request that is known to be saved.
+    pub saved: u64,
+    /// The last request that had a blob, until an actor has allowed for it.
+    pub last_with_blob: Option<u64>,
     position: u64,
     number: u64,
     code: Map<&'static str, ObjectId>,
@@ -33,9 +40,16 @@ pub fn digest_of(bytes: &[u8]) -> Digest {
 }
 
 impl Caller {
-    pub fn new(id: CallerId, session: SessionId) -> Self {
-        let (clock, position, number, code, unsent) = Default::default();
-        Caller { id, session, clock, position, number, code, unsent }
+    pub fn new(session: SessionId) -> Self {
+        let id = CallerId { shard: Default::default(), epoch: Default::default(), serial: 0 };
+        let (clock, calling, saved, last_with_blob, position, number, code, unsent) = Default::default();
+        Caller { id, session, clock, calling, saved, last_with_blob, position, number, code, unsent }
+    }
+
+    pub fn wake(&mut self, cx: &Context) {
+        if self.clock < cx.agenda.now() {
+            self.clock = cx.agenda.now() + micros(cx.shape.costs.wake_us);
+        }
     }
 
     pub fn spend(&mut self, us: f64) {
@@ -50,10 +64,22 @@ impl Caller {
     /// Returns the request's number.
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         self.spend(cx.shape.costs.python_us);
-        cx.meter.add(Count::Submissions, matches!(op, Op::Submit { .. }).into());
+        cx.meter.add(Count::Submissions, matches!(op, Op::Submit { .. } | Op::Direct { .. }).into());
         self.number += 1;
+        let has_blob = self.last_with_blob == Some(self.number);
+        if let Some(calling) = self.calling.take_if(|calling| has_blob || !calling.outlasts(within, &op)) {
+            calling.end.send(self.clock, Signal::HungUp, cx);
+        }
         self.unsent.push(Upload::Request(Request { number: self.number, within, confirm, op }));
         self.number
+    }
+
+    /// As [`Caller::send`], but the node is not woken for it.
+    pub fn leave(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
+        self.write(cx);
+        let number = self.send(within, false, op, cx);
+        cx.agenda.add(self.clock, Event::InTray(self.session, std::mem::take(&mut self.unsent)));
+        number
     }
 
     pub fn write(&mut self, cx: &mut Context) {
@@ -71,6 +97,7 @@ impl Caller {
         }
         self.spend(cx.shape.costs.handling_us(size_bytes));
         let blob = Blob { id: self.name().blob(), size_bytes, digest: digest_of(&bytes), rebuild_us: 0 };
+        self.last_with_blob = Some(self.number + 1);
         self.unsent.push(Upload::Blob(blob.id, Content { word, size_bytes }));
         Value { body: Body::Blob(blob), refs }
     }

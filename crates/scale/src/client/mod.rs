@@ -1,6 +1,7 @@
 //! Drivers and workers. A word stands for each value, which is enough to tell a right answer from a wrong one.
 
 mod caller;
+mod hotline;
 mod port;
 mod process;
 mod thread;
@@ -8,6 +9,7 @@ mod thread;
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{BlobId, Body, ObjectId, Value};
 
+pub use self::hotline::{End, Signal};
 pub use self::port::{Order, Port, Watch};
 pub use self::process::Process;
 

@@ -2,25 +2,22 @@
 
 use std::collections::VecDeque;
 
+use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{Finish, Op, Reply, Run};
 use upwell_protocol::{BlobId, Kind, SessionId, TaskId, Value, codec};
 
 use super::caller::{Caller, digest_of};
+use super::hotline::{Answering, Calling};
 use super::thread::Thread;
-use super::{Content, Datum, Delivery, unpack};
+use super::{Content, Datum, Delivery, End, Signal, unpack};
 use crate::machine::Context;
 use crate::meter::Count;
 use crate::programs::{Function, Inputs};
 
 pub struct Process {
-    session: SessionId,
+    caller: Caller,
     /// A driver's, until it is welcomed.
     script: Option<Function>,
-    work: Option<Box<Work>>,
-}
-
-struct Work {
-    caller: Caller,
     threads: Vec<Thread>,
     threads_started: u32,
     /// An actor's state is the word that its last step returned.
@@ -28,6 +25,9 @@ struct Work {
     /// An actor's orders, while it is busy with an earlier one.
     orders: VecDeque<Delivery>,
     bundle: Option<Bundle>,
+    /// Of the hotline that the node's next reply speaks of.
+    pub offered: Option<End>,
+    answering: Option<Answering>,
 }
 
 struct Bundle {
@@ -39,54 +39,77 @@ struct Bundle {
 
 impl Process {
     pub fn new(session: SessionId, script: Option<Function>) -> Self {
-        Process { session, script, work: None }
+        let (threads, threads_started, state, orders, bundle, offered, answering) = Default::default();
+        let caller = Caller::new(session);
+        Process { caller, script, threads, threads_started, state, orders, bundle, offered, answering }
     }
 
-    pub fn hear(&mut self, deliveries: Vec<Delivery>, cx: &mut Context) {
-        let mut deliveries = deliveries.into_iter();
-        if self.work.is_none() {
-            let Some(Reply::Welcome { caller, .. }) = deliveries.next().map(|first| first.reply) else {
-                return cx.meter.wrong.push("a client was not welcomed".into());
-            };
-            let (threads, threads_started, state, orders, bundle) = Default::default();
-            let caller = Caller::new(caller, self.session);
-            self.work = Some(Box::new(Work { caller, threads, threads_started, state, orders, bundle }));
-        }
-        let Some(work) = &mut self.work else { return };
-        if work.caller.clock < cx.agenda.now() {
-            work.caller.clock = cx.agenda.now();
-            work.caller.spend(cx.shape.costs.wake_us);
-        }
-        if let Some(script) = self.script.take() {
-            work.start(script, Inputs::new(cx.shape.work), None);
-        }
-        deliveries.for_each(|delivery| work.hear(delivery, cx));
-        work.advance(cx);
+    pub fn handle_replies(&mut self, deliveries: Vec<Delivery>, cx: &mut Context) {
+        self.caller.wake(cx);
+        deliveries.into_iter().for_each(|delivery| self.hear(delivery, cx));
+        self.advance(cx);
     }
 
-    pub fn wake(&mut self, thread: u32, cx: &mut Context) {
-        let Some(work) = &mut self.work else { return };
-        work.caller.clock = work.caller.clock.max(cx.agenda.now());
-        work.threads.iter_mut().filter(|it| it.number == thread).for_each(Thread::wake);
-        work.advance(cx);
+    pub fn handle_alarm(&mut self, thread: u32, cx: &mut Context) {
+        self.caller.clock = self.caller.clock.max(cx.agenda.now());
+        self.threads.iter_mut().filter(|it| it.number == thread).for_each(Thread::wake);
+        self.advance(cx);
     }
-}
 
-impl Work {
+    pub fn handle_signal(&mut self, hotline: u64, signal: Signal, cx: &mut Context) {
+        self.caller.wake(cx);
+        let calling = self.caller.calling.as_mut().filter(|calling| calling.end.hotline == hotline);
+        let answering = self.answering.as_mut().filter(|it| it.end.is_some_and(|end| end.hotline == hotline));
+        match (signal, calling, answering) {
+            (Signal::Response(response), Some(calling), _) => calling.response = Some(response),
+            (_, Some(_), _) => self.caller.calling = None,
+            (Signal::Call(spec), _, Some(answering)) => {
+                answering.taken = Some(spec.id);
+                let (values, replaying, finished, implied, gpus, unhurried) = Default::default();
+                let reply = Reply::Run(Run { spec, values, replaying, finished, implied, gpus, unhurried });
+                self.orders.push_back(Delivery { reply, loans: Vec::new() });
+            }
+            (_, _, Some(answering)) => answering.end = None,
+            (_, None, None) => {}
+        }
+        self.advance(cx);
+    }
+
     fn hear(&mut self, delivery: Delivery, cx: &mut Context) {
         match delivery.reply {
+            Reply::Welcome { caller, .. } => {
+                self.caller.id = caller;
+                self.script.take().into_iter().for_each(|script| self.start(script, Inputs::new(cx.shape.work), None));
+            }
             Reply::Run(run) if matches!(run.spec.kind, Kind::Task(_)) => self.begin(run, &delivery.loans, cx),
             Reply::Bundle(runs) => self.begin_next(runs.into(), delivery.loans, cx),
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
-            // These workers use no hotline, so every step costs its node what one between machines would.
-            Reply::Listen => _ = self.caller.send(None, false, Op::HangUp, cx),
-            Reply::Hotline { .. } | Reply::HangUp => {}
-            _ => self.threads.iter_mut().for_each(|thread| thread.hear(self.caller.clock, &delivery, cx)),
+            Reply::Hotline { number, task, actor } => {
+                let (end, caller) = (self.offered.take().expect("a hotline is made first"), &mut self.caller);
+                let is_awaited = self.threads.iter().any(|thread| thread.is_asking(number));
+                if is_awaited && caller.calling.is_none() && caller.last_with_blob < Some(number) {
+                    caller.calling = Some(Calling::new(task, actor, end, caller.clock));
+                } else {
+                    end.send(caller.clock, Signal::HungUp, cx);
+                }
+            }
+            Reply::Listen => self.answering = Some(Answering { end: self.offered.take(), taken: None }),
+            Reply::HangUp => {
+                let end = self.answering.as_mut().and_then(|answering| answering.end.take());
+                end.into_iter().for_each(|end| end.send(self.caller.clock, Signal::HungUp, cx));
+            }
+            ref reply => {
+                if let Reply::Saved(number) = reply {
+                    self.caller.saved = self.caller.saved.max(*number);
+                }
+                self.threads.iter_mut().for_each(|thread| thread.hear(self.caller.clock, &delivery, cx));
+            }
         }
     }
 
     fn advance(&mut self, cx: &mut Context) {
         loop {
+            self.threads.iter_mut().for_each(|thread| thread.look_at_hotline(&mut self.caller, cx));
             if let Some(index) = self.threads.iter().position(Thread::can_run) {
                 if let Some(result) = self.threads[index].advance(&mut self.caller, cx) {
                     let thread = self.threads.swap_remove(index);
@@ -97,6 +120,9 @@ impl Work {
             } else {
                 break;
             }
+        }
+        if self.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
+            self.caller.send(None, false, Op::HangUp, cx);
         }
         if let Some(bundle) = self.bundle.take() {
             self.caller.send(Some(bundle.current), false, Op::Decline, cx);
@@ -150,9 +176,23 @@ impl Work {
         let results = if finished || is_constructor { Vec::new() } else { vec![self.caller.pack(result, cx)] };
         let checkpoint = if is_constructor { self.checkpoint(cx) } else { None };
         let took_us = (self.caller.clock - thread.began).as_micros() as u32;
-        self.caller.send(Some(spec.id), false, Op::Finish(Finish { results, digest, checkpoint, took_us }), cx);
+        self.report(spec.id, Finish { results, digest, checkpoint, took_us }, cx);
         if let Some(Bundle { followers, loans, .. }) = self.bundle.take_if(|bundle| bundle.current == spec.id) {
             self.begin_next(followers, loans, cx);
+        }
+    }
+
+    fn report(&mut self, step: TaskId, finish: Finish, cx: &mut Context) {
+        let Some(answering) = self.answering.as_mut().filter(|answering| answering.taken == Some(step)) else {
+            self.caller.send(Some(step), false, Op::Finish(finish), cx);
+            return;
+        };
+        let response =
+            self.caller.last_with_blob.take().map_or_else(|| Response::of(&finish.results), |_| Response(None));
+        self.caller.leave(Some(step), Op::Finish(finish), cx);
+        answering.taken = None;
+        if let Some(end) = answering.end {
+            end.send(self.caller.clock, Signal::Response(response), cx);
         }
     }
 

@@ -1,11 +1,13 @@
 //! One run of one program: turns what it wants into requests, and replies into what it was waiting for.
 
+use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 
 use upwell_protocol::session::{Op, Reply, Run};
-use upwell_protocol::{CallerId, Duration, Map, Spec, TaskId, Time};
+use upwell_protocol::{CallerId, Duration, Map, ObjectId, Spec, TaskId, Time};
 
 use super::caller::{Caller, digest_of};
+use super::hotline::{Calling, Outlook};
 use super::port::{Made, Port, Want, Watch};
 use super::{Datum, Delivery, unpack};
 use crate::machine::{Context, Event};
@@ -21,6 +23,7 @@ enum Awaited {
     Saved(u64),
     Identity(u64),
     Answer(u64),
+    Hotline(ObjectId),
     Watches,
 }
 
@@ -85,6 +88,7 @@ impl Thread {
                 let value = caller.pack(datum, cx);
                 return self.propose(id, Op::Put { id, value, digest }, caller, cx);
             }
+            Want::Get(objects) if objects.len() == 1 => return self.get(objects[0], caller, cx),
             Want::Get(objects) => return Awaited::Answer(caller.send(step, false, Op::Get(objects), cx)),
             Want::Wait(object) => {
                 let wait = Op::Wait { objects: vec![object], count: 1, timeout: None };
@@ -118,8 +122,39 @@ impl Thread {
     }
 
     fn submit(&mut self, spec: Spec, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let (id, digest) = (spec.id, digest_of(&spec.args));
-        self.propose(id, Op::Submit { spec: spec.into(), digest, child: None }, caller, cx)
+        let (id, digest, step, spec) = (spec.id, digest_of(&spec.args), self.step(), Arc::new(spec));
+        let calling =
+            caller.calling.as_ref().filter(|it| !self.must_confirm() && it.can_carry(step, &spec, caller.clock));
+        let Some(confirm) = calling.map(Calling::must_confirm_next) else {
+            return self.propose(id, Op::Submit { spec, digest, child: None }, caller, cx);
+        };
+        let direct = Op::Direct { spec: spec.clone(), digest };
+        let number = if confirm { caller.send(step, true, direct, cx) } else { caller.leave(step, direct, cx) };
+        caller.write(cx);
+        caller.calling.as_mut().expect("a hotline outlasts its own calls").call(caller.clock, number, spec, cx);
+        self.port.exchange().made = Made { id: Some(id), is_new: true };
+        Awaited::Nothing
+    }
+
+    fn get(&mut self, object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Awaited {
+        match caller.calling.as_ref().map_or(Outlook::AskNode, |it| it.outlook(self.step(), object, caller.saved)) {
+            Outlook::Wait => Awaited::Hotline(object),
+            Outlook::AskNode => Awaited::Answer(caller.send(self.step(), false, Op::Get(vec![object]), cx)),
+            Outlook::Show(value) => {
+                self.port.exchange().values = vec![unpack(value, &[], &mut cx.meter.wrong)];
+                Awaited::Nothing
+            }
+        }
+    }
+
+    pub fn look_at_hotline(&mut self, caller: &mut Caller, cx: &mut Context) {
+        if let Awaited::Hotline(object) = self.awaited {
+            self.awaited = self.get(object, caller, cx);
+        }
+    }
+
+    pub fn is_asking(&self, number: u64) -> bool {
+        self.awaited == Awaited::Answer(number)
     }
 
     fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller, cx: &mut Context) -> Awaited {

@@ -14,7 +14,7 @@ use upwell_sim::{Agenda, Rng, address_of, mix};
 
 pub use self::network::Packet;
 use self::runtime::Runtime;
-use crate::client::{Content, Delivery, Upload};
+use crate::client::{Content, Delivery, Signal, Upload};
 use crate::cluster::Mailboxes;
 use crate::heap;
 use crate::meter::{Count, Meter};
@@ -34,6 +34,13 @@ pub enum Event {
     BlobWritten(BlobId),
     WorkerUp,
     FromClient(SessionId, Vec<Upload>),
+    /// The same, but it does not wake the node.
+    InTray(SessionId, Vec<Upload>),
+    Signal {
+        to: SessionId,
+        hotline: u64,
+        signal: Signal,
+    },
     ToClient(SessionId, Vec<Delivery>),
     /// The thread with this number has slept or computed for long enough.
     Wake(SessionId, u32),

@@ -7,17 +7,19 @@ use std::time::Instant;
 
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Map, Message, Peer, SessionId, Time, Value};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, Peer, SessionId, Time, Value};
 
 use super::disk::Disk;
 use super::network::{self, Cargo, Link, Packet};
 use super::{Context, Event};
-use crate::client::{Content, Delivery, Process, Upload};
+use crate::client::{Content, Delivery, End, Process, Upload};
 use crate::costs::micros;
 use crate::meter::Count;
 use crate::programs::Function;
 
 const NEVER: Time = Time(u64::MAX);
+/// A node that nothing wakes looks in its workers' trays this often.
+const TRAY_GAP: Duration = Duration::from_millis(8);
 /// This many workers can be at different stages of starting.
 const FORKS_AT_ONCE: f64 = 8.0;
 
@@ -30,6 +32,7 @@ pub struct Runtime {
     blobs: Map<BlobId, Content>,
     clients: Map<SessionId, Process>,
     sessions: u64,
+    hotlines: u64,
     forked_at: Time,
 
     inbox: Vec<Input>,
@@ -43,7 +46,7 @@ pub struct Runtime {
 
 impl Runtime {
     pub fn new(config: Config, starts_at: Time) -> Self {
-        let (link, has_ended, disk, blobs, clients, sessions, forked_at) = Default::default();
+        let (link, has_ended, disk, blobs, clients, sessions, hotlines, forked_at) = Default::default();
         let (inbox, owed_us, outputs, replies) = Default::default();
         Runtime {
             me: config.info.peer,
@@ -54,6 +57,7 @@ impl Runtime {
             blobs,
             clients,
             sessions,
+            hotlines,
             forked_at,
             inbox,
             owed_us,
@@ -99,22 +103,37 @@ impl Runtime {
                 let session = self.connect(None);
                 self.input(Input::WorkerStarted(session), cx);
             }
-            Event::FromClient(session, uploads) if self.clients.contains_key(&session) => {
+            Event::FromClient(session, uploads) => {
                 self.owed_us += cx.shape.costs.syscall_us;
-                for upload in uploads {
-                    match upload {
-                        Upload::Blob(blob, content) => self.store(blob, content, cx),
-                        Upload::Request(request) => self.input(Input::Request { session, request }, cx),
-                    }
-                }
+                self.accept(session, uploads, cx);
             }
-            Event::ToClient(session, deliveries) => {
-                self.clients.get_mut(&session).map(|client| client.hear(deliveries, cx)).unwrap_or_default()
+            Event::InTray(session, uploads) => {
+                let due = self.next_turn.min(self.busy_until + TRAY_GAP);
+                self.accept(session, uploads, cx);
+                self.next_turn = self.next_turn.max(due);
             }
-            Event::Wake(session, thread) => {
-                self.clients.get_mut(&session).map(|client| client.wake(thread, cx)).unwrap_or_default()
+            Event::ToClient(to, deliveries) => self.with_client(to, |client| client.handle_replies(deliveries, cx)),
+            Event::Wake(to, thread) => self.with_client(to, |client| client.handle_alarm(thread, cx)),
+            Event::Signal { to, hotline, signal } => {
+                self.with_client(to, |client| client.handle_signal(hotline, signal, cx))
             }
-            Event::BlobWritten(_) | Event::FromClient(..) => {}
+            Event::BlobWritten(_) => {}
+        }
+    }
+
+    /// Does nothing if the session is over.
+    fn with_client(&mut self, session: SessionId, act: impl FnOnce(&mut Process)) {
+        if let Some(client) = self.clients.get_mut(&session) {
+            act(client);
+        }
+    }
+
+    fn accept(&mut self, session: SessionId, uploads: Vec<Upload>, cx: &mut Context) {
+        for upload in uploads {
+            match upload {
+                Upload::Blob(blob, content) => self.store(blob, content, cx),
+                Upload::Request(request) => self.input(Input::Request { session, request }, cx),
+            }
         }
     }
 
@@ -251,7 +270,12 @@ impl Runtime {
                 cx.agenda.add(self.forked_at + micros(costs.worker_start_us), Event::WorkerUp);
             }
             Output::Close(session) | Output::Dismiss(session) => _ = self.clients.remove(&session),
-            Output::Hotline(_) => {}
+            Output::Hotline([one, other]) => {
+                self.hotlines += 1;
+                let hotline = self.hotlines;
+                self.with_client(one, |client| client.offered = Some(End { hotline, peer: other }));
+                self.with_client(other, |client| client.offered = Some(End { hotline, peer: one }));
+            }
             Output::Restart { .. } => self.has_ended = true,
             Output::Replay(replay) => {
                 let done_at = now + micros(costs.applying_us(replay.size_bytes() as u64));
