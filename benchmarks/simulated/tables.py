@@ -63,12 +63,19 @@ MEMBERSHIP: Rows = {
         ]
     },
 }
+HOT_TITLES = {
+    "weights": "Weights, by ID",
+    "code": "Code, from one driver",
+    "name": "A name",
+    "reference": "A ref, by ID",
+    "handed_down": "A ref, handed down by tasks",
+}
 HOT_THINGS: Rows = {
     "10 MB of weights: most sends by a node": lambda it: count(it["weights"], "blobs_sent", "most"),
     "1 MB of code: most sends by a node": lambda it: count(it["code"], "blobs_sent", "most"),
     **{
-        f"{thing.capitalize()}: {what}": figure
-        for thing in ["weights", "code", "name", "reference"]
+        f"{title}: {what}": figure
+        for thing, title in HOT_TITLES.items()
         for what, figure in [
             ("seconds until all have it", lambda it, thing=thing: it[thing]["seconds"]),
             ("messages", _pair(lambda it, which, thing=thing: count(it[thing], "messages", which))),
@@ -100,7 +107,10 @@ DISASTER: Rows = {
     ),
     "Survivors expelled": lambda it: sum(count(period, "restarts") for period in it["timeline"]),
 }
-OLD_ACTORS: Rows = {"Seconds until it answers": lambda it: it["return_s"]}
+OLD_ACTORS: Rows = {
+    "Seconds until it answers": lambda it: it["return_s"],
+    "Calls replayed": lambda it: count(it["recovery"], "calls_replayed"),
+}
 
 SECTIONS: list[str | tuple[str, str, Rows]] = [
     "## Nothing sees every task\n\n![Costs of a node](nodes.svg)",

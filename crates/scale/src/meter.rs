@@ -38,6 +38,8 @@ pub enum Count {
     Submissions,
     /// Tasks that its workers began.
     TasksRun,
+    /// Finished calls that its actors ran again, to rebuild their state.
+    CallsReplayed,
     /// Steps and tasks whose answers were checked here for the first time, and their nominal length.
     Steps,
     Tasks,

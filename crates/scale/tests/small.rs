@@ -2,19 +2,21 @@
 
 use clap::Parser;
 use upwell_scale::Count;
-use upwell_scale::scenarios::{Disaster, Steady};
+use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldActors, Steady};
 
 /// A tenth of the full load, on machines to match.
-const LIGHT: &str = "--cores 6 --actors 2 --rate 76";
+const LIGHT: &str = "scenario --cores 6 --actors 2 --rate 76 --threads 1";
 
 fn scenario<S: Parser>(options: &str) -> S {
-    S::parse_from(format!("scenario {LIGHT} {options}").split_whitespace())
+    let words = LIGHT.split_whitespace().chain(options.split_whitespace());
+    S::from_arg_matches(&S::command().args_override_self(true).get_matches_from(words)).unwrap()
 }
 
 #[test]
 fn a_run_is_the_same_on_any_number_of_threads() {
     let run = |threads| {
-        let mut report = scenario::<Steady>(&format!("--nodes 32 --seconds 0.3 --threads {threads}")).run().unwrap();
+        let options = format!("--nodes 32 --seconds 0.3 --skewed --task-us 20000 --threads {threads}");
+        let mut report = scenario::<Steady>(&options).run().unwrap();
         report.load.counts[Count::HostCpuUs] = Default::default();
         format!("{report:?}")
     };
@@ -22,8 +24,76 @@ fn a_run_is_the_same_on_any_number_of_threads() {
 }
 
 #[test]
-fn only_the_lost_links_that_are_needed_are_recomputed_and_each_once() {
-    let report = scenario::<Disaster>("--nodes 20 --deaths 2 --depth 130 --seconds 5 --threads 2").run().unwrap();
-    assert!(report.recomputed.links > 0);
-    assert_eq!((report.recomputed.more_than_once, report.recomputed.needlessly), (0, 0));
+fn a_node_pays_no_more_among_many_than_among_few() {
+    let [few, many] =
+        [20, 120].map(|nodes| scenario::<Steady>(&format!("--nodes {nodes} --seconds 0.5")).run().unwrap());
+    for count in [Count::NodeCpuUs, Count::Messages, Count::MessageBytes] {
+        let (few, many) = (few.load.counts[count], many.load.counts[count]);
+        assert!(many.median <= 1.5 * few.median && many.most <= 2.0 * many.median, "{count:?}: {few:?}, {many:?}");
+    }
+    assert!(many.heap_bytes.unwrap().median <= 1.5 * few.heap_bytes.unwrap().median);
+    assert!(many.peers.most <= 32.0, "{:?}", many.peers);
+    assert!(many.schedulers.len() > few.schedulers.len());
+}
+
+#[test]
+fn skewed_overflow_is_shared_among_global_schedulers() {
+    let report = scenario::<Steady>("--nodes 80 --seconds 0.5 --skewed --task-us 20000").run().unwrap();
+    let (credit, tasks) = (report.load.counts[Count::Credit], report.load.counts[Count::Tasks]);
+    assert!(credit.total > 0.0 && credit.most <= tasks.total * 2.0 / report.schedulers.len() as f64, "{credit:?}");
+    assert!(tasks.total >= 0.95 * f64::from(report.tasks_offered_per_s) * report.load.seconds, "{tasks:?}");
+}
+
+#[test]
+fn the_coordinator_says_no_more_when_there_are_more_tasks() {
+    let said = |rate| scenario::<Steady>(&format!("--seconds 1 --rate {rate}")).run().unwrap().load.counts;
+    assert_eq!(said(0)[Count::CoordinationMessages].total, said(750)[Count::CoordinationMessages].total);
+}
+
+#[test]
+fn a_change_of_membership_costs_each_node_a_few_messages() {
+    let report = scenario::<Membership>("--nodes 200").run().unwrap();
+    let idle = report.idle.counts[Count::CoordinationMessages];
+    for change in [report.join, report.death].map(|period| period.counts[Count::CoordinationMessages]) {
+        assert!(change.total - idle.total <= 12.0 * 200.0 && change.most - idle.most <= 200.0, "{change:?}");
+    }
+}
+
+#[test]
+fn what_every_node_wants_leaves_no_node_more_than_five_times() {
+    let report = scenario::<HotThings>("--nodes 100").run().unwrap();
+    for sent in [report.weights, report.code].map(|period| period.counts[Count::BlobsSent]) {
+        assert!(sent.total >= 95.0 && sent.most <= 5.0, "{sent:?}");
+    }
+    assert!(report.handed_down.counts[Count::MailMessages].most < 100.0);
+}
+
+#[test]
+fn the_actors_of_one_driver_are_spread_over_the_cluster() {
+    let actors = scenario::<ActorStart>("--nodes 100 --cores 64 --actors 20").run().unwrap().actors;
+    assert!(actors.total == 2000.0 && actors.most <= 40.0, "{actors:?}");
+}
+
+#[test]
+fn machines_that_die_together_cost_only_what_is_needed_and_each_thing_once() {
+    for victims in ["random", "rack", "roles"] {
+        let options = format!("--nodes 40 --deaths 3 --rack-size 3 --victims {victims} --chains 2 --depth 500");
+        let report = scenario::<Disaster>(&options).run().unwrap();
+        assert_eq!(report.chains_back_s.len(), report.chains_read, "{victims}");
+        assert!((1..=50 * report.chains_read).contains(&report.recomputed.links), "{victims}: {:?}", report.recomputed);
+        assert_eq!((report.recomputed.more_than_once, report.recomputed.needlessly), (0, 0), "{victims}");
+        assert_eq!(report.simulators_still_stalled, 0, "{victims}");
+        assert!(report.most_moves <= 2.0 && report.restored_s.is_some(), "{victims}");
+        assert!(report.timeline.iter().all(|period| period.counts[Count::Restarts].total == 0.0), "{victims}");
+    }
+}
+
+#[test]
+fn an_old_actor_replays_only_its_latest_calls_unless_it_cannot_be_pickled() {
+    let replayed = |options: &str| {
+        let report = scenario::<OldActors>(&format!("--nodes 5 --calls 60000 {options}")).run().unwrap();
+        report.recovery.counts[Count::CallsReplayed].total
+    };
+    assert!(replayed("") <= 25_000.0);
+    assert!(replayed("--unpicklable") >= 60_000.0);
 }

@@ -155,6 +155,7 @@ impl Process {
     fn begin(&mut self, run: Run, loans: &[(BlobId, Content)], cx: &mut Context) {
         self.caller.spend(cx.shape.costs.python_us);
         cx.meter.add(Count::TasksRun, matches!(run.spec.kind, Kind::Task(_)).into());
+        cx.meter.add(Count::CallsReplayed, run.finished.into());
         let (function, _) = codec::decode_first(&run.spec.args).expect("arguments are intact");
         // The code comes first, if it comes at all, and no function needs more than one value besides.
         let last = run.values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong).word).fold(0, |_, it| it);

@@ -16,6 +16,7 @@ use upwell_protocol::{ActorId, Duration, ObjectId};
 use upwell_sim::mix;
 
 pub use self::chains::Chain;
+use self::sharing::Branch;
 use self::training::{Episode, Round};
 use crate::client::{Datum, Port};
 use crate::shape::Work;
@@ -44,6 +45,7 @@ pub enum Function {
         token: u64,
     },
     Rollout(Episode),
+    HandDown(Branch),
     Source(Round),
     Forge(Chain),
     Link {
@@ -66,6 +68,11 @@ pub enum Function {
     Read {
         object: ObjectId,
         expected: u64,
+    },
+    Broadcast {
+        word: u64,
+        size_bytes: u64,
+        machines: usize,
     },
     Register,
     LookUp {
@@ -95,7 +102,8 @@ pub enum Role {
 pub struct Inputs {
     /// The one value that it needs, if it needs any.
     pub value: u64,
-    pub handle: Option<ActorId>,
+    /// The ref or the actor among its arguments.
+    pub handle: Option<ObjectId>,
     /// Of the actor, for a method.
     pub state: u64,
     pub work: Work,
@@ -116,6 +124,7 @@ impl Function {
             Function::Bulky { .. } => "bulky",
             Function::Rollout(_) => "rollout",
             Function::Source(_) => "source",
+            Function::HandDown(_) => "hand_down",
             Function::Forge(_) => "forge",
             Function::Link { .. } => "link",
             _ => "script",
@@ -149,6 +158,7 @@ impl Function {
             }
             Function::Rollout(episode) => Box::pin(episode.play(port, handle.expect("it is given one"), value)),
             Function::Source(round) => Box::pin(round.play(port, work)),
+            Function::HandDown(branch) => Box::pin(branch.visit(port, handle.expect("it is given one"))),
             Function::Forge(chain) => Box::pin(chain.forge(port)),
             Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value)),
 
@@ -157,6 +167,9 @@ impl Function {
             Function::MakeChain(chain) => Box::pin(chain.make(port)),
             Function::Publish { word, size_bytes } => Box::pin(sharing::publish(port, word, size_bytes)),
             Function::Read { object, expected } => Box::pin(sharing::read(port, object, expected)),
+            Function::Broadcast { word, size_bytes, machines } => {
+                Box::pin(sharing::broadcast(port, word, size_bytes, machines))
+            }
             Function::Register => Box::pin(sharing::register(port)),
             Function::LookUp { actor } => Box::pin(sharing::look_up(port, actor)),
             Function::RunEverywhere { machines } => Box::pin(sharing::run_everywhere(port, machines)),

@@ -1,11 +1,13 @@
 //! Things that every node wants at once.
 
+use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, ObjectId};
 
 use super::{Function, chore};
 use crate::client::{Datum, Order, Port, word_of};
 
 pub const NAME: &str = "learner";
+const BRANCHES: usize = 4;
 
 pub async fn publish(port: Port, word: u64, size_bytes: u64) -> Datum {
     Datum { refs: vec![port.put(Datum { size_bytes, ..word.into() }).await], ..word.into() }
@@ -15,6 +17,39 @@ pub async fn read(port: Port, object: ObjectId, expected: u64) -> Datum {
     port.hold(object).await;
     port.check("a value read by its ID", port.get(object).await.word, expected).await;
     Datum::default()
+}
+
+/// Has a tree of tasks hand a value's ref down to every machine, and read it there.
+pub async fn broadcast(port: Port, word: u64, size_bytes: u64, machines: usize) -> Datum {
+    let object = port.put(Datum { size_bytes, ..word.into() }).await;
+    let root = Branch { place: 0, machines, expected: word };
+    let readers = port.get(port.submit(root.order(object)).await.result(0)).await;
+    port.check("the number of readers", readers.word, machines as u64).await;
+    Datum::default()
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    place: usize,
+    machines: usize,
+    expected: u64,
+}
+
+impl Branch {
+    fn order(self, object: ObjectId) -> Order {
+        Order::new(Function::HandDown(self)).on(self.place).holding(object)
+    }
+
+    /// Returns how many have read the value, here and below.
+    pub async fn visit(self, port: Port, object: ObjectId) -> Datum {
+        let mut below = Vec::new();
+        for place in (self.place * BRANCHES + 1..self.machines).take(BRANCHES) {
+            below.push(port.submit(Branch { place, ..self }.order(object)).await.result(0));
+        }
+        port.check("a value that was handed down", port.get(object).await.word, self.expected).await;
+        let counts = if below.is_empty() { Vec::new() } else { port.get_all(below).await };
+        (1 + counts.iter().map(|count| count.word).sum::<u64>()).into()
+    }
 }
 
 pub async fn register(port: Port) -> Datum {

@@ -14,6 +14,8 @@ use crate::shape::{Shape, node_on};
 const BASELINE: Duration = Duration::from_millis(500);
 /// Lineage is cut at regular depths, so chains of one length would all have the same stretch to recompute.
 const DEPTH_VARIETY: u32 = 50;
+/// A simulator that has taken no step for this long is not back.
+const STALL: Duration = Duration::from_millis(500);
 const VOTERS_KILLED: usize = 2;
 /// Of the victims, when they are chosen for their roles, one in this many is a global scheduler.
 const VICTIMS_PER_SCHEDULER: usize = 5;
@@ -62,6 +64,7 @@ pub struct Report {
     pub work_lost_s: f64,
     /// The longest that each simulator went without a new step.
     pub stall_s: Spread,
+    pub simulators_still_stalled: usize,
     pub chains_read: usize,
     /// For those that answered in time, in rising order.
     pub chains_back_s: Vec<f64>,
@@ -103,10 +106,15 @@ impl Disaster {
         let mut chains_back_s: Vec<_> = endings.map(|(at, _)| (*at - died_at).as_secs_f64()).collect();
         chains_back_s.sort_by(f64::total_cmp);
 
+        let lives = lives(cluster, self.shape.nodes * self.shape.work.actors as usize);
         let fair_rate = before.rate(Count::UsefulUs) * survivors.len() as f64 / self.shape.nodes as f64;
         Ok(Report {
             work_lost_s: work_lost_s(&timeline, fair_rate),
-            stall_s: stalls(cluster, self.shape.nodes * self.shape.work.actors as usize),
+            stall_s: Spread::of(lives.iter().map(|life| longest_stall(life, cluster.now()).as_secs_f64()).enumerate()),
+            simulators_still_stalled: lives
+                .iter()
+                .filter(|life| life.iter().all(|it| it.last + STALL < cluster.now()))
+                .count(),
             recomputed: recomputed(cluster),
             most_moves: cluster.spread(|machine| machine.counts().most_moves as usize).most,
             victims,
@@ -165,24 +173,22 @@ fn work_lost_s(timeline: &[Period], fair_rate: f64) -> f64 {
     peak_s
 }
 
-/// A simulator that has not come back is stalled until now.
-fn stalls(cluster: &mut Cluster, simulators: usize) -> Spread {
-    let now = cluster.now();
-    let mut lives = vec![vec![Stint { first: now, last: now, longest_pause: Duration::ZERO }]; simulators];
+/// Each simulator's stints, in order.
+fn lives(cluster: &mut Cluster, simulators: usize) -> Vec<Vec<Stint>> {
+    let mut lives = vec![Vec::new(); simulators];
     for (simulator, stint) in cluster.meters().flat_map(|meter| &meter.stints) {
         lives[*simulator as usize].push(*stint);
     }
-    let longest = |mut stints: Vec<Stint>| {
-        stints.sort_by_key(|stint| stint.first);
-        let mut last = if stints.len() > 1 { stints[0].first } else { Time(0) };
-        let pauses = stints.iter().map(|stint| {
-            let between = stint.first - last;
-            last = last.max(stint.last);
-            between.max(stint.longest_pause)
-        });
-        pauses.max().unwrap_or_default().as_secs_f64()
-    };
-    Spread::of(lives.into_iter().map(longest).enumerate())
+    lives.iter_mut().for_each(|life| life.sort_by_key(|stint| stint.first));
+    lives
+}
+
+fn longest_stall(life: &[Stint], now: Time) -> Duration {
+    let (mut last, mut longest) = (life.first().map(|stint| stint.first).unwrap_or_default(), Duration::ZERO);
+    for stint in life {
+        (longest, last) = (longest.max(stint.first - last).max(stint.longest_pause), last.max(stint.last));
+    }
+    longest.max(now - last)
 }
 
 fn recomputed(cluster: &mut Cluster) -> Recomputed {

@@ -1,5 +1,6 @@
 use clap::Parser;
 use serde::Serialize;
+use upwell_protocol::Duration;
 
 use crate::client::Datum;
 use crate::cluster::{Cluster, Failure};
@@ -8,6 +9,8 @@ use crate::programs::Function;
 use crate::shape::Shape;
 
 const WEIGHTS_BYTES: u64 = 10_000_000;
+/// Lets the acknowledgements of one phase die down before the next.
+const REST: Duration = Duration::from_millis(500);
 const WORD: u64 = 0x5eed;
 
 /// Every node of an idle cluster wants the same thing at the same moment.
@@ -24,6 +27,8 @@ pub struct Report {
     pub weights: Period,
     /// A small value, held and read by ID.
     pub reference: Period,
+    /// A small value, whose ref a tree of tasks hands down.
+    pub handed_down: Period,
     /// An actor, looked up by name.
     pub name: Period,
     /// 1 MB of code, for a task that one driver sends to each node.
@@ -37,9 +42,18 @@ impl HotThings {
         let weights = self.share(cluster, Function::Publish { word: WORD, size_bytes: WEIGHTS_BYTES }, read)?;
         let reference = self.share(cluster, Function::Publish { word: WORD, size_bytes: 0 }, read)?;
         let name = self.share(cluster, Function::Register, |made| Function::LookUp { actor: made.refs[0] })?;
-        cluster.launch(self.source(), Function::RunEverywhere { machines: self.shape.nodes });
+        let machines = self.shape.nodes;
+        let handed_down = self.send(cluster, Function::Broadcast { word: WORD, size_bytes: 0, machines })?;
+        let code = self.send(cluster, Function::RunEverywhere { machines })?;
+        Ok(Report { weights, reference, handed_down, name, code })
+    }
+
+    fn send(&self, cluster: &mut Cluster, script: Function) -> Result<Period, Failure> {
+        cluster.run_for(REST)?;
+        cluster.read();
+        cluster.launch(self.source(), script);
         cluster.finish_scripts()?;
-        Ok(Report { weights, reference, name, code: cluster.read() })
+        Ok(cluster.read())
     }
 
     fn source(&self) -> usize {
@@ -54,6 +68,7 @@ impl HotThings {
     ) -> Result<Period, Failure> {
         cluster.launch(self.source(), make);
         let (_, made) = cluster.finish_scripts()?.remove(0);
+        cluster.run_for(REST)?;
         cluster.read();
         (0..self.shape.nodes).for_each(|machine| cluster.launch(machine, want(&made)));
         cluster.finish_scripts()?;
