@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 import upwell
-from support import on_node
+from support import on_node, until
 from upwell import get, remote
 
 LARGE_BYTES = 40_000
@@ -73,3 +73,17 @@ def test_the_lost_results_of_one_task_share_a_rerun(victim, tmp_path):
     lose(victim, refs, runs)
     assert [value[0] for value in get(refs)] == [0, 1, 2]
     assert times_run(runs) <= Counter([0])
+
+
+@remote
+def meet(folder, count):
+    """Returns once `count` of these are running at the same time."""
+    (folder / upwell.get_runtime_context().get_task_id()).touch()
+    until(lambda: len(list(folder.iterdir())) >= count)
+
+
+def test_tasks_that_wished_for_a_dead_node_spread_over_the_others(victim, tmp_path):
+    os.kill(victim["pid"], signal.SIGKILL)
+    until(lambda: sum(node["Alive"] for node in upwell.nodes()) == 3)
+    (folder := tmp_path / "met").mkdir()
+    get([meet.options(**on_node(victim["id"], soft=True)).remote(folder, 6) for _ in range(6)])

@@ -13,6 +13,7 @@ use super::actor::Host;
 use super::attempt::Attempt;
 use super::keeper::Keeper;
 use super::ledger::{Ledger, Sight, Waiter};
+use super::placer::mobility_of;
 use super::reruns::{REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
 use super::streak::BOOKING_PATIENCE;
 use super::{bundle, hotline};
@@ -66,7 +67,7 @@ pub(super) fn shape_of(job: &Job) -> Shape {
 }
 
 fn is_pinned(ledger: &Ledger, job: TaskId) -> bool {
-    ledger.tables().job(job).is_some_and(|job| super::placer::mobility_of(job) == Mobility::Pinned)
+    ledger.tables().job(job).is_some_and(|job| mobility_of(job, ledger.shard) == Mobility::Pinned)
 }
 
 impl Executor {
@@ -291,7 +292,7 @@ impl Executor {
     pub fn take_back(&mut self, now: Time, ledger: &Ledger, task: TaskId) {
         let followers = self.attempts.get_mut(&task).map(|attempt| std::mem::take(&mut attempt.followers));
         for job in followers.into_iter().flatten().rev().filter_map(|id| ledger.tables().job(id)) {
-            self.local.put_back(now, job.spec().id, shape_of(job), job.depth, super::placer::mobility_of(job));
+            self.local.put_back(now, job.spec().id, shape_of(job), job.depth, mobility_of(job, ledger.shard));
         }
         if let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) {
             self.run_times.note(code, BUNDLE_LIFE);
@@ -311,7 +312,7 @@ impl Executor {
             self.pump(cx, ledger, keeper, id);
         } else if let Some(task) = ledger.tables().job(id).filter(|job| job.actor.is_none()) {
             // Its arguments are here now, so here is best.
-            self.enqueue(cx.now, task, super::placer::mobility_of(task).min(Mobility::Reluctant));
+            self.enqueue(cx.now, task, mobility_of(task, ledger.shard).min(Mobility::Reluctant));
         }
     }
 
@@ -402,7 +403,7 @@ impl Executor {
             job.actor.is_none()
                 && job.spec().extras.is_none()
                 && job.demand().terms.allow_any_node()
-                && super::placer::mobility_of(job) != Mobility::Pinned
+                && mobility_of(job, ledger.shard) != Mobility::Pinned
         };
         let can_rerun = is_staying && tables.job(attempt.step.job).is_some_and(is_free);
         // Running a step that has a history again would need that history, which ends with the step.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Message, NodeId, NodeInfo, Placement, PlacementMessage,
-    Resources, Shape, TaskId, Time, Want, WhenBusy, earliest,
+    Resources, Shape, ShardId, TaskId, Time, Want, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
@@ -48,10 +48,12 @@ enum Destination {
     Nowhere(String),
 }
 
-pub(super) fn mobility_of(job: &Job) -> Mobility {
+/// How readily the job leaves the shard `here`. A wish for some other node is no reason to stay.
+pub(super) fn mobility_of(job: &Job, here: ShardId) -> Mobility {
+    let waits = job.demand().terms.when_busy == WhenBusy::Wait;
     match job.demand().placement {
         Placement::Node { soft: false, .. } => Mobility::Pinned,
-        Placement::Node { soft: true, .. } if job.demand().terms.when_busy == WhenBusy::Wait => Mobility::Settled,
+        Placement::Node { node, soft: true } if waits && node.shard() == here => Mobility::Settled,
         _ if job.moves >= MAX_MOVES => Mobility::Reluctant,
         _ => Mobility::Free,
     }
@@ -88,7 +90,7 @@ impl Placer {
                 let reason = if at_home { MoveReason::Preference } else { MoveReason::Rescue };
                 ledger.commit(cx, Record::Move { job: id, to: node.shard(), reason });
             }
-            Destination::Node(_) if at_home => executor.enqueue(cx.now, job, mobility_of(job)),
+            Destination::Node(_) if at_home => executor.enqueue(cx.now, job, mobility_of(job, ledger.shard)),
             Destination::Node(_) | Destination::Stranded => {
                 _ = self.stranded.insert((since + grace(cx, job), since, id))
             }
@@ -159,7 +161,7 @@ impl Placer {
             _ => {}
         }
         let is_following = is_fresh || (job.moves < MAX_MOVES && job.last_move == Some(MoveReason::Preference));
-        let follows = is_following && job.actor.is_none() && job.demand().placement == Placement::Anywhere;
+        let follows = is_following && job.actor.is_none() && job.demand().placement != Placement::Spread;
         let preferred = follows.then(|| self.attraction(cx, tables, job)).flatten();
         preferred.filter(fits).or(Some(cx.me()).filter(fits)).map_or(Destination::Outbound, Destination::Node)
     }
@@ -259,7 +261,7 @@ impl Placer {
             return false;
         };
         match ledger.tables().job(id) {
-            Some(job) if stays => executor.enqueue(cx.now, job, mobility_of(job)),
+            Some(job) if stays => executor.enqueue(cx.now, job, mobility_of(job, ledger.shard)),
             Some(job) => {
                 if let Some(code) = job.spec().code().filter(|_| executor.local.shuts_out(shape)) {
                     executor.run_times.note_shut_out(code);
