@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from chaos.checker import actors, progress, values
+from chaos.checker import actors, groups, progress, values
 from chaos.checker.history import History, Violation
 
 
 def check(history: History, folder: Path) -> list[Violation]:
-    return [*values.check(history), *actors.check(history), *progress.check(history), *progress.check_logs(folder)]
+    return [*values.check(history), *actors.check(history), *groups.check(history), *progress.check(history), *progress.check_logs(folder)]

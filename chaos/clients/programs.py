@@ -86,6 +86,16 @@ def _diary(folder: Path) -> record.Writer:
 
 
 @task
+def seated(name, size, group_name, folder):
+    """A seeded task that writes down when it had its bundle, and in which life of which node."""
+    began, life = time.monotonic(), upwell.get_runtime_context().get_worker_id()[:16]
+    time.sleep(0.02)
+    found = {"life": life, "variable": os.environ.get("GROUP"), "began": began, "ended": time.monotonic()}
+    _diary(folder).note("stayed", task=name, group=group_name, **found)
+    return _combine(name, size, [])
+
+
+@task
 def rollout(name, size, ledger, folder, steps, seeded_steps, races):
     """Steps a ledger as if it were a simulator. With `races`, an action depends on which child finishes first.
 

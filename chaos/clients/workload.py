@@ -12,6 +12,7 @@ import upwell
 from chaos.clients import programs
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
+from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
 NAMESPACE = "chaos"
 SHARED_LEDGERS = {"shared-plain": False, "shared-declared": True}
@@ -64,6 +65,7 @@ class Workload:
             self.shared_actor: 1.5,
             self.lock_step: 1,
             self.names: 0.3,
+            self.placement_group: 0.7,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
@@ -156,6 +158,29 @@ class Workload:
         do("open", lambda: upwell.get_actor(name), _actor_id, actor=name)
         do("kill", lambda: upwell.kill(ledger), actor=name)
         do("call-killed-actor", lambda: upwell.get(ledger.history.remote()), actor=name)
+
+    def placement_group(self) -> None:
+        """An actor and some tasks, whose bundles must be made anew whenever a fault takes their nodes."""
+        name, bundles = next(self._names), [{"desk": 1}] * 3
+        group = self.recorder.do("reserve", lambda: upwell.util.placement_group(bundles, "STRICT_SPREAD"), group=name)
+
+        def seat(index: int) -> dict:
+            place = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group, index)}
+            return self._options() | place | {"num_cpus": 0, "resources": {"desk": 1}}
+
+        def submit() -> Named:
+            task, size, folder = next(self._names), self._size(), self.recorder.writer.folder
+            options = seat(self.random.choice([-1, 1, 2])) | {"runtime_env": {"env_vars": {"GROUP": name}}}
+            send = programs.seated.options(**options).remote
+            return self.recorder.submit(task, "seeded", lambda: send(task, size, name, folder), size=size, inputs=[])
+
+        ledger = self.recorder.do("create", Ledger.options(**seat(0)).remote, actor=name)
+        tasks = [submit() for _ in range(self.random.randint(4, 16))]
+        self._use_ledger(name, ledger)
+        for named in tasks:
+            self._read_and_keep(named)
+        read_history(self.recorder, next(self._names), name, ledger)
+        self.recorder.do("remove", lambda: upwell.util.remove_placement_group(group), group=name)
 
     def _use_ledger(self, name: str, ledger) -> None:
         """Rollouts, this driver and perhaps another actor all call it at once."""

@@ -23,6 +23,8 @@ PORT = 7733
 NODES, MACHINES, VOTERS, COPIES = 7, 5, 5, 3
 # Small enough that values spill to disk.
 STORE_BYTES = 128 << 20
+# What placement groups are made of. Those of clients that were killed may stay to the end, so there is plenty.
+RESOURCES = '{"desk": 1000}'
 # Longer than any run, so that nothing that is read by ID has a right to have expired.
 RETENTION_S = 30 * 24 * 3600
 
@@ -57,7 +59,7 @@ class Node:
         if self.running():
             return
         place = ["--id", self.id, "--machine", self.machine, "--listen", f"{self.host.ip}:{PORT}"]
-        size = ["--cpus", 2, "--store-bytes", STORE_BYTES]
+        size = ["--cpus", 2, "--store-bytes", STORE_BYTES, "--resources", RESOURCES]
         command = [*UPWELL, "node", "--dir", self.disk.folder, "--key-file", KEY_FILE, *place, *size, *flags]
         self._process = _spawn(self.host.command(*command), self._log)
         self._notes.note("started", node=self.name)
