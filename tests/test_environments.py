@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import upwell
-from support import Counter, attempt, on_node, once_exists, until
+from support import Counter, attempt, on_node, once_exists, run_script, until
 from upwell.cluster_utils import Cluster
 from upwell.util import list_named_actors
 
@@ -119,3 +119,32 @@ def test_the_context_describes_the_caller():
     ids, *rest = upwell.get(actor.__ray_call__.remote(describe))
     assert ids.items() > own.items() and ids.keys() - own.keys() == {"task_id", "actor_id"}
     assert rest == ["Counter.__ray_call__", "a", {"env_vars": {"A": "1"}}]
+
+
+def test_actors_that_hold_each_other_end_after_their_driver_once_its_work_is_done(on_cluster, tmp_path):
+    source = """
+        import pathlib, sys, upwell
+        from support import Counter, once_exists
+        upwell.init(sys.argv[1], namespace="estate")
+        first, second = Counter.options(name="first").remote(), Counter.remote()
+        Counter.options(name="detached", lifetime="detached").remote([first])
+        for holder, held in (first, second), (second, first):
+            holder.__ray_call__.remote(setattr, "peer", held)
+
+        @upwell.remote
+        def call_later(actor, folder):
+            upwell.get(once_exists.remote(folder / "go"))
+            (folder / "reply").write_text(str(upwell.get(actor.add.remote())))
+
+        upwell.remote(lambda *args: call_later.remote(*args) and None).remote(first, pathlib.Path(sys.argv[2]))
+    """
+
+    def names():
+        return [row["name"] for row in list_named_actors(True) if row["namespace"] == "estate"]
+
+    run_script(source, on_cluster.address, tmp_path, cwd=Path(__file__).parent)
+    assert names() == ["detached", "first"]
+    (tmp_path / "go").touch()
+    until(lambda: names() == ["detached"])
+    assert (tmp_path / "reply").read_text() == "1"
+    upwell.kill(upwell.get_actor("detached", "estate"))

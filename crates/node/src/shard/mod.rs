@@ -6,6 +6,7 @@ mod actor;
 mod attempt;
 mod bundle;
 mod callers;
+mod census;
 mod drain;
 mod executor;
 mod hotline;
@@ -37,6 +38,7 @@ use upwell_protocol::{
 use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 
 use self::callers::Callers;
+use self::census::Census;
 use self::drain::Drain;
 use self::executor::Executor;
 use self::hotline::Standing;
@@ -63,6 +65,7 @@ const SETTLE_GAP: Duration = Duration::from_millis(50);
 pub(crate) struct Shard {
     ledger: Ledger,
     callers: Callers,
+    census: Census,
     executor: Executor,
     intake: Intake,
     interruptions: Interruptions,
@@ -157,6 +160,7 @@ impl Shard {
             }
         }
         Shard {
+            census: Census::recover(cx.now, &ledger),
             ledger,
             callers,
             executor: Executor::new(resources.unwrap_or_default()),
@@ -225,6 +229,9 @@ impl Shard {
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
+            Effect::Departed(driver) => self.census.begin(cx.now, driver),
+            Effect::Polled(driver, poll) => Census::answer(cx, ledger, driver, poll),
+            Effect::Answered(answer) => self.census.handle_answer(cx, ledger, answer),
             Effect::Reserved(group) => self.settle_seats(cx, group),
             Effect::Disbanded(group) => self.disband(cx, group),
         }
@@ -328,12 +335,14 @@ impl Shard {
         while let Some(driver) = self.callers.poll_departed(cx.now) {
             self.ledger.commit(cx, Record::Leave(driver));
         }
+        self.census.poll(cx, &mut self.ledger);
     }
 
     pub fn deadline(&self) -> Option<Time> {
         earliest([
             self.ledger.deadline(),
             self.callers.deadline(),
+            self.census.deadline(),
             self.executor.deadline(),
             self.keeper.reruns.deadline(),
             self.intake.deadline(&self.ledger),

@@ -304,7 +304,9 @@ impl Oracle {
         };
         let calls = self.ledger.finished_entries().filter(keeps_log).flat_map(|entry| &entry.spec);
         let given_refs = calls.filter(|spec| !spec.needs.is_empty());
-        given_refs.filter_map(|spec| if let Kind::Call(actor) = spec.kind { Some(actor) } else { None }).collect()
+        let actors = given_refs.filter_map(|spec| if let Kind::Call(actor) = spec.kind { Some(actor) } else { None });
+        // One that a driver made ends after that driver, whatever holds it.
+        actors.filter(|actor| self.ledger.get(actor.task).is_none_or(|entry| entry.origin.step.is_some())).collect()
     }
 
     /// Saved tasks and calls that have not run to their end, and have no excuse.

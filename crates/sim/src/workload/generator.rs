@@ -115,6 +115,9 @@ impl Workload {
             generator.library.crashes_on_hotlines = generator.rng.percent(50);
             scripts.extend((0..generator.rng.within(0..=2)).map(|_| generator.busy_simulator()));
         }
+        if rng.percent(25) {
+            scripts.push(scenes::orphan(&mut generator.library, rng.within(0..=30), rng.span_ms(1..=400)).script);
+        }
         Workload { library: generator.library, scripts }
     }
 }

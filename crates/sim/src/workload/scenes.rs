@@ -152,3 +152,21 @@ pub fn crasher(library: &mut Library) -> Scene {
     ];
     Scene { script: library.add(Function::of(body)), star }
 }
+
+/// The driver leaves at once, and its actor holds itself. A chain of tasks that nobody waits for goes on calling it.
+/// The star is the method.
+pub fn orphan(library: &mut Library, links: usize, pause: Duration) -> Scene {
+    let keeps_log = Function { checkpoints: Checkpoints::Never, ..Function::default() };
+    let (class, star) = (library.add(keeps_log.clone()), library.add(keeps_log));
+    let mut link = library.add(Function::of([Call(0, star.with(&[], &[]))]));
+    for _ in 0..links {
+        link = library.add(Function::of([Compute(pause), Task(link.with(&[], &[0]), Placement::Spread)]));
+    }
+    let body = [
+        Actor(class.with(&[], &[]), Placement::Anywhere, None),
+        Put { large: false, export: Some(0) },
+        Call(0, star.with(&[1], &[])),
+        Task(link.with(&[], &[0]), Placement::Spread),
+    ];
+    Scene { script: library.add(Function::of(body)), star }
+}

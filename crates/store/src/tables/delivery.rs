@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use upwell_protocol::{ActorId, Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
+use super::estates;
 use super::groups;
 use super::job::Call;
 use super::lanes::completion;
@@ -54,6 +55,7 @@ impl Delivery<'_> {
             let marks = self.marks(from, &value);
             self.tables.objects.seal(id, value, marks);
         }
+        self.tables.estates.note_arrival(&envelope.letter);
         self.open(from, envelope.letter);
         self.tables.objects.release_all(holds);
     }
@@ -108,6 +110,7 @@ impl Delivery<'_> {
                 }
             }
             Letter::Value(_) => {}
+            Letter::Estate(driver, word) => estates::read(self, from, driver, word),
             Letter::Group(group, note) => groups::read(self, from, group, note),
             Letter::Claim { actor, name } => names::claim(self, actor, name),
             Letter::Lookup { task, key } => names::look_up(self, &key, vec![Asker::Task(task)], Vec::new()),
@@ -207,6 +210,10 @@ impl Delivery<'_> {
             }
             (Errand::Cancel(it), None) => cancel::arrive(self, actor.task, it),
             (Errand::Unbook { task, calls }, None) => booking::unbook(self, actor, task, calls),
+            (Errand::Orphan, None) => {
+                let death = state.died("the driver that made it has gone");
+                self.bury(actor.task, death, None);
+            }
             (Errand::Kill { task, restart: true }, None) => {
                 self.effects.push(Effect::Stopped(actor.task));
                 restarts::kill(self, actor.task);
@@ -225,7 +232,7 @@ impl Delivery<'_> {
             Errand::Kill { task, .. } => self.answer(task, Value::done()),
             // The actor has ended, and the letter that freed its name may have been lost.
             Errand::Probe { asker, .. } => self.send(asker, Letter::ActorLost(actor)),
-            Errand::Cancel(_) | Errand::Unbook { .. } | Errand::End => {}
+            Errand::Cancel(_) | Errand::Unbook { .. } | Errand::Orphan | Errand::End => {}
         }
     }
 

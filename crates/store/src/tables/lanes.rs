@@ -78,10 +78,14 @@ impl Lanes {
         Some(actor)
     }
 
+    /// In no particular order.
+    pub fn unsent(&self) -> impl Iterator<Item = &Spec> {
+        self.lanes.values().flat_map(BTreeMap::values).flat_map(|lane| &lane.unsent).map(|call| &*call.spec)
+    }
+
     /// The unfinished calls that have left their lanes, each with its actor, in no particular order.
     pub fn sent(&self) -> impl Iterator<Item = (TaskId, ActorId)> {
-        let unsent = self.lanes.values().flat_map(BTreeMap::values).flat_map(|lane| &lane.unsent);
-        let unsent: Set<_> = unsent.map(|call| call.spec.id).collect();
+        let unsent: Set<_> = self.unsent().map(|spec| spec.id).collect();
         self.lane_of.iter().filter(move |(call, _)| !unsent.contains(call)).map(|(call, (_, actor))| (*call, *actor))
     }
 

@@ -46,6 +46,11 @@ impl Expectations {
         self.abroad.get(&task).copied()
     }
 
+    /// In no particular order.
+    pub fn abroad(&self) -> impl Iterator<Item = TaskId> {
+        self.abroad.keys().copied()
+    }
+
     pub fn expect_kill(&mut self, task: TaskId, actor: ActorId) {
         self.kills.insert(task, actor);
     }
@@ -121,7 +126,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
-        Letter::ToActor { errand: Errand::End | Errand::Unbook { .. } | Errand::Cancel(_), .. }
+        Letter::ToActor { errand: Errand::End | Errand::Orphan | Errand::Unbook { .. } | Errand::Cancel(_), .. }
         | Letter::Yielded { .. }
         | Letter::Consumed { .. }
         | Letter::Cancel(_)
@@ -135,6 +140,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Forget(_)
         | Letter::Hearsay(..)
         | Letter::Group(..)
+        | Letter::Estate(..)
         | Letter::Lent(_)
         | Letter::Release(_)
         | Letter::Value(_) => {}

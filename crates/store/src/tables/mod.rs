@@ -8,6 +8,7 @@ mod annex;
 mod booking;
 mod cancel;
 mod delivery;
+pub mod estates;
 mod groups;
 mod job;
 mod jobs;
@@ -38,7 +39,7 @@ pub use post::{Channel, Post};
 pub use record::{By, MoveReason, Record, Slot};
 use serde::{Deserialize, Serialize};
 pub use streams::is_news;
-use upwell_protocol::{ActorId, BlobId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
+use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tables {
@@ -56,6 +57,7 @@ pub struct Tables {
     leases: Leases,
     names: names::Names,
     groups: Groups,
+    estates: estates::Estates,
     post: Post,
     expectations: loss::Expectations,
     streams: BTreeMap<TaskId, streams::Stream>,
@@ -81,6 +83,11 @@ pub enum Effect {
     Reserved(GroupId),
     /// The group has ended, and its jobs here must too.
     Disbanded(GroupId),
+    /// A driver that made actors has gone.
+    Departed(CallerId),
+    /// The driver's shard asks whether any of its program's work is here.
+    Polled(CallerId, estates::Poll),
+    Answered(estates::Answer),
 }
 
 /// A hash table never shrinks by itself, so one burst would set a node's memory for the rest of its life.
@@ -105,6 +112,7 @@ impl Tables {
             leases: Leases::default(),
             names: names::Names::default(),
             groups: Groups::default(),
+            estates: estates::Estates::default(),
             post: Post::default(),
             expectations: loss::Expectations::default(),
             streams: BTreeMap::new(),

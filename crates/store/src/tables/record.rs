@@ -9,6 +9,7 @@ use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
 };
 
+use super::estates::{Ruling, Word};
 use super::groups::{Decision, Note};
 use super::job::{Call, Job, StepId};
 use super::names::Hearsay;
@@ -107,6 +108,7 @@ pub enum Record {
     },
 
     Group(GroupId, Decision),
+    Estate(CallerId, Ruling),
 
     /// A blob that had only lineage now has copies.
     Copied(BlobId),
@@ -238,6 +240,7 @@ pub(super) enum Letter {
     Value(ObjectId),
 
     Group(GroupId, Note),
+    Estate(CallerId, Word),
 
     Claim {
         actor: ActorId,
@@ -273,6 +276,8 @@ pub(super) enum Errand {
         task: TaskId,
         calls: u32,
     },
+    /// The driver that made the actor has gone, and its program has no work left.
+    Orphan,
     /// The last handle is gone.
     End,
     /// Answered only if the actor is, or has ever been, in the lost shard.

@@ -7,6 +7,7 @@ use upwell_protocol::session::Finish;
 use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::delivery::Delivery;
+use super::estates;
 use super::groups;
 use super::job::{Answer, Job, Progress, StepId};
 use super::lanes::{Unsent, completion};
@@ -61,6 +62,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             if is_driver {
                 streams::stop_pacing_for(d, caller);
             }
+            estates::note_departure(d, caller);
         }
 
         Record::Finish { step, finish } => finish_step(d, step, finish),
@@ -75,6 +77,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Fail { job, failure } => fail_job(d, job, failure),
         Record::Move { job, to, reason } => move_job(d, job, to, reason),
 
+        Record::Estate(driver, ruling) => estates::rule(d, driver, ruling),
         Record::Group(group, decision) => groups::decide(d, group, decision),
 
         Record::Copied(blob) => tables.objects.set_custody(blob, Custody::Copied),
@@ -151,6 +154,9 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     match &spec.kind {
         Kind::Task(_) => add_job(d, spec, depth, rests_on),
         Kind::Actor(_, options) => {
+            if !options.detached && matches!(by, By::Lease { driver: true, .. }) {
+                estates::note_actor(tables, id.actor());
+            }
             if let Some(name) = options.name.clone() {
                 ask_registry(d, id, Letter::Claim { actor: id.actor(), name });
             }

@@ -1,0 +1,112 @@
+//! Finds out when the program of a driver that has gone is over, if any of its actors outlive their handles' holders.
+//!
+//! Work can slip from a shard that has yet to answer to one that has. So the program is over only if every shard has
+//! been quiet since an earlier poll that all of them answered: between the two, all were quiet at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::{CallerId, Duration, ShardId, Time};
+use upwell_store::tables::Record;
+use upwell_store::tables::estates::{self, Poll, Ruling};
+
+use super::ledger::Ledger;
+use crate::context::Context;
+
+/// Long enough for the actors that can end by themselves to do so. The pause between polls doubles from this...
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+/// ...to this.
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Census {
+    inquiries: BTreeMap<CallerId, Inquiry>,
+}
+
+struct Inquiry {
+    next_at: Time,
+    pause: Duration,
+    /// Some shard may have been asked, and so may have something to forget.
+    has_asked: bool,
+    current: Option<Tally>,
+    /// The last poll that every shard answered.
+    completed: Option<Poll>,
+}
+
+struct Tally {
+    poll: Poll,
+    unanswered: BTreeSet<ShardId>,
+    all_quiet: bool,
+    all_long_quiet: bool,
+}
+
+fn shards(cx: &Context) -> Vec<ShardId> {
+    cx.view.shards.keys().copied().filter(|shard| !cx.view.is_lost(*shard)).collect()
+}
+
+impl Census {
+    pub fn recover(now: Time, ledger: &Ledger) -> Self {
+        Census { inquiries: estates::open(ledger.tables()).map(|driver| (driver, Inquiry::new(now, true))).collect() }
+    }
+
+    pub fn begin(&mut self, now: Time, driver: CallerId) {
+        self.inquiries.insert(driver, Inquiry::new(now, false));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        self.inquiries.retain(|driver, inquiry| inquiry.next_at > cx.now || inquiry.proceed(cx, ledger, *driver));
+    }
+
+    pub fn answer(cx: &mut Context, ledger: &mut Ledger, driver: CallerId, poll: Poll) {
+        let is_busy = estates::is_busy(ledger.tables(), driver);
+        ledger.commit(cx, Record::Estate(driver, Ruling::Answer { poll, is_busy }));
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, ledger: &mut Ledger, answer: estates::Answer) {
+        let estates::Answer { driver, from, poll, quiet_since } = answer;
+        let Some(inquiry) = self.inquiries.get_mut(&driver) else { return };
+        let Some(tally) = inquiry.current.as_mut().filter(|tally| tally.poll == poll) else { return };
+        tally.unanswered.remove(&from);
+        tally.all_quiet &= quiet_since.is_some();
+        tally.all_long_quiet &= quiet_since.is_some() && quiet_since <= inquiry.completed;
+        // Answers bring their senders' views, so by now this node knows of every shard that they could have sent work to.
+        let Some(tally) = inquiry.current.take_if(|tally| tally.unanswered.is_empty()) else { return };
+        inquiry.completed = Some(poll);
+        if tally.all_long_quiet {
+            self.inquiries.remove(&driver);
+            ledger.commit(cx, Record::Estate(driver, Ruling::Close(shards(cx))));
+        } else if tally.all_quiet {
+            inquiry.next_at = cx.now;
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.inquiries.values().map(|inquiry| inquiry.next_at).min()
+    }
+}
+
+impl Inquiry {
+    fn new(now: Time, has_asked: bool) -> Self {
+        Inquiry { next_at: now + MIN_PAUSE, pause: MIN_PAUSE, has_asked, current: None, completed: None }
+    }
+
+    /// Returns whether there is more to do.
+    fn proceed(&mut self, cx: &mut Context, ledger: &mut Ledger, driver: CallerId) -> bool {
+        let tables = ledger.tables();
+        if !estates::has_survivors(tables, driver) {
+            let asked = if self.has_asked { shards(cx) } else { Vec::new() };
+            ledger.commit(cx, Record::Estate(driver, Ruling::Close(asked)));
+            return false;
+        }
+        self.pause = (self.pause * 2).min(MAX_PAUSE);
+        self.next_at = cx.now + self.pause;
+        // A main loop that is a task or a submitted script costs other shards nothing.
+        if !estates::is_awaiting(tables, driver) && !estates::is_busy(tables, driver) {
+            let (poll, shards) = (ledger.appended(), shards(cx));
+            let unanswered = shards.iter().copied().collect();
+            self.current = Some(Tally { poll, unanswered, all_quiet: true, all_long_quiet: true });
+            self.has_asked = true;
+            ledger.commit(cx, Record::Estate(driver, Ruling::Ask(poll, shards)));
+        }
+        true
+    }
+}

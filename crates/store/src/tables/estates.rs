@@ -1,0 +1,142 @@
+//! The actors that a driver leaves behind, and the letters by which its shard learns that their program is over.
+//!
+//! Most such actors end at once, with their last handle. Those that hold each other, or whose handles are inside values
+//! that are being retained, end when no shard has any work of the program left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorId, CallerId, Lsn, ShardId, codec};
+
+use super::delivery::Delivery;
+use super::job::{Job, Progress};
+use super::record::{Envelope, Errand, Letter};
+use super::{Effect, Tables};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Estates {
+    /// What each of this shard's drivers has made that is not detached. Some of it may have ended.
+    made: BTreeMap<CallerId, BTreeSet<ActorId>>,
+    /// For a program of any shard: the poll since which none of its work has been here, or passed through.
+    quiet: BTreeMap<CallerId, Poll>,
+}
+
+/// One round of asking every shard, known by its place in the asker's log.
+pub type Poll = Lsn;
+
+/// What a shard's primary decides about a driver that has gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ruling {
+    Ask(Poll, Vec<ShardId>),
+    Answer {
+        poll: Poll,
+        is_busy: bool,
+    },
+    /// Ends the actors, and has these shards forget the program.
+    Close(Vec<ShardId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Word {
+    Question(Poll),
+    Answer { poll: Poll, quiet_since: Option<Poll> },
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub driver: CallerId,
+    pub from: ShardId,
+    pub poll: Poll,
+    pub quiet_since: Option<Poll>,
+}
+
+impl Estates {
+    pub fn note_arrival(&mut self, letter: &Letter) {
+        if !self.quiet.is_empty() {
+            match letter {
+                Letter::Job(job) => job.specs().for_each(|spec| _ = self.quiet.remove(&spec.driver)),
+                Letter::ToActor { errand: Errand::Call(call), .. } => _ = self.quiet.remove(&call.spec.driver),
+                _ => {}
+            }
+        }
+    }
+}
+
+pub(super) fn note_actor(tables: &mut Tables, actor: ActorId) {
+    let made = tables.estates.made.entry(actor.task.caller).or_default();
+    if made.len().is_power_of_two() {
+        made.retain(|earlier| tables.objects.contains(*earlier));
+    }
+    made.insert(actor);
+}
+
+pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
+    d.effects.extend(d.tables.estates.made.contains_key(&driver).then_some(Effect::Departed(driver)));
+}
+
+/// The drivers that have gone, and whose estates are still open.
+pub fn open(tables: &Tables) -> impl Iterator<Item = CallerId> {
+    tables.estates.made.keys().copied().filter(|driver| tables.leases.get(*driver).is_none())
+}
+
+pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
+    tables.estates.made.get(&driver).into_iter().flatten().any(|actor| tables.objects.contains(*actor))
+}
+
+/// Whether something that the driver itself submitted is still under way in another shard.
+pub fn is_awaiting(tables: &Tables, driver: CallerId) -> bool {
+    let calls = tables.lanes.sent().map(|(call, _)| call);
+    tables.expectations.abroad().chain(calls).any(|task| task.caller == driver)
+}
+
+/// Whether any work of the program is here, or in a letter that has not been acknowledged. So is another program's
+/// call to one of its actors. A queue too long to look through may hide some.
+pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
+    let is_work = |job: &Job| {
+        let is_ward = job.spec().id.caller == driver && job.actor.as_ref().is_some_and(|it| !it.options().detached);
+        let is_open = |index| job.step(index).is_some_and(|step| step.progress == Progress::Open);
+        let finished = job.indices().take_while(|index| !is_open(*index)).count();
+        job.group().is_none() && job.specs().skip(finished).any(|spec| is_ward || spec.driver == driver)
+    };
+    let carries_work = |bytes: &bytes::Bytes| match codec::decode::<Envelope>(bytes).map(|it| it.letter) {
+        Ok(Letter::Job(job)) => is_work(&job),
+        Ok(Letter::ToActor { errand: Errand::Call(call), .. }) => call.spec.driver == driver,
+        _ => false,
+    };
+    tables.jobs.shelved().next().is_some()
+        || tables.jobs.open().any(|(_, job)| is_work(job))
+        || tables.lanes.unsent().any(|spec| spec.driver == driver)
+        || tables.post.channels().flat_map(|(_, channel)| &channel.outbox).any(carries_work)
+}
+
+pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
+    let Estates { made, quiet } = &mut d.tables.estates;
+    let (shards, word) = match ruling {
+        Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
+        Ruling::Answer { poll, is_busy } => {
+            let quiet_since = quiet.remove(&driver).or(Some(poll)).filter(|_| !is_busy);
+            quiet.extend(quiet_since.map(|since| (driver, since)));
+            (vec![driver.shard], Word::Answer { poll, quiet_since })
+        }
+        Ruling::Close(shards) => {
+            for actor in made.remove(&driver).unwrap_or_default() {
+                if d.tables.objects.contains(actor) {
+                    d.send_to_actor(actor, Errand::Orphan);
+                }
+            }
+            (shards, Word::Closed)
+        }
+    };
+    shards.into_iter().for_each(|shard| d.send(shard, Letter::Estate(driver, word)));
+}
+
+pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word) {
+    match word {
+        Word::Question(poll) => d.effects.push(Effect::Polled(driver, poll)),
+        Word::Answer { poll, quiet_since } => {
+            d.effects.push(Effect::Answered(Answer { driver, from, poll, quiet_since }))
+        }
+        Word::Closed => _ = d.tables.estates.quiet.remove(&driver),
+    }
+}
