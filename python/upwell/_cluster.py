@@ -2,13 +2,10 @@
 
 from __future__ import annotations
 
-import re
 from typing import Any
 
 from upwell import _labels
 from upwell._process import attached
-
-_RESERVED_NAME = re.compile(r"_group_(\d+_)?[0-9a-f]{48}$")
 
 
 def nodes() -> list[dict[str, Any]]:
@@ -67,6 +64,6 @@ def _total(field: str) -> dict[str, float]:
 
 
 def _amounts(node: dict[str, Any], field: str) -> dict[str, float]:
-    amounts = {name: amount for name, amount in node[field].items() if amount > 0 and not _RESERVED_NAME.search(name)}
+    amounts = {name: amount for name, amount in node[field].items() if amount > 0}
     amounts[f"node:{node['host']}"] = 1.0
     return amounts | ({_labels.HEAD_RESOURCE: 1.0} if _labels.FOUNDER in node["labels"] else {})

@@ -49,6 +49,15 @@ pub struct Seat {
     pub bundle: Option<u32>,
 }
 
+impl Resources {
+    /// Without those that are offered to placement groups' jobs alone.
+    pub fn unreserved(&self) -> Resources {
+        let is_plain = |name: &str| name.len() <= 2 * GroupId::BYTES || !name.contains(INFIX);
+        let other = self.other.iter().filter(|(name, _)| is_plain(name));
+        Resources { cpu: self.cpu, other: other.map(|(name, amount)| (name.clone(), *amount)).collect() }
+    }
+}
+
 impl Seat {
     /// What a job that takes this seat asks for in place of `needs`.
     pub fn needs(self, needs: &Resources) -> Resources {

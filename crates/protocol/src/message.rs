@@ -65,23 +65,42 @@ pub struct Load {
     pub capacity: Resources,
     pub queued: u32,
     pub actors: u32,
+    /// Changes whenever any resource but CPU does. There may be thousands, which are too many to compare at every turn.
+    pub edition: u32,
 }
 
 impl Load {
+    /// The same for two loads of one node only if they are equal.
+    pub fn outline(&self) -> impl Eq + use<> {
+        (self.free.cpu, self.capacity.cpu, self.queued, self.actors, self.edition)
+    }
+
+    /// Some of these have been taken or given back.
+    pub fn note_change(&mut self, changed: &Resources) {
+        self.edition = self.edition.wrapping_add(u32::from(!changed.other.is_empty()));
+    }
+
     pub fn grow(&mut self, more: &Resources) {
         self.free.add(more);
         self.capacity.add(more);
+        self.note_change(more);
     }
 
     pub fn shrink(&mut self, less: &Resources) {
         self.free.subtract(less);
         self.capacity.subtract(less);
+        self.note_change(less);
     }
 
     /// The names of a placement group's resources are not worth keeping once it has gone.
-    pub fn drop_zeros(&mut self) {
-        self.free.other.retain(|_, amount| *amount != 0);
-        self.capacity.other.retain(|_, amount| *amount != 0);
+    pub fn drop_zeros(&mut self, among: &Resources) {
+        for name in among.other.keys() {
+            for amounts in [&mut self.free.other, &mut self.capacity.other] {
+                if amounts.get(name) == Some(&0) {
+                    amounts.remove(name);
+                }
+            }
+        }
     }
 }
 

@@ -29,7 +29,7 @@ struct Account {
     reported_at: Time,
     /// The report, plus the credit given since.
     expected: Load,
-    credit_ends_at: Time,
+    credit_ends_at: Option<Time>,
     granted_at: Time,
 }
 
@@ -42,11 +42,11 @@ impl Global {
         let granted_at = self.nodes.get(&node).map(|account| account.granted_at).unwrap_or_default();
         let expected = load.clone();
         self.nodes
-            .insert(node, Account { expected, reported: load, reported_at: now, credit_ends_at: now, granted_at });
+            .insert(node, Account { expected, reported: load, reported_at: now, credit_ends_at: None, granted_at });
     }
 
     pub fn survey(&self) -> Vec<(NodeId, Resources)> {
-        self.nodes.iter().map(|(node, account)| (*node, account.reported.free.clone())).collect()
+        self.nodes.iter().map(|(node, account)| (*node, account.reported.free.unreserved())).collect()
     }
 
     /// How much of the CPU of the nodes that report here is free, less what their queues are about to take.
@@ -77,7 +77,7 @@ impl Global {
         let asker_slots = asker_has.filter(|_| suits(asker)).map_or(0, |has| slots(has, needs));
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
-            if now >= account.credit_ends_at {
+            if account.credit_ends_at.take_if(|at| now >= *at).is_some() {
                 account.expected.clone_from(&account.reported);
             }
             // An actor has no reason to stay where it was made, but no reason to leave either.
@@ -103,7 +103,7 @@ impl Global {
         candidates.retain(|candidate| candidate.granted > 0);
         let ends_at = now + if want.shape.class == Class::Task { TASK_CREDIT_LIFE } else { CREDIT_LIFE };
         for Candidate { account, .. } in &mut candidates {
-            account.credit_ends_at = account.credit_ends_at.max(ends_at);
+            account.credit_ends_at = account.credit_ends_at.max(Some(ends_at));
             account.granted_at = now;
         }
         candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()

@@ -98,7 +98,7 @@ impl Queue {
 impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
-        let load = Load { free: total.clone(), capacity: total, queued: 0, actors: 0 };
+        let load = Load { free: total.clone(), capacity: total, ..Load::default() };
         Local { load, gpus, queues: BTreeMap::new(), next_starved_turn: Time(0), move_time: PATIENCE }
     }
 
@@ -155,6 +155,7 @@ impl Local {
             taken.resources.cpu = taken.resources.cpu.min(self.load.capacity.cpu - UNIT).max(0);
         }
         self.load.free.subtract(&taken.resources);
+        self.load.note_change(&taken.resources);
         self.gpus.take(job, taken.terms.seat, taken.gpus());
         if taken.class != Class::Task {
             self.load.capacity.subtract(&taken.resources);
@@ -187,12 +188,13 @@ impl Local {
     pub fn stop(&mut self, job: TaskId, taken: &Shape) {
         self.gpus.give_back(job);
         self.load.free.add(&taken.resources);
+        self.load.note_change(&taken.resources);
         if taken.class != Class::Task {
             self.load.capacity.add(&taken.resources);
             self.load.actors -= 1;
         }
         if taken.terms.seat.is_some() {
-            self.load.drop_zeros();
+            self.load.drop_zeros(&taken.resources);
         }
     }
 
@@ -218,10 +220,11 @@ impl Local {
             self.gpus.release(seat);
             self.load.grow(resources);
             if were_open {
-                self.load.shrink(&seat.supply(resources));
+                let supply = seat.supply(resources);
+                self.load.shrink(&supply);
+                self.load.drop_zeros(&supply);
             }
         }
-        self.load.drop_zeros();
     }
 
     /// A blocked task lends out its CPU.
@@ -239,6 +242,7 @@ impl Local {
         for name in taken.terms.seat.iter().flat_map(|seat| seat.names("CPU")) {
             if let Some(amount) = taken.resources.other.get(&name) {
                 *self.load.free.other.entry(name).or_default() += sign * amount;
+                self.load.note_change(&taken.resources);
             }
         }
     }

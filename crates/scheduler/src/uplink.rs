@@ -52,9 +52,10 @@ impl Reporter {
 
     pub fn deadline(&self, load: &Load) -> Time {
         let Some((last, at)) = &self.last else { return Time(0) };
-        let is_calm = last.queued + load.queued == 0 && last.capacity == load.capacity;
+        let is_calm =
+            last.queued + load.queued == 0 && (last.capacity.cpu, last.edition) == (load.capacity.cpu, load.edition);
         *at + match is_calm {
-            _ if last == load => REPORT_REFRESH,
+            _ if last.outline() == load.outline() => REPORT_REFRESH,
             true => CALM_REPORT_GAP,
             false => REPORT_GAP,
         }

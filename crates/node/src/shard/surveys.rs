@@ -47,7 +47,7 @@ impl Surveys {
         let (now, mut for_planner) = (cx.now, None);
         for (_, mut survey) in self.open.extract_if(.., |_, survey| survey.unanswered == 0 || survey.timeout_at <= now)
         {
-            survey.free.extend(free_here.map(|free| (cx.me(), free.clone())));
+            survey.free.extend(free_here.map(|free| (cx.me(), free.unreserved())));
             let Some(asker) = survey.asker else {
                 for_planner = Some(survey.free);
                 continue;
