@@ -148,3 +148,13 @@ def test_actors_that_hold_each_other_end_after_their_driver_once_its_work_is_don
     until(lambda: names() == ["detached"])
     assert (tmp_path / "reply").read_text() == "1"
     upwell.kill(upwell.get_actor("detached", "estate"))
+
+
+def test_libraries_are_told_how_many_cores_their_task_has(monkeypatch):
+    @upwell.remote
+    def threads(*below):
+        return [os.environ["OMP_NUM_THREADS"], *(upwell.get(threads.remote()) if below else [])]
+
+    monkeypatch.delenv("OMP_NUM_THREADS", raising=False)
+    upwell.init(num_cpus=3)
+    assert upwell.get(threads.options(num_cpus=2.5).remote("and a child's")) == ["2", "1"]

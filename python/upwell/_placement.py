@@ -70,8 +70,8 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         "memory": options.get("memory"),
     }
     resources = {name: float(amount) for name, amount in (asked | options.get("resources", {})).items() if amount}
-    program = attachment.program
-    if _OPTIONS.isdisjoint(options) and not program.group and not program.environment.key:
+    program, cores = attachment.program, max(1, int(resources.get("CPU", 1)))
+    if _OPTIONS.isdisjoint(options) and not program.group and not program.environment.key and cores == program.cores:
         return Placed(attachment, resources, None)
 
     strategy = _strategy(options)
@@ -95,7 +95,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         priority=options.get("priority", 0),
         environment=environment.key,
     )
-    program = program.changed(environment=environment, group=group)
+    program = program.changed(environment=environment, group=group, cores=cores)
     return Placed(Attachment(attachment.session, program), resources, wishes)
 
 

@@ -58,12 +58,16 @@ class Program(NamedTuple):
     directory: str
     environment: Environment
     group: Membership | None = None
+    cores: int = 1
+    """How many threads a numerical library should start."""
     token: str = ""
     """Tells this from any other, and is the same on a replay."""
 
     def changed(self, **fields: Any) -> Program:
-        job, namespace, _, environment, group, _ = program = self._replace(**fields)
-        return program._replace(token=repr((job, namespace, environment.key, group and (group.id, group.captures))))
+        job, namespace, _, environment, group, cores, _ = program = self._replace(**fields)
+        return program._replace(
+            token=repr((job, namespace, environment.key, cores, group and (group.id, group.captures)))
+        )
 
 
 class Attachment(NamedTuple):

@@ -14,6 +14,9 @@ from upwell._process import Attachment, Package
 from upwell._worker import gpus
 
 _REMEMBERED_PROGRAMS = 8
+_THREADS = "OMP_NUM_THREADS"
+# Read as the template starts, before it sets a default.
+_NODES_THREADS = os.environ.get(_THREADS)
 
 
 class Surroundings:
@@ -39,6 +42,8 @@ class Surroundings:
             with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
                 os.chdir(folders[0] if environment.working_dir else program.directory)
             self._swap_variables(environment.env_vars, folders)
+        if _THREADS not in environment.env_vars:
+            os.environ[_THREADS] = _NODES_THREADS or str(program.cores)
         self.token = program.token
 
     def _swap_variables(self, variables: dict[str, str], folders: list[str]) -> None:

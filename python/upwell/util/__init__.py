@@ -2,7 +2,7 @@
 
 from upwell._cluster import get_node_ip_address
 from upwell._names import list_named_actors
-from upwell.util import scheduling_strategies
+from upwell.util import accelerators, scheduling_strategies
 from upwell.util.actor_pool import ActorPool
 from upwell.util.placement_group import (
     get_current_placement_group,
@@ -14,6 +14,7 @@ from upwell.util.placement_group import (
 
 __all__ = [
     "ActorPool",
+    "accelerators",
     "get_current_placement_group",
     "get_node_ip_address",
     "get_placement_group",

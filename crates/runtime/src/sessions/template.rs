@@ -23,8 +23,8 @@ const FORK: u8 = b'F';
 /// Workers give way to the node, but are not starved by whatever else the machine runs.
 const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets, and a worker has one core however many the machine has.
-const DEFAULT_ENVIRONMENT: [(&str, &str); 4] =
-    [("PYTHONHASHSEED", "0"), ("OMP_NUM_THREADS", "1"), ("OPENBLAS_NUM_THREADS", "1"), ("MKL_NUM_THREADS", "1")];
+const DEFAULT_ENVIRONMENT: [(&str, &str); 3] =
+    [("PYTHONHASHSEED", "0"), ("OPENBLAS_NUM_THREADS", "1"), ("MKL_NUM_THREADS", "1")];
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How long to wait for any worker before asking again. It doubles while none comes.
