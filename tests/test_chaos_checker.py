@@ -84,6 +84,7 @@ def value_of(name, head):
     return {"name": name, "head": head, "size": 0, "intact": True}
 
 
+STAY = {"is": "stayed", "group": "g", "variable": "g", "life": "1", "began": 1, "ended": 2}
 DOCTORED = {
     "acknowledged, but never produced": lambda run: run.submit("lost", "unseeded", size=0),
     "a result that nobody submitted": lambda run: run.read("ghost", value_of("ghost", "0")),
@@ -109,6 +110,8 @@ DOCTORED = {
     "a history was never read": lambda run: run.answer("history").update({"is": "unknown"}),
     "one name for two actors": lambda run: run.op({"f": "open", "actor": "shared"}, id="2"),
     "the wrong answer about an actor or a name": lambda run: run.op({"f": "claim-taken-name", "actor": "shared"}),
+    "one reservation had two holders": lambda run: run.shown.extend([STAY, STAY | {"began": 1.5}]),
+    "a task ran in the wrong environment": lambda run: run.shown.append(STAY | {"variable": None}),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),

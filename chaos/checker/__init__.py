@@ -7,4 +7,10 @@ from chaos.checker.history import History, Violation
 
 
 def check(history: History, folder: Path) -> list[Violation]:
-    return [*values.check(history), *actors.check(history), *groups.check(history), *progress.check(history), *progress.check_logs(folder)]
+    return [
+        *values.check(history),
+        *actors.check(history),
+        *groups.check(history),
+        *progress.check(history),
+        *progress.check_logs(folder),
+    ]

@@ -40,6 +40,14 @@ BUGS = {
         "ledger.eventually_after(ledger.appended(), Deferred::Acknowledge",
         "ledger.eventually_after(Default::default(), Deferred::Acknowledge",
     ),
+    "reserve-what-is-taken": ("scheduler/src/local.rs", "!self.load.free.covers(&all) || ", ""),
+    "open-a-bundle-twice": (
+        "node/src/shard/seats.rs",
+        "=> local.open(seats(group, &due)),",
+        "=> local.open(seats(group, &due).chain(seats(group, &due))),",
+    ),
+    "forget-a-dead-nodes-bundles": ("store/src/tables/transitions.rs", "groups::lapse(d);", ""),
+    "end-actors-while-their-program-runs": ("node/src/shard/census.rs", "if tally.all_long_quiet {", "if true {"),
     "take-a-letter-twice": ("node/src/shard/mailer.rs", ".skip((received - first) as usize)", ""),
     "count-unsynced-writes-as-durable": (
         "store/src/copies/copy.rs",

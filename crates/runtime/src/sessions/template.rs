@@ -23,6 +23,7 @@ const FORK: u8 = b'F';
 /// Workers give way to the node, but are not starved by whatever else the machine runs.
 const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets, and a worker has one core however many the machine has.
+/// The worker sets `OMP_NUM_THREADS` itself, by the cores of its job.
 const DEFAULT_ENVIRONMENT: [(&str, &str); 3] =
     [("PYTHONHASHSEED", "0"), ("OPENBLAS_NUM_THREADS", "1"), ("MKL_NUM_THREADS", "1")];
 const FIRST_PAUSE: Duration = Duration::from_millis(20);

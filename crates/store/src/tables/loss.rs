@@ -126,7 +126,9 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
-        Letter::ToActor { errand: Errand::End | Errand::Orphan | Errand::Unbook { .. } | Errand::Cancel(_), .. }
+        Letter::ToActor {
+            errand: Errand::End | Errand::Orphan | Errand::Unbook { .. } | Errand::Cancel(_), ..
+        }
         | Letter::Yielded { .. }
         | Letter::Consumed { .. }
         | Letter::Cancel(_)
