@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
 use upwell_protocol::{BlobId, Epoch, Lsn, ShardId, TaskId, codec};
-use upwell_store::copies::Contents;
+use upwell_store::copies::{Contents, Limits};
 use upwell_store::tables::Tables;
 
 use crate::context::Context;
@@ -16,7 +16,7 @@ pub struct Replay {
     shard: ShardId,
     epoch: Epoch,
     registry: ShardId,
-    max_open_jobs: usize,
+    limits: Limits,
     contents: Contents,
     purpose: Purpose,
 }
@@ -50,8 +50,7 @@ pub(crate) struct Inheritance {
 
 impl Replay {
     pub(crate) fn new(cx: &Context, shard: ShardId, epoch: Epoch, contents: Contents, purpose: Purpose) -> Self {
-        let (registry, max_open_jobs) = (cx.view.registry, cx.copies.limits().open_jobs);
-        Replay { shard, epoch, registry, max_open_jobs, contents, purpose }
+        Replay { shard, epoch, registry: cx.view.registry, limits: cx.copies.limits(), contents, purpose }
     }
 
     /// Of the snapshot and the log that it reads.
@@ -60,12 +59,12 @@ impl Replay {
     }
 
     pub fn run(self) -> Replayed {
-        let Replay { shard, epoch, registry, max_open_jobs, contents, purpose } = self;
+        let Replay { shard, epoch, registry, limits, contents, purpose } = self;
         let Contents { snapshot, batches, end } = contents;
         let tables = snapshot.map_or_else(|| Ok(Tables::new(shard, registry)), |bytes| codec::decode(&bytes));
         let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
         let snapshot_entries = tables.entry_count();
-        tables.shelve_beyond(max_open_jobs);
+        tables.limit(limits.open_jobs, limits.message_bytes);
         for batch in batches {
             tables.replay(&batch).expect("a log that passed its checksums is well formed");
         }

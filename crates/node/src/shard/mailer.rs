@@ -1,7 +1,8 @@
 //! Carries a shard's saved letters to other shards' primaries, until those have saved them too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use upwell_protocol::{Duration, Mail, Map, Message, Peer, ShardId, Time, earliest};
 use upwell_store::tables::{Channel, Record};
 
@@ -14,6 +15,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DOUBLINGS: u32 = 3;
 const MAX_MAIL_BYTES: usize = 128 << 10;
 const MAX_LETTERS_IN_FLIGHT: u64 = 16 << 10;
+/// Far less than a connection will queue before it drops messages.
+const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
 /// Beyond this, mail that is ahead of the node's view is left to be sent again.
 const MAX_EARLY_MAILS: usize = 256;
 
@@ -31,6 +34,9 @@ struct Route {
     /// How many letters are saved here, and so may leave.
     sendable: u64,
     sent: u64,
+    /// For each unacknowledged mail, the count of letters that it ends at, and its size.
+    in_flight: VecDeque<(u64, usize)>,
+    bytes_in_flight: usize,
     sent_to: Option<Peer>,
     retry_at: Option<Time>,
     retries: u32,
@@ -124,19 +130,29 @@ impl Route {
         if self.retry_at.take_if(|at| *at <= cx.now).is_some() {
             (self.sent, self.retries) = (0, self.retries + 1);
         }
+        let is_void = |(end, _): &mut (u64, usize)| *end <= channel.acknowledged || self.sent == 0;
+        while let Some((_, size_bytes)) = self.in_flight.pop_front_if(is_void) {
+            self.bytes_in_flight -= size_bytes;
+        }
         self.sent = self.sent.max(channel.acknowledged);
         // While the other side is silent, one letter is enough to find out when it is back.
         let window = if self.retries > 1 { 1 } else { MAX_LETTERS_IN_FLIGHT };
         let end = self.sendable.min(channel.acknowledged + window);
-        while self.sent < end || self.acknowledge_at.is_some_and(|at| at <= cx.now) {
+        while (self.sent < end && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT)
+            || self.acknowledge_at.is_some_and(|at| at <= cx.now)
+        {
             let (first, mut size_bytes) = (self.sent, 0);
             let unsent = (first..end).map(|number| &channel.outbox[(number - channel.acknowledged) as usize]);
-            let fits = |letter: &&bytes::Bytes| {
+            let fits = |letter: &&Bytes| {
                 size_bytes += letter.len();
                 size_bytes - letter.len() < MAX_MAIL_BYTES
             };
             let letters: Vec<_> = unsent.take_while(fits).cloned().collect();
             (self.sent, self.acknowledge_at) = (first + letters.len() as u64, None);
+            if let size_bytes @ 1.. = letters.iter().map(Bytes::len).sum() {
+                self.in_flight.push_back((self.sent, size_bytes));
+                self.bytes_in_flight += size_bytes;
+            }
             if let Some(primary) = primary {
                 let mail = Mail { from, to, view: cx.view.version, acknowledged: self.received, first, letters };
                 cx.outbox.send(primary.address, Message::Mail(mail));

@@ -26,7 +26,8 @@ pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
 /// The sizes that a simulation shrinks, so that short runs reach chunking, snapshots and the removal of segments.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// An entry, a chunk and a message each end at about this size, so that none holds up other shards' saves.
+    /// An entry, a chunk, a message and a part of a letter each end at about this size, so that none holds up other
+    /// shards' saves. It decides how letters are numbered, so all nodes must agree on it.
     pub message_bytes: usize,
     /// Entries sent to a follower and not known to have arrived.
     pub window_bytes: usize,

@@ -39,14 +39,14 @@ impl Delivery<'_> {
         let holds = envelope.holds();
         envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
         self.tables.objects.hold_all(holds);
-        let written = self.tables.post.write(to, codec::encode(&envelope).into());
+        let written = self.tables.post.write(to, codec::encode(&envelope));
         self.effects.push(Effect::Posted(to, written));
     }
 
-    pub fn receive(&mut self, from: ShardId, envelope: &Bytes) {
-        let envelope: Envelope = codec::decode(envelope).expect("a shard of this version wrote the letter");
+    pub fn receive(&mut self, from: ShardId, part: &Bytes) {
+        let Some(envelope) = self.tables.post.receive(from, part) else { return };
+        let envelope: Envelope = codec::decode(&envelope).expect("a shard of this version wrote the letter");
         let (holds, objects) = (envelope.holds(), &mut self.tables.objects);
-        self.tables.post.receive(from);
         let new: Vec<_> = holds.iter().copied().filter(|id| objects.receive(*id, from)).collect();
         for (actor, host) in envelope.hosts.into_iter().filter(|(actor, _)| new.binary_search(actor).is_ok()) {
             objects.set_host(actor, host);

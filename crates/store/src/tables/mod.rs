@@ -119,9 +119,10 @@ impl Tables {
         }
     }
 
-    /// Tasks that arrive when this many jobs are here take less memory, and a little more time.
-    pub fn shelve_beyond(&mut self, max_open_jobs: usize) {
+    /// Call before applying any record. Without limits, tables keep every job open and send every letter whole.
+    pub fn limit(&mut self, max_open_jobs: usize, max_letter_bytes: usize) {
         self.jobs.shelve_beyond(max_open_jobs);
+        self.post.max_part_bytes.get_or_insert(max_letter_bytes);
     }
 
     /// Applies encoded records that an earlier primary wrote.

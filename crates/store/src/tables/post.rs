@@ -1,4 +1,7 @@
 //! The durable ends of the channels between one shard and the others.
+//!
+//! A job moves whole, so a letter can be of any size. A long one goes in parts, each numbered like a letter, so that no
+//! message or record is larger than the network and the log are made for. A part's last byte says if more follow.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -6,8 +9,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::ShardId;
 
+const LAST_PART: u8 = 0;
+const MORE_FOLLOWS: u8 = 1;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Post {
+    /// `None` for no limit. It must be the same whenever a log is replayed.
+    pub(super) max_part_bytes: Option<usize>,
     channels: BTreeMap<ShardId, Channel>,
     /// The shards that this one has recorded as lost.
     closed: BTreeSet<ShardId>,
@@ -21,6 +29,25 @@ pub struct Channel {
     pub acknowledged: u64,
     /// The letters after those.
     pub outbox: VecDeque<Bytes>,
+    /// The parts of an unfinished letter that the other shard has saved. If it is lost, the letter bounces whole.
+    delivered: Parts,
+    /// The same, of a letter from the other shard.
+    arrived: Parts,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Parts(Vec<Bytes>);
+
+impl Parts {
+    /// Returns the whole letter, if this was its last part.
+    fn add(&mut self, part: &Bytes) -> Option<Bytes> {
+        let body = part.slice(..part.len() - 1);
+        if part.ends_with(&[LAST_PART]) && self.0.is_empty() {
+            return Some(body);
+        }
+        self.0.push(body);
+        part.ends_with(&[LAST_PART]).then(|| std::mem::take(&mut self.0).concat().into())
+    }
 }
 
 impl Channel {
@@ -47,25 +74,42 @@ impl Post {
     }
 
     /// Returns the letters that the other shard never acknowledged.
-    pub(super) fn close(&mut self, other: ShardId) -> VecDeque<Bytes> {
+    pub(super) fn close(&mut self, other: ShardId) -> Vec<Bytes> {
         self.closed.insert(other);
-        self.channels.remove(&other).map(|channel| channel.outbox).unwrap_or_default()
+        let Channel { outbox, mut delivered, .. } = self.channels.remove(&other).unwrap_or_default();
+        outbox.iter().filter_map(|part| delivered.add(part)).collect()
     }
 
     /// Returns how many letters have now been written to `to`.
-    pub(super) fn write(&mut self, to: ShardId, envelope: Bytes) -> u64 {
+    pub(super) fn write(&mut self, to: ShardId, mut envelope: Vec<u8>) -> u64 {
         let channel = self.channels.entry(to).or_default();
-        channel.outbox.push_back(envelope);
+        if let Some(part_bytes) = self.max_part_bytes.filter(|part_bytes| envelope.len() > *part_bytes) {
+            let mut parts = envelope.chunks(part_bytes);
+            let last = parts.next_back().expect("it is not empty").to_vec();
+            channel.outbox.extend(parts.map(|part| Bytes::from([part, &[MORE_FOLLOWS]].concat())));
+            envelope = last;
+        }
+        envelope.push(LAST_PART);
+        channel.outbox.push_back(envelope.into());
         channel.written()
     }
 
-    pub(super) fn receive(&mut self, from: ShardId) {
-        self.channels.entry(from).or_default().received += 1;
+    /// Returns the letter, once it is whole.
+    pub(super) fn receive(&mut self, from: ShardId, part: &Bytes) -> Option<Bytes> {
+        let channel = self.channels.entry(from).or_default();
+        channel.received += 1;
+        channel.arrived.add(part)
     }
 
     pub(super) fn acknowledge(&mut self, by: ShardId, count: u64) {
         let channel = self.channels.get_mut(&by).expect("only what was written is acknowledged");
-        channel.outbox.drain(..(count - channel.acknowledged) as usize);
+        for part in channel.outbox.drain(..(count - channel.acknowledged) as usize) {
+            if part.ends_with(&[LAST_PART]) {
+                channel.delivered = Parts::default();
+            } else {
+                channel.delivered.add(&part);
+            }
+        }
         channel.acknowledged = count;
     }
 }

@@ -118,7 +118,7 @@ pub enum Record {
         failure: Failure,
     },
 
-    /// The next letter from a shard, as it was sent.
+    /// The next letter from a shard, or the next part of one, as it was sent.
     Letter {
         from: ShardId,
         envelope: Bytes,
