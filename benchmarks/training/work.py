@@ -7,18 +7,14 @@ simulator waits neither for the driver nor for batches, and no task's history gr
 import functools
 import secrets
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from . import model, trace
+from . import model, trace, watchers
 from .engines import Engine
 from .record import Episode
 from .trace import Kind
-
-# A rollout's calls are awaited by up to this many threads at once. Beyond that their overhead is overstated.
-MAX_WATCHERS = 32
 
 Ref = Any
 Handle = Any
@@ -132,26 +128,25 @@ class Learner:
 
 class Watched(NamedTuple):
     ref: Ref
-    value: Future
+    value: watchers.Outcome
 
 
 class Caller:
     """Makes one rollout's calls, and times each from when it was due until its own `get` returns."""
 
-    def __init__(self, setup: Setup, simulator: int, episode: int, watchers: ThreadPoolExecutor):
+    def __init__(self, setup: Setup, simulator: int, episode: int):
         self.id = functools.partial(trace.call_id, simulator=simulator, episode=episode)
         self._get = remotes(setup.engine, setup.declared).api.get
         self._trace = setup.trace
-        self._watchers = watchers
 
     def call(self, call: int, nominal_ms: float, remote, *args) -> Watched:
         """Another thread does the `get`, so that the rollout neither waits for the call nor notices its result late."""
         due_s = time.monotonic()
         ref = remote.remote(*args)
-        return Watched(ref, self._watchers.submit(self._watch, ref, call, due_s, nominal_ms))
+        return Watched(ref, watchers.start(self._watch, ref, call, due_s, nominal_ms))
 
-    def prefetch(self, ref: Ref) -> None:
-        self._watchers.submit(self._get, ref)
+    def prefetch(self, ref: Ref) -> watchers.Outcome:
+        return watchers.start(self._get, ref)
 
     def _watch(self, ref: Ref, call: int, due_s: float, nominal_ms: float):
         value = self._get(ref)
@@ -175,48 +170,49 @@ def rollout(
     api, steps_ms = tasks.api, model.steps_ms(setup.seed, index, episode)
     policy = api.get(weights.ref)
     observations, rewards = [observation], []
-    next_weights, took_offer, stop, successor = weights, False, False, None
+    next_weights, took_offer, stop, successor, prefetch = weights, False, False, None, None
 
-    with ThreadPoolExecutor(MAX_WATCHERS) as watchers:
-        caller = Caller(setup, index, episode, watchers)
-        for step, ms in enumerate(steps_ms):
-            call = caller.id(Kind.STEP, step=step)
-            stepping = simulator.step.remote(call, int(policy[observation % len(policy)]) ^ draw, ms)
+    caller = Caller(setup, index, episode)
+    for step, ms in enumerate(steps_ms):
+        call = caller.id(Kind.STEP, step=step)
+        stepping = simulator.step.remote(call, int(policy[observation % len(policy)]) ^ draw, ms)
 
-            # All else happens while the simulator is busy, and no more than one chore in a step.
-            reward = caller.id(Kind.REWARD, step=step)
-            rewards.append(caller.call(reward, model.REWARD_MS, tasks.reward, setup, reward, observation))
-            if step == 0:
-                offering = caller.call(caller.id(Kind.OFFER), 0, services.learner.offer, index, episode)
-            elif step == 1:
-                drawing = caller.call(caller.id(Kind.DRAW), 0, tasks.draw, setup, caller.id(Kind.DRAW))
-            elif step == len(steps_ms) // 2 and api.wait([offering.ref], timeout=0)[0]:
-                # A slow learner holds nobody up. The outcome of the `wait` is a choice that the engine replays.
-                offer, next_weights = api.get(offering.ref)
-                took_offer, stop = True, offer.stop
-                caller.prefetch(next_weights.ref)
-            elif step == len(steps_ms) - 1 and not stop:
-                handover = (next_weights, drawing.ref, stepping)
-                successor = tasks.rollout.remote(simulator, setup, services, index, episode + 1, *handover)
+        # All else happens while the simulator is busy, and no more than one chore in a step.
+        reward = caller.id(Kind.REWARD, step=step)
+        rewards.append(caller.call(reward, model.REWARD_MS, tasks.reward, setup, reward, observation))
+        if step == 0:
+            offering = caller.call(caller.id(Kind.OFFER), 0, services.learner.offer, index, episode)
+        elif step == 1:
+            drawing = caller.call(caller.id(Kind.DRAW), 0, tasks.draw, setup, caller.id(Kind.DRAW))
+        elif step == len(steps_ms) // 2 and api.wait([offering.ref], timeout=0)[0]:
+            # A slow learner holds nobody up. The outcome of the `wait` is a choice that the engine replays.
+            offer, next_weights = api.get(offering.ref)
+            took_offer, stop = True, offer.stop
+            prefetch = caller.prefetch(next_weights.ref)
+        elif step == len(steps_ms) - 1 and not stop:
+            handover = (next_weights, drawing.ref, stepping)
+            successor = tasks.rollout.remote(simulator, setup, services, index, episode + 1, *handover)
 
-            observation = api.get(stepping)
-            due_s = setup.trace.returned(call, due_s, ms)
-            observations.append(observation)
+        observation = api.get(stepping)
+        due_s = setup.trace.returned(call, due_s, ms)
+        observations.append(observation)
 
-        rewards_digest = model.mix(*(reward.value.result() for reward in rewards))
-        fragment, deposit = _deliver_batch(caller, setup, services, index, episode, [reward.ref for reward in rewards])
-        record = Episode(
-            weights_version=weights.version,
-            draw=draw,
-            next_draw=drawing.value.result(),
-            took_offer=took_offer,
-            shuffle=int(fragment[0]),
-            observations_digest=model.mix(*observations),
-            rewards_digest=rewards_digest,
-            fragment_checksum=model.checksum(fragment),
-            deposit=deposit,
-            offer=offering.value.result()[0],
-        )
+    rewards_digest = model.mix(*(reward.value.result() for reward in rewards))
+    fragment, deposit = _deliver_batch(caller, setup, services, index, episode, [reward.ref for reward in rewards])
+    record = Episode(
+        weights_version=weights.version,
+        draw=draw,
+        next_draw=drawing.value.result(),
+        took_offer=took_offer,
+        shuffle=int(fragment[0]),
+        observations_digest=model.mix(*observations),
+        rewards_digest=rewards_digest,
+        fragment_checksum=model.checksum(fragment),
+        deposit=deposit,
+        offer=offering.value.result()[0],
+    )
+    if prefetch:
+        prefetch.result()
     return record, successor
 
 
