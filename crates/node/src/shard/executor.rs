@@ -256,7 +256,7 @@ impl Executor {
     /// Lets a worker keep further tasks like this one.
     pub fn tell_if_brief(&mut self, cx: &mut Context, ledger: &Ledger, session: SessionId, task: TaskId) {
         let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) else { return };
-        let (takes, value) = (self.run_times.expected(Some(code)), ledger.tables().objects().value(code));
+        let (takes, value) = (self.run_times.usual(code), ledger.tables().objects().value(code));
         if let Some((value, _)) = value.filter(|(value, _)| takes <= MOST_KEPT_WORK && value.inline_bytes() > 0) {
             self.nurseries.insert(session);
             cx.reply(session, Reply::Brief { code, value: value.clone(), takes });

@@ -2,6 +2,8 @@
 
 use upwell_protocol::{Duration, Value};
 
+use crate::bundles::usual_after;
+
 /// Submitting a task that is briefer than this costs the parent and the node more than running it, so any number are kept.
 pub const TRIFLE: Duration = Duration::from_micros(12);
 /// Other children are kept while they come to no more than this, which a few round trips to other workers would cost.
@@ -57,7 +59,13 @@ impl Pace {
     pub fn note(&mut self, took: Duration) {
         if let Some((_, mean)) = &mut self.brief {
             self.runs = (self.runs + 1).clamp(2, MEMORY);
-            *mean = (*mean * (self.runs - 1) + took.min(*mean * MAX_SURPRISE + TICK)) / self.runs;
+            let took = took.min(*mean * MAX_SURPRISE + TICK);
+            // Any number of trifles are kept, so only their mean will do.
+            *mean = if took < TRIFLE || *mean < TRIFLE {
+                (*mean * (self.runs - 1) + took) / self.runs
+            } else {
+                usual_after(*mean, took)
+            };
         }
     }
 
