@@ -3,13 +3,14 @@
 import os
 import signal
 import threading
+import time
 
 import pytest
 
 import upwell
-from support import CLUSTER_NODES, CPUS, attempt, crash, echo, on_node, until
+from support import CLUSTER_NODES, CPUS, PATIENCE_S, attempt, crash, echo, on_node, until
 from upwell import get, put, remote
-from upwell.exceptions import ActorDiedError
+from upwell.exceptions import ActorDiedError, TaskCancelledError
 
 STEPS = 300
 LARGE_BYTES = 100_000
@@ -153,3 +154,43 @@ def test_a_kill_fails_no_call_whose_reply_was_shown(on_cluster, tmp_path):
     upwell.kill(simulator)
     replies = get(stepping)
     assert get(replies) == list(range(1, len(replies) + 1))
+
+
+def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_path):
+    def hold_on():
+        (tmp_path / "held").touch()
+        until((tmp_path / "let go").exists)
+
+    @remote(deterministic=True)
+    def stuck(simulator):
+        for function in [int] * 5 + [hold_on]:
+            get(simulator.apply.remote(function))
+
+    simulator = Simulator.remote()
+    stepping = stuck.remote(simulator)
+    until((tmp_path / "held").exists)
+    upwell.cancel(stepping)
+    with pytest.raises(TaskCancelledError):
+        get(stepping, timeout=PATIENCE_S / 2)
+    (tmp_path / "let go").touch()
+    assert get(simulator.step.remote(0)) == 1
+
+
+def test_a_task_runs_its_brief_children_while_it_waits_for_a_step(on_cluster):
+    where = remote(deterministic=True)(lambda: os.getpid())
+
+    @remote(deterministic=True)
+    def rewarded(simulator):
+        rewards = []
+        for _ in range(40):
+            stepping = simulator.apply.remote(lambda: time.sleep(0.003))
+            rewards.append(where.remote())
+            get(stepping)
+        return os.getpid(), rewards
+
+    def is_ever_at_home():
+        pid, rewards = get(rewarded.remote(simulator))
+        return pid in get(rewards)
+
+    simulator = Simulator.remote()
+    until(is_ever_at_home)

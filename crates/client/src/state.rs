@@ -132,8 +132,8 @@ impl State {
 
     /// Sends a request that nobody is waiting for, so that it wakes nobody if it can. Also returns whether it is out of
     /// this process, and so would outlive it.
-    fn leave(&mut self, within: TaskId, op: Op) -> (u64, bool) {
-        let number = self.send(Some(within), false, op, Vec::new());
+    fn leave(&mut self, within: TaskId, confirm: bool, op: Op) -> (u64, bool) {
+        let number = self.send(Some(within), confirm, op, Vec::new());
         self.connection.iter_mut().for_each(Connection::leave_in_tray);
         self.write();
         (number, self.is_written())
@@ -142,14 +142,19 @@ impl State {
     /// Makes a call by the task's hotline, if that can carry the request, and returns its number.
     pub fn call_directly(&mut self, task: TaskId, op: &Op) -> Option<u64> {
         let Op::Submit { spec, digest, .. } = op else { return None };
-        let confirm = self.calling.as_ref().filter(|calling| calling.can_carry(task, spec))?.must_confirm_next();
-        let op = Op::Direct { spec: spec.clone(), digest: *digest };
-        let number = if confirm { self.send(Some(task), true, op, Vec::new()) } else { self.leave(task, op).0 };
-        self.write();
-        let is_written = self.is_written();
-        match &mut self.calling {
-            Some(calling) if is_written => calling.call(number, spec),
-            _ => self.calling = None,
+        let confirm = self.calling.as_ref().filter(|it| it.can_carry(task, spec))?.leash.must_confirm_next();
+        let (number, is_written) = self.leave(task, confirm, Op::Direct { spec: spec.clone(), digest: *digest });
+        self.calling.take_if(|_| !is_written);
+        let overdue = self.calling.as_mut().and_then(|calling| {
+            calling.call(spec);
+            calling.leash.note_call(number)
+        });
+        if let Some(overdue) = overdue {
+            self.read();
+            if !self.ledger.is_saved(overdue) {
+                self.send(None, true, Op::Flush, Vec::new());
+                self.write();
+            }
         }
         Some(number)
     }
@@ -160,10 +165,10 @@ impl State {
             self.send(Some(call), false, Op::Finish(finish), blobs);
             return;
         }
-        let response = Response::of(&finish.results);
-        let is_plain = response.0.is_some() && blobs.is_empty() && self.last_with_blobs.is_none();
+        let mut response = Response::of(&finish);
+        let is_plain = response.results.is_some() && blobs.is_empty() && self.last_with_blobs.is_none();
         let is_left = if is_plain {
-            self.leave(call, Op::Finish(finish)).1
+            self.leave(call, false, Op::Finish(finish)).1
         } else {
             self.send(Some(call), false, Op::Finish(finish), blobs);
             self.write();
@@ -171,7 +176,8 @@ impl State {
         };
         // The task makes no other call until the node has shown it these results, and so has got past those blobs.
         self.last_with_blobs = None;
-        self.answering.iter_mut().for_each(|it| it.answer(if is_left { &response } else { &Response(None) }));
+        response.results.take_if(|_| !is_left);
+        self.answering.iter_mut().for_each(|answering| answering.answer(&response));
         self.report_hang_up();
     }
 
@@ -427,7 +433,10 @@ impl State {
             }
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
-            Reply::Cancel(step) => self.work.cancel(step),
+            Reply::Cancel(step) => {
+                self.calling.take_if(|calling| calling.task == step);
+                self.work.cancel(step);
+            }
         }
         Ok(())
     }

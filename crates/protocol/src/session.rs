@@ -36,7 +36,8 @@ pub enum Op {
         /// Present if this and `within` are both declared tasks.
         child: Option<Child>,
     },
-    /// As [`Op::Submit`], for a call that is about to go down the task's [`crate::hotline`].
+    /// As [`Op::Submit`], for a call that is about to go down the task's [`crate::hotline`]. Confirming it
+    /// hurries no save.
     Direct {
         spec: Arc<Spec>,
         digest: Digest,

@@ -1,9 +1,10 @@
 //! A task's end.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use upwell_protocol::hotline::{CALLS_PER_CONFIRMATION, MAX_PAUSE, Response, can_carry, outlasts};
+use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
 use upwell_protocol::session::Op;
 use upwell_protocol::{ActorId, Body, ObjectId, Spec, TaskId, Value};
 
@@ -16,10 +17,10 @@ pub struct Calling {
     pub task: TaskId,
     actor: ActorId,
     end: Arc<End>,
-    calls: u32,
-    /// The numbers of the last two calls that were confirmed. A reply waits for the first of them to be saved.
-    confirmed: [u64; 2],
+    pub leash: Leash,
     called_at: Instant,
+    /// How long the last call that was answered took.
+    took: Duration,
     latest: Option<Call>,
 }
 
@@ -33,7 +34,7 @@ struct Call {
 impl Calling {
     pub fn new(task: TaskId, actor: ActorId, end: End) -> Self {
         let (end, called_at) = (Arc::new(end), Instant::now());
-        Calling { task, actor, end, calls: 0, confirmed: [0; 2], called_at, latest: None }
+        Calling { task, actor, end, leash: Leash::default(), called_at, took: Duration::ZERO, latest: None }
     }
 
     pub fn can_carry(&self, task: TaskId, spec: &Spec) -> bool {
@@ -41,18 +42,17 @@ impl Calling {
         task == self.task && is_in_step && can_carry(self.actor, spec) && self.called_at.elapsed() <= MAX_PAUSE
     }
 
-    pub fn must_confirm_next(&self) -> bool {
-        self.calls.is_multiple_of(CALLS_PER_CONFIRMATION)
+    /// The node must have been told of the call already.
+    pub fn call(&mut self, spec: &Spec) {
+        self.end.send(spec);
+        self.called_at = Instant::now();
+        self.latest = Some(Call { id: spec.id, response: None, is_shared: false });
     }
 
-    /// The node must have been told of the call already, in the request with this number.
-    pub fn call(&mut self, number: u64, spec: &Spec) {
-        self.end.send(spec);
-        if self.must_confirm_next() {
-            self.confirmed = [if self.calls == 0 { number } else { self.confirmed[1] }, number];
-        }
-        (self.calls, self.called_at) = (self.calls.wrapping_add(1), Instant::now());
-        self.latest = Some(Call { id: spec.id, response: None, is_shared: false });
+    /// About how long the task will wait for these objects, if they are to come by its hotline.
+    pub fn expected_wait(&mut self, task: Option<TaskId>, objects: &[ObjectId]) -> Option<Duration> {
+        self.source_of(task, objects).filter(|call| call.response.is_none())?;
+        Some(self.took.saturating_sub(self.called_at.elapsed()))
     }
 
     /// Takes note of any request of this process. Returns whether the hotline may stay.
@@ -84,7 +84,7 @@ impl Drop for Calling {
 
 impl Call {
     fn deliveries(&self, objects: &[ObjectId]) -> Option<Vec<Delivery>> {
-        let results: &[Value] = self.response.as_ref()?.0.as_ref()?;
+        let results: &[Value] = self.response.as_ref()?.results.as_ref()?;
         let deliver = |object: &ObjectId| match &results.get(object.index as usize)?.body {
             Body::Inline(bytes) => Some(Delivery { body: Ok(bytes.clone()), refs: Vec::new() }),
             Body::Failure(_) | Body::Blob(_) => None,
@@ -102,22 +102,23 @@ pub fn fetch(
 ) -> Result<Option<Vec<Delivery>>, Error> {
     let mut state = exchange.open()?;
     let Some(calling) = &mut state.calling else { return Ok(None) };
-    let (end, confirmed) = (calling.end.clone(), calling.confirmed[0]);
+    let (end, rests_on) = (calling.end.clone(), calling.leash.rests_on());
     match calling.source_of(task, objects) {
         Some(call) if call.response.is_none() => {}
         call => return Ok(call.and_then(|call| call.deliveries(objects))),
     }
     state.write();
     drop(state);
-    drop(exchange.wait(host, Want::Saved(confirmed), None)?);
+    drop(exchange.wait(host, Want::Saved(rests_on), None)?);
     let response = await_response(host, &end)?;
 
     let mut state = exchange.open()?;
-    let call = state.calling.as_mut().and_then(|calling| calling.source_of(task, objects));
-    let (Some(call), Ok(response)) = (call, response) else {
+    let calling = state.calling.as_mut().filter(|calling| Some(calling.task) == task);
+    let (Some(Calling { took, latest: Some(call), .. }), Ok(response)) = (calling, response) else {
         state.calling.take_if(|calling| Some(calling.task) == task);
         return Ok(None);
     };
+    *took = Duration::from_micros(response.took_us.into());
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
     if call.is_shared {

@@ -8,7 +8,7 @@ use upwell_store::tables::{Queue, Record, StepId};
 use super::attempt::Attempt;
 use super::bundle;
 use super::executor::Executor;
-use super::ledger::{Ledger, Waiter};
+use super::ledger::{Ledger, Sight, Waiter};
 use super::reads::ReadId;
 use crate::Output;
 use crate::context::Context;
@@ -46,18 +46,25 @@ pub(super) enum Standing {
 }
 
 /// Opens a hotline for a task that is in step with the actor, and is reading its latest reply, if nothing is in the way.
-pub(super) fn offer(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, read: ReadId, task: TaskId) {
+/// Returns how soon that reply may then be shown.
+pub(super) fn offer(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    executor: &mut Executor,
+    read: ReadId,
+    task: TaskId,
+) -> Option<Sight> {
     let (ReadId { session, number }, tables) = (read, ledger.tables());
-    let attempt = executor.attempt(session, Some(task)).filter(|attempt| !attempt.replaying);
-    let Some(actor) = attempt.and_then(|attempt| attempt.streak.in_step_with()) else { return };
-    let (Some(host), Some(job)) = (executor.hosts.get(&actor.task), tables.job(actor.task)) else { return };
+    let attempt = executor.attempt(session, Some(task)).filter(|attempt| !attempt.replaying)?;
+    let (actor, sight) = (attempt.streak.in_step_with()?, attempt.streak.sight_before_hotline()?);
+    let (host, job) = (executor.hosts.get(&actor.task)?, tables.job(actor.task)?);
     let (first, callee) = (job.indices().end, host.session);
     let is_free = host.hotline.is_none() && host.rests_until <= cx.now && !host.is_needed(cx.now, first);
     // A reply that has been shown must outlive a crash of the actor, and the end of a group would not wait for it.
     let is_in_group = [actor.task, task].iter().any(|id| tables.job(*id).is_none_or(|it| it.spec().group().is_some()));
     let is_sturdy = job.can_risk_a_crash() && !is_in_group;
     if !is_free || !is_sturdy || tables.streak(actor).is_none_or(|(holder, _)| holder != task) {
-        return;
+        return None;
     }
     let (lent_cpu, look_at) = (executor.lend_cpu(task), cx.now + MAX_PAUSE);
     let hotline =
@@ -68,6 +75,7 @@ pub(super) fn offer(cx: &mut Context, ledger: &mut Ledger, executor: &mut Execut
     cx.outbox.push(Output::Hotline([session, callee]));
     cx.reply(session, Reply::Hotline { number, task, actor });
     cx.reply(callee, Reply::Listen);
+    Some(sight)
 }
 
 /// Counts a call that has just been submitted as sent. One that comes after the actor has hung up is like any other.

@@ -63,11 +63,13 @@ impl Desk<'_> {
         };
         let is_repeat =
             driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
+        let is_hurried = !matches!(op, Op::Direct { .. });
         if !is_repeat {
             self.carry_out(cx, asker, lease, op);
         }
         if confirm {
-            self.ledger.after(self.ledger.appended(), Deferred::Saved(session, number));
+            let after = if is_hurried { Ledger::after } else { Ledger::eventually_after };
+            after(self.ledger, self.ledger.appended(), Deferred::Saved(session, number));
         }
     }
 
@@ -100,9 +102,9 @@ impl Desk<'_> {
                     None if matches!(by, By::Lease { driver: true, .. }) => Sight::Undeclared,
                     None => self.executor.sight_of(self.ledger, id.session),
                 };
-                if let (Sight::InStreak { .. }, Some(task)) = (sight, reader.task) {
-                    hotline::offer(cx, self.ledger, self.executor, id, task);
-                }
+                let stepper = reader.task.filter(|_| matches!(sight, Sight::InStreak { .. }));
+                let offered = stepper.and_then(|task| hotline::offer(cx, self.ledger, self.executor, id, task));
+                let sight = offered.unwrap_or(sight);
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout } => {

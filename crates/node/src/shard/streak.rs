@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::hotline::{MAX_PAUSE, MAX_UNSAVED_CALLS};
+use upwell_protocol::hotline::{HEAD_START, MAX_PAUSE, MAX_UNSAVED_CALLS};
 use upwell_protocol::{ActorId, Duration, Lsn, ObjectId, TaskId, Time};
 
 use super::ledger::Sight;
@@ -58,6 +58,12 @@ impl Streak {
         self.has_read_last_call = true;
         let ends = self.recent.front().zip(self.recent.back());
         Some(ends.map_or(Sight::Declared, |(first, last)| Sight::InStreak { call: *last, rests_on: *first }))
+    }
+
+    /// How soon the latest reply may be shown, if a hotline is to follow.
+    pub fn sight_before_hotline(&self) -> Option<Sight> {
+        let rests_on = *self.recent.get(self.recent.len().saturating_sub(HEAD_START as usize))?;
+        Some(Sight::InStreak { call: *self.recent.back()?, rests_on })
     }
 
     /// The actor, if the task is calling it and reading its replies by turns.

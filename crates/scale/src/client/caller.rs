@@ -75,9 +75,9 @@ impl Caller {
     }
 
     /// As [`Caller::send`], but the node is not woken for it.
-    pub fn leave(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
+    pub fn leave(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         self.write(cx);
-        let number = self.send(within, false, op, cx);
+        let number = self.send(within, confirm, op, cx);
         cx.agenda.add(self.clock, Event::InTray(self.session, std::mem::take(&mut self.unsent)));
         number
     }

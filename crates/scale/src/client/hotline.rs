@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::hotline::{CALLS_PER_CONFIRMATION, MAX_PAUSE, Response, can_carry, outlasts};
+use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
 use upwell_protocol::session::Op;
 use upwell_protocol::{ActorId, ObjectId, SessionId, Spec, TaskId, Time, Value};
 
@@ -37,11 +37,9 @@ pub struct Answering {
 pub struct Calling {
     pub end: End,
     pub response: Option<Response>,
+    pub leash: Leash,
     task: TaskId,
     actor: ActorId,
-    calls: u32,
-    /// The numbers of the last two calls that were confirmed. A reply waits for the first of them to be saved.
-    confirmed: [u64; 2],
     called_at: Time,
     latest: Option<TaskId>,
 }
@@ -55,7 +53,7 @@ pub enum Outlook<'a> {
 
 impl Calling {
     pub fn new(task: TaskId, actor: ActorId, end: End, now: Time) -> Self {
-        Calling { end, response: None, task, actor, calls: 0, confirmed: [0; 2], called_at: now, latest: None }
+        Calling { end, response: None, leash: Leash::default(), task, actor, called_at: now, latest: None }
     }
 
     pub fn can_carry(&self, within: Option<TaskId>, spec: &Spec, now: Time) -> bool {
@@ -63,16 +61,9 @@ impl Calling {
         within == Some(self.task) && is_in_step && can_carry(self.actor, spec)
     }
 
-    pub fn must_confirm_next(&self) -> bool {
-        self.calls.is_multiple_of(CALLS_PER_CONFIRMATION)
-    }
-
-    /// The node must have been told of the call already, in the request with this number.
-    pub fn call(&mut self, now: Time, number: u64, spec: Arc<Spec>, cx: &mut Context) {
-        if self.must_confirm_next() {
-            self.confirmed = [if self.calls == 0 { number } else { self.confirmed[1] }, number];
-        }
-        (self.calls, self.called_at, self.latest, self.response) = (self.calls + 1, now, Some(spec.id), None);
+    /// The node must have been told of the call already.
+    pub fn call(&mut self, now: Time, spec: Arc<Spec>, cx: &mut Context) {
+        (self.called_at, self.latest, self.response) = (now, Some(spec.id), None);
         self.end.send(now, Signal::Call(spec), cx);
     }
 
@@ -84,8 +75,10 @@ impl Calling {
     pub fn outlook(&self, within: Option<TaskId>, object: ObjectId, saved: u64) -> Outlook<'_> {
         match &self.response {
             _ if within != Some(self.task) || self.latest != Some(object.task) => Outlook::AskNode,
-            Some(Response(None)) => Outlook::AskNode,
-            Some(Response(Some(results))) if self.confirmed[0] <= saved => Outlook::Show(&results[0]),
+            Some(Response { results: None, .. }) => Outlook::AskNode,
+            Some(Response { results: Some(results), .. }) if self.leash.rests_on() <= saved => {
+                Outlook::Show(&results[0])
+            }
             _ => Outlook::Wait,
         }
     }

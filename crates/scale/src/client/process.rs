@@ -188,9 +188,11 @@ impl Process {
             self.caller.send(Some(step), false, Op::Finish(finish), cx);
             return;
         };
-        let response =
-            self.caller.last_with_blob.take().map_or_else(|| Response::of(&finish.results), |_| Response(None));
-        self.caller.leave(Some(step), Op::Finish(finish), cx);
+        let mut response = Response::of(&finish);
+        if self.caller.last_with_blob.take().is_some() {
+            response.results = None;
+        }
+        self.caller.leave(Some(step), false, Op::Finish(finish), cx);
         answering.taken = None;
         if let Some(end) = answering.end {
             end.send(self.caller.clock, Signal::Response(response), cx);

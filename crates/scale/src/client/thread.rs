@@ -7,7 +7,7 @@ use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{CallerId, Duration, Map, ObjectId, Spec, TaskId, Time};
 
 use super::caller::{Caller, digest_of};
-use super::hotline::{Calling, Outlook};
+use super::hotline::Outlook;
 use super::port::{Made, Port, Want, Watch};
 use super::{Datum, Delivery, unpack};
 use crate::machine::{Context, Event};
@@ -125,13 +125,17 @@ impl Thread {
         let (id, digest, step, spec) = (spec.id, digest_of(&spec.args), self.step(), Arc::new(spec));
         let calling =
             caller.calling.as_ref().filter(|it| !self.must_confirm() && it.can_carry(step, &spec, caller.clock));
-        let Some(confirm) = calling.map(Calling::must_confirm_next) else {
+        let Some(confirm) = calling.map(|calling| calling.leash.must_confirm_next()) else {
             return self.propose(id, Op::Submit { spec, digest, child: None }, caller, cx);
         };
         let direct = Op::Direct { spec: spec.clone(), digest };
-        let number = if confirm { caller.send(step, true, direct, cx) } else { caller.leave(step, direct, cx) };
-        caller.write(cx);
-        caller.calling.as_mut().expect("a hotline outlasts its own calls").call(caller.clock, number, spec, cx);
+        let number = caller.leave(step, confirm, direct, cx);
+        let calling = caller.calling.as_mut().expect("a hotline outlasts its own calls");
+        calling.call(caller.clock, spec, cx);
+        if calling.leash.note_call(number).is_some_and(|overdue| overdue > caller.saved) {
+            caller.send(None, true, Op::Flush, cx);
+            caller.write(cx);
+        }
         self.port.exchange().made = Made { id: Some(id), is_new: true };
         Awaited::Nothing
     }

@@ -29,6 +29,8 @@ const FIRST_RESCUE: usize = 16;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// About what a child takes up, beyond its arguments.
 const OVERHEAD_BYTES: usize = 512;
+/// Trifles count as no work, so only this keeps them from delaying a parent that runs them unasked.
+const MAX_PASTIME: usize = 16;
 const FIRST_SWEEP: usize = 4096;
 
 /// Requests that the node must be sent, in order, each with the step that it is made within.
@@ -47,6 +49,8 @@ pub struct Nursery {
     finished: Map<TaskId, (Kept, Finish)>,
     /// How many of `finished` still had refs at the last sweep.
     survivors: usize,
+    /// Threads that steps have started read values in this process, so a child may have one waiting for it.
+    has_other_readers: bool,
 }
 
 #[derive(Default)]
@@ -153,6 +157,13 @@ impl Nursery {
         self.waiting.contains_key(&id)
     }
 
+    /// The children that a parent might as well run now, since it would otherwise be idle for this long.
+    pub fn pastime(&self, parent: TaskId, idle: Duration) -> impl Iterator<Item = TaskId> {
+        let fits = !self.has_other_readers && self.backlog.work < idle;
+        let own = self.waiting.values().take(if fits { MAX_PASTIME } else { 0 }).filter(move |it| it.parent == parent);
+        own.map(|child| child.spec.id)
+    }
+
     /// The order to run a waiting child, for its parent or, with `None`, for a thread that declared code started.
     pub fn start(&mut self, now: Time, reader: Option<TaskId>, id: TaskId) -> Option<Run> {
         let child = self.waiting.get(&id).filter(|_| self.running.is_none())?;
@@ -206,6 +217,7 @@ impl Nursery {
                 self.finished.retain(|_, (child, _)| child.parent != step);
                 self.parents.remove(&step);
             }
+            (_, Op::Get(_)) => self.has_other_readers |= within.is_none(),
             (_, Op::Release(objects)) => objects.iter().for_each(|code| self.forget(*code, &mut news)),
             _ => {}
         }

@@ -137,7 +137,7 @@ impl Caller {
     pub fn propose(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) {
         let (confirm, spec, digest) = match (&self.calling, op) {
             (Some(calling), Op::Submit { spec, digest, .. }) if calling.can_carry(within, &spec, cx.now()) => {
-                (calling.must_confirm_next(), spec, digest)
+                (calling.leash.must_confirm_next(), spec, digest)
             }
             (_, op) => {
                 self.send(within, false, op, cx);
@@ -146,7 +146,11 @@ impl Caller {
         };
         self.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
         let number = self.send(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
-        self.calling.as_mut().expect("a hotline outlasts its own calls").call(number, spec, cx);
+        let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");
+        calling.call(spec, cx);
+        if calling.leash.note_call(number).is_some_and(|overdue| overdue > self.saved_through) {
+            self.send(None, true, Op::Flush, cx);
+        }
     }
 
     pub fn hang_up_if(&mut self, is_over: impl FnOnce(&Calling) -> bool, cx: &mut Context) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::hotline::{CALLS_PER_CONFIRMATION, MAX_PAUSE, Response, can_carry, outlasts};
+use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
 use upwell_protocol::session::Op;
 use upwell_protocol::{ActorId, ObjectId, SessionId, Spec, TaskId, Time, Value};
 
@@ -47,10 +47,8 @@ pub struct Calling {
     pub task: TaskId,
     pub end: End,
     pub response: Option<Response>,
+    pub leash: Leash,
     actor: ActorId,
-    calls: u32,
-    /// The requests that were confirmed.
-    confirmed: Vec<u64>,
     called_at: Time,
     latest: Option<TaskId>,
     has_read_latest: bool,
@@ -65,8 +63,8 @@ pub enum Outlook {
 
 impl Calling {
     pub fn new(task: TaskId, actor: ActorId, end: End, now: Time) -> Self {
-        let (response, calls, confirmed, latest) = Default::default();
-        Calling { task, end, response, actor, calls, confirmed, called_at: now, latest, has_read_latest: true }
+        let (response, leash, latest) = Default::default();
+        Calling { task, end, response, leash, actor, called_at: now, latest, has_read_latest: true }
     }
 
     pub fn can_carry(&self, within: Option<TaskId>, spec: &Spec, now: Time) -> bool {
@@ -74,13 +72,8 @@ impl Calling {
         within == Some(self.task) && is_in_step && can_carry(self.actor, spec)
     }
 
-    pub fn must_confirm_next(&self) -> bool {
-        self.calls.is_multiple_of(CALLS_PER_CONFIRMATION)
-    }
-
-    pub fn call(&mut self, number: u64, spec: Arc<Spec>, cx: &mut Context) {
-        self.confirmed.extend(self.must_confirm_next().then_some(number));
-        (self.calls, self.called_at) = (self.calls + 1, cx.now());
+    pub fn call(&mut self, spec: Arc<Spec>, cx: &mut Context) {
+        self.called_at = cx.now();
         (self.latest, self.response, self.has_read_latest) = (Some(spec.id), None, false);
         self.end.send(Signal::Call(spec), cx);
     }
@@ -89,15 +82,17 @@ impl Calling {
         !matches!(op, Op::Abandon(_)) && (within != Some(self.task) || outlasts(op, self.latest))
     }
 
+    pub fn is_awaited(&self, within: Option<TaskId>, objects: &[ObjectId]) -> bool {
+        within == Some(self.task) && objects.iter().all(|object| Some(object.task) == self.latest)
+    }
+
     /// `saved` is the number of the last request that is known to be.
     pub fn read(&mut self, within: Option<TaskId>, objects: &[ObjectId], saved: u64) -> Outlook {
-        if within != Some(self.task) || objects.iter().any(|object| Some(object.task) != self.latest) {
+        if !self.is_awaited(within, objects) {
             return Outlook::AskNode;
         }
-        let rests_on = self.confirmed[self.confirmed.len().saturating_sub(2)];
-        let Some(Response(results)) = self.response.as_ref().filter(|_| rests_on <= saved) else {
-            return Outlook::Wait;
-        };
+        let response = self.response.as_ref().filter(|_| self.leash.rests_on() <= saved);
+        let Some(Response { results, .. }) = response else { return Outlook::Wait };
         self.has_read_latest = true;
         results.as_ref().map_or(Outlook::AskNode, |results| {
             Outlook::Show(objects.iter().map(|object| results[object.index as usize].clone()).collect())

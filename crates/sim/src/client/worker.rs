@@ -391,10 +391,12 @@ impl Work {
             self.caller.send(Some(step), false, Op::Finish(finish), cx);
             return;
         };
-        let response = Response::of(&finish.results);
+        let mut response = Response::of(&finish);
         self.caller.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
         self.caller.send(Some(step), false, Op::Finish(finish), cx);
-        let response = if self.caller.last_with_blobs.take().is_none() { response } else { Response(None) };
+        if self.caller.last_with_blobs.take().is_some() {
+            response.results = None;
+        }
         answering.taken = None;
         answering.end.iter_mut().for_each(|end| end.send(Signal::Response(response.clone()), cx));
     }

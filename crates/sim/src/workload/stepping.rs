@@ -12,7 +12,8 @@ pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, pla
     let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
     let declared =
         |body: Vec<Instruction>| Function { declared: true, checkpoints: class.checkpoints, ..Function::of(body) };
-    let (star, reward) = (library.add(declared(vec![Compute(step_time)])), library.add(Function::default()));
+    let star = library.add(declared(vec![Compute(step_time)]));
+    let reward = library.add(Function { declared: rng.percent(50), ..Function::default() });
     // A method's slot 0 is the one that it last kept.
     let odd_steps = [
         Function { large: true, ..declared(vec![]) },
@@ -54,7 +55,7 @@ fn rollout(
         body.push(Call(0, method.with(&[], &[])));
         let mut slots = 1;
         if rng.percent(reward_percent) {
-            body.push(Task(reward.with(&[reply], &[]), Placement::Anywhere));
+            body.push(Task(reward.with(&[reply][..rng.below(2)], &[]), Placement::Anywhere));
             slots += 1;
         }
         if rng.percent(odd_percent) {
