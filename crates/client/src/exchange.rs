@@ -88,7 +88,7 @@ impl Exchange {
         while !state.is_met(want, me) && !needs_host(&state) {
             let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
             if state.may_lead(want, me) && state.waiters.try_lead(me) {
-                if !lead(&mut state, timeout) {
+                if !lead(&mut state, want, timeout) {
                     break;
                 }
             } else {
@@ -107,13 +107,17 @@ impl Exchange {
 }
 
 /// Sleeps on the socket once. Returns false if a signal came.
-fn lead(state: &mut Locked, timeout: Option<Duration>) -> bool {
+fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
-    let awake_until = state.work.expects_call_by();
+    let asked_at = matches!(want, Want::Saved(_) | Want::Answer(_)).then(Instant::now);
+    let awake_until = state.work.expects_call_by().or_else(|| state.spinner.until(asked_at?));
     let hotline = state.answering.as_ref().and_then(Answering::end);
     let hotline = hotline.as_ref().map(|end| end.as_fd());
     let woken = MutexGuard::unlocked(state, || bell.doze(interest, hotline, awake_until, timeout));
+    if let Some(asked_at) = asked_at {
+        state.spinner.handle_wait(asked_at.elapsed());
+    }
     if woken.readable {
         state.read();
     }

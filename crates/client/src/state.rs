@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
+use upwell_link::Spinner;
 use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Op, Reply, Run};
 use upwell_protocol::wire::ClientFrame;
@@ -30,6 +31,8 @@ const COALESCE_BYTES: usize = 32 << 10;
 const BACKLOG_BYTES: usize = 4 << 20;
 /// The oldest notices are dropped if nobody collects them.
 const NOTICE_LIMIT: usize = 1 << 16;
+/// How long a thread may stay awake for an answer. That covers a save on a quick disk.
+const SPIN_WINDOW: Duration = Duration::from_millis(1);
 /// How often the keeper looks in on a driver that is busy.
 pub const KEEPER_TICK: Duration = Duration::from_millis(20);
 
@@ -68,6 +71,7 @@ pub struct State {
     pub allocations: Map<BlobId, Option<Option<u64>>>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
+    pub spinner: Spinner,
     pub stride: Stride,
     pub calling: Option<Calling>,
     pub answering: Option<Answering>,
@@ -95,6 +99,7 @@ impl State {
             notices: VecDeque::new(),
             allocations: Map::default(),
             is_busy: false,
+            spinner: Spinner::new(SPIN_WINDOW),
             stride: Stride::default(),
             calling: None,
             answering: None,

@@ -8,11 +8,13 @@ pub mod unix;
 mod address;
 mod error;
 mod key;
+mod spinner;
 
 pub use address::Address;
 pub use error::Error;
 pub use key::{Fingerprint, KEY_FILE_VARIABLE, Key, key_folder};
 pub use rustls;
+pub use spinner::Spinner;
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()

@@ -1,7 +1,7 @@
 //! Drives one node with real sockets, disk, shared memory and worker processes.
 //!
 //! One thread, in `life`, owns the node and its established connections. Whatever may take long happens on another
-//! and reports to the `mailbox`: syncs in `disk`, spilling and persisting in `blobs`, and handshakes and transfers in
+//! and reports to the `mailbox`: slow writes in `disk`, spilling and persisting in `blobs`, and handshakes and transfers in
 //! `net`.
 
 mod blobs;

@@ -2,9 +2,11 @@
 //! and writes once to each connection.
 
 use std::sync::mpsc::Receiver;
-use std::{io, mem};
+use std::time::Instant;
+use std::{io, mem, thread};
 
 use mio::{Events, Poll};
+use upwell_link::Spinner;
 use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
@@ -23,6 +25,8 @@ use crate::sessions::{Sessions, Template};
 use crate::{Error, tokens};
 
 const EVENTS_PER_TURN: usize = 1_024;
+/// How long the loop may stay awake for its next event. That covers a write to a quick disk.
+const SPIN_WINDOW: Duration = Duration::from_micros(500);
 
 /// What the loop asks of a [`Node`]. Tests put a puppet in its place.
 pub trait Core {
@@ -67,6 +71,7 @@ pub struct Life<C> {
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
+    spinner: Spinner,
     mailbox: Mailbox,
     mail: Receiver<Event>,
     inbox: Inbox,
@@ -99,7 +104,7 @@ impl<C: Core> Life<C> {
         if let Some(folder) = folder {
             (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);
             let start = |volume| VolumeWriter::start(volume, folder.volume(volume), blobs.janitor(), mailbox.clone());
-            volumes = Some([start(Volume::Log)?, start(Volume::Coordinator)?]);
+            volumes = Some([start(Volume::Log)?.with_own_writes(registry), start(Volume::Coordinator)?]);
         }
 
         let peer = Peer { node: listening.node, incarnation: Incarnation(os::random()?), address: listening.address };
@@ -122,6 +127,7 @@ impl<C: Core> Life<C> {
             transfers: Transfers::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
+            spinner: Spinner::new(SPIN_WINDOW),
             blobs,
             volumes,
             poll,
@@ -154,10 +160,28 @@ impl<C: Core> Life<C> {
             || self.peers.is_busy()
             || self.sessions.is_busy()
             || deadline.is_some_and(|deadline| deadline <= clock::now());
-        if let Some(deadline) = deadline.filter(|_| !busy) {
+        if busy {
+            return self.listen(events, Some(Duration::ZERO));
+        }
+        if let Some(deadline) = deadline {
             self.alarm.ring_by(deadline)?;
         }
-        match self.poll.poll(events, busy.then_some(Duration::ZERO)) {
+        let began = Instant::now();
+        let awake_until = self.spinner.until(began);
+        loop {
+            let is_spinning = awake_until.is_some_and(|until| Instant::now() < until);
+            self.listen(events, is_spinning.then_some(Duration::ZERO))?;
+            if !is_spinning || !events.is_empty() {
+                self.spinner.handle_wait(began.elapsed());
+                return Ok(());
+            }
+            // What the loop is waiting for may need this very core, as the end of a write does.
+            thread::yield_now();
+        }
+    }
+
+    fn listen(&mut self, events: &mut Events, timeout: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(events, timeout) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
             result => result,
         }
@@ -170,6 +194,7 @@ impl<C: Core> Life<C> {
                 tokens::SESSIONS => self.sessions.notice(event),
                 tokens::EXITS => self.sessions.exited(event.token()),
                 tokens::LISTENER => self.sessions.accept(now, &self.blobs),
+                tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
                 tokens::SIGNALS if signals::stop_request_count() == 1 => {
                     self.inbox.push(Input::Command(Command::Drain))
@@ -183,6 +208,9 @@ impl<C: Core> Life<C> {
             match event {
                 Event::News(news) => self.inbox.push(news),
                 Event::Failed(error) => return Err(error),
+                Event::Written { volume, ticket } => {
+                    writer(&mut self.volumes, volume).handle_thread_done(ticket, &mut self.inbox)
+                }
                 Event::Met(meeting) => self.meet(now, meeting),
                 Event::Room { session, blob, buffer } => self.sessions.grant(session, blob, buffer, &self.blobs),
                 Event::Loaded { session, buffer } => self.sessions.loaded(session, buffer),
@@ -265,11 +293,9 @@ impl<C: Core> Life<C> {
         let inbox = &mut self.inbox;
         match output {
             Output::Send { to, message } => self.peers.send(now, to, &message, inbox),
-            Output::Disk(volume, op) => match (&mut self.volumes, volume, op) {
-                (Some([writer, _]), Volume::Log, op) | (Some([_, writer]), Volume::Coordinator, op) => writer.push(op),
-                (None, _, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
-                (None, ..) => {}
-            },
+            Output::Disk(volume, op) if self.volumes.is_some() => writer(&mut self.volumes, volume).push(op),
+            Output::Disk(volume, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
+            Output::Disk(..) => {}
             Output::Replay(replay) => {
                 let mailbox = self.mailbox.clone();
                 let work = move || mailbox.tell(News::Input(Input::Replayed(replay.run())));
@@ -317,4 +343,9 @@ impl<C: Core> Life<C> {
         self.blobs.trim(now);
         self.heap.poll(now, || self.blobs.janitor());
     }
+}
+
+fn writer(volumes: &mut Option<[VolumeWriter; 2]>, volume: Volume) -> &mut VolumeWriter {
+    let [log, coordinator] = volumes.as_mut().expect("the node has a disk");
+    if volume == Volume::Log { log } else { coordinator }
 }

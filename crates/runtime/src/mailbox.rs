@@ -6,7 +6,7 @@ use std::{io, net::SocketAddr};
 
 use mio::{Registry, Token, Waker};
 use upwell_node::Input;
-use upwell_protocol::{BlobId, Peer, SessionId, wire::Hello};
+use upwell_protocol::{BlobId, Peer, SessionId, Volume, wire::Hello};
 
 use crate::Error;
 use crate::blobs::{BlobFile, Buffer, Content};
@@ -16,6 +16,11 @@ pub enum Event {
     News(News),
     Failed(Error),
     Met(Meeting),
+    /// A volume's thread has finished its batch, which had this sync.
+    Written {
+        volume: Volume,
+        ticket: Option<u64>,
+    },
     /// Room that a session was waiting for, if any could be made.
     Room {
         session: SessionId,

@@ -1,9 +1,11 @@
-//! The node's folder, and the threads that write its two volumes.
+//! The node's folder, and the writing of its two volumes.
 
 pub mod direct;
 
 mod folder;
+mod growing;
 mod volume;
+mod writer;
 
 use std::{io, path::Path};
 

@@ -1,44 +1,70 @@
-//! One volume's thread. All the syncs that queue up behind one `fdatasync` share the next.
+//! The event loop's end of one volume. One batch is on its way at a time, and all the syncs that queue up behind it
+//! share the next.
+//!
+//! The usual batch is a few records for the end of one file. The loop hands that to the kernel itself, which saves
+//! waking a thread. Anything that might block goes to the volume's thread.
 
-use std::collections::hash_map::Entry;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::{io, mem};
 
+use mio::Registry;
 use upwell_node::Input;
-use upwell_protocol::{DiskOp, Map, Volume};
+use upwell_protocol::{DiskOp, Volume};
 
-use super::direct::{self, BLOCK_BYTES};
-use super::{At, folder, sync_folder};
-use crate::Error;
-use crate::mailbox::{Event, Mailbox};
-use crate::os::threads::{self, Chores, Joined, Priority};
+use super::At;
+use super::writer::Writer;
+use crate::mailbox::{Event, Inbox, Mailbox};
+use crate::os::aio::Aio;
+use crate::os::threads::{ChoreThread, Chores, Priority};
+use crate::{Error, os, tokens};
 
 /// Appends wait for a sync to need them, unless there are this many bytes of them.
 const HELD_LIMIT_BYTES: usize = 256 << 10;
-/// A file grows by this many zeros at a time. A sync of blocks that a file already has needs no journal commit.
-const GROWTH_BYTES: u64 = 128 << 10;
+/// The most that the loop copies and writes itself.
+const OWN_WRITE_LIMIT_BYTES: usize = 64 << 10;
 
-/// The event loop's end. Dropping it finishes all that was asked for.
+/// Dropping it finishes all that was asked for.
 pub struct VolumeWriter {
+    volume: Volume,
     batch: Vec<DiskOp>,
     held_bytes: usize,
     due: bool,
-    batches: Sender<Vec<DiskOp>>,
-    _thread: Joined,
+    state: State,
+    /// Never contended, since the loop leaves it alone while the thread has a batch.
+    writer: Arc<Mutex<Writer>>,
+    /// `None` if the kernel or the file system does not offer it.
+    aio: Option<Aio>,
+    thread: ChoreThread,
+    mailbox: Mailbox,
+}
+
+enum State {
+    Idle,
+    WithKernel { file: String, ticket: u64 },
+    WithThread,
 }
 
 impl VolumeWriter {
     pub fn start(volume: Volume, folder: PathBuf, janitor: Chores, mailbox: Mailbox) -> io::Result<Self> {
-        let (batches, queue) = mpsc::channel();
-        let mut writer = Writer { volume, folder, janitor, mailbox, files: Map::default(), renamed: false };
-        let thread = threads::spawn("disk", Priority::Urgent, move || {
-            if let Err(error) = writer.run(queue) {
-                writer.mailbox.post(Event::Failed(error));
-            }
-        })?;
-        Ok(VolumeWriter { batch: Vec::new(), held_bytes: 0, due: false, batches, _thread: thread.into() })
+        Ok(VolumeWriter {
+            volume,
+            batch: Vec::new(),
+            held_bytes: 0,
+            due: false,
+            state: State::Idle,
+            writer: Arc::new(Mutex::new(Writer::new(folder, janitor))),
+            aio: None,
+            thread: ChoreThread::start("disk", Priority::Urgent)?,
+            mailbox,
+        })
+    }
+
+    /// Lets the loop write for itself. It is told that a write has ended by [`tokens::LOG_WRITTEN`].
+    pub fn with_own_writes(mut self, registry: &Registry) -> Self {
+        let aio = Aio::new(OWN_WRITE_LIMIT_BYTES).ok();
+        self.aio = aio.filter(|aio| os::watch(registry, aio, tokens::LOG_WRITTEN).is_ok());
+        self
     }
 
     pub fn push(&mut self, op: DiskOp) {
@@ -49,154 +75,88 @@ impl VolumeWriter {
         self.batch.push(op);
     }
 
-    /// Wakes the thread, if it has anything worth waking for.
+    /// Starts on the batch, if it is worth starting on and the last one is done.
     pub fn flush(&mut self) {
-        if self.due || self.held_bytes >= HELD_LIMIT_BYTES {
+        if matches!(self.state, State::Idle) && (self.due || self.held_bytes >= HELD_LIMIT_BYTES) {
+            if self.write_itself().is_none() {
+                self.hand_to_thread();
+            }
             (self.due, self.held_bytes) = (false, 0);
-            // A thread that has stopped has said why.
-            let _ = self.batches.send(mem::take(&mut self.batch));
+        }
+    }
+
+    /// With `None`, what is left in the batch is for the thread.
+    fn write_itself(&mut self) -> Option<()> {
+        let (aio, (name, ticket)) = self.aio.as_mut().zip(as_one_write(&self.batch))?;
+        let mut writer = self.writer.lock().unwrap();
+        let file = writer.sole_concern(&name).filter(|file| file.has_room(self.held_bytes, OWN_WRITE_LIMIT_BYTES))?;
+        for op in self.batch.drain(..) {
+            if let DiskOp::Append { bytes, .. } = op {
+                file.append(&bytes);
+            }
+        }
+        if let Err(error) = file.start_write(aio) {
+            // Nothing was written. If the disk is at fault, the thread will find that too.
+            self.aio.take_if(|_| error.kind() != io::ErrorKind::WouldBlock);
+            self.batch.push(DiskOp::Sync { ticket });
+            return None;
+        }
+        self.state = State::WithKernel { file: name, ticket };
+        Some(())
+    }
+
+    fn hand_to_thread(&mut self) {
+        let (ops, writer, mailbox) = (mem::take(&mut self.batch), self.writer.clone(), self.mailbox.clone());
+        let volume = self.volume;
+        self.state = State::WithThread;
+        self.thread.chores.add(move || {
+            let outcome = writer.lock().unwrap().carry_out(ops);
+            mailbox.post(outcome.map_or_else(Event::Failed, |ticket| Event::Written { volume, ticket }));
+        });
+    }
+
+    pub fn handle_kernel_done(&mut self, inbox: &mut Inbox) -> Result<(), Error> {
+        let Some(outcome) = self.aio.as_mut().and_then(Aio::finish) else { return Ok(()) };
+        let State::WithKernel { file, ticket } = mem::replace(&mut self.state, State::Idle) else {
+            unreachable!("only a write that was started can end")
+        };
+        let mut writer = self.writer.lock().unwrap();
+        let file = writer.open(file)?;
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            self.batch.insert(0, DiskOp::Sync { ticket });
+            self.due = true;
+            return Ok(());
+        }
+        outcome.at(&file.path)?;
+        file.finish_write();
+        inbox.push(Input::Synced { volume: self.volume, ticket });
+        Ok(())
+    }
+
+    /// Follows [`Event::Written`].
+    pub fn handle_thread_done(&mut self, ticket: Option<u64>, inbox: &mut Inbox) {
+        self.state = State::Idle;
+        if let Some(ticket) = ticket {
+            inbox.push(Input::Synced { volume: self.volume, ticket });
         }
     }
 }
 
 impl Drop for VolumeWriter {
     fn drop(&mut self) {
-        self.due = true;
-        self.flush();
+        // The kernel's write must end first, since the thread will write the same block.
+        self.aio = None;
+        self.hand_to_thread();
     }
 }
 
-struct Writer {
-    volume: Volume,
-    folder: PathBuf,
-    janitor: Chores,
-    mailbox: Mailbox,
-    files: Map<String, Growing>,
-    /// The folder's names have changed since it was last synced.
-    renamed: bool,
-}
-
-impl Writer {
-    fn run(&mut self, queue: Receiver<Vec<DiskOp>>) -> Result<(), Error> {
-        while let Ok(mut ops) = queue.recv() {
-            ops.extend(queue.try_iter().flatten());
-            let mut ticket = None;
-            for op in ops {
-                match op {
-                    DiskOp::Append { file, bytes } => self.open(file)?.append(&bytes),
-                    DiskOp::Sync { ticket: latest } => ticket = ticket.max(Some(latest)),
-                    // An earlier sync must last even if only a part of what follows it does, so it goes first.
-                    DiskOp::Replace { file, bytes } => {
-                        self.commit(ticket.take())?;
-                        self.retire(&file, |path| folder::replace(path, &bytes))?;
-                    }
-                    DiskOp::Remove { file } => {
-                        self.commit(ticket.take())?;
-                        self.retire(&file, remove_if_present)?;
-                    }
-                }
-            }
-            self.commit(ticket)?;
-        }
-        Ok(())
-    }
-
-    fn open(&mut self, name: String) -> Result<&mut Growing, Error> {
-        Ok(match self.files.entry(name) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                self.renamed = true;
-                let path = self.folder.join(entry.key());
-                entry.insert(Growing::open(path.clone()).at(&path)?)
-            }
-        })
-    }
-
-    /// Takes a name away from its file. Freeing the blocks is slow, and falls to whoever closes the file last.
-    fn retire(&mut self, name: &str, unlink: impl FnOnce(&Path) -> io::Result<()>) -> Result<(), Error> {
-        let path = self.folder.join(name);
-        let old = self.files.remove(name).map(|growing| growing.file).or_else(|| File::open(&path).ok());
-        unlink(&path).at(&path)?;
-        self.renamed = true;
-        self.janitor.add(move || drop(old));
-        Ok(())
-    }
-
-    /// Writes what has been appended and, given a ticket, makes everything last.
-    fn commit(&mut self, ticket: Option<u64>) -> Result<(), Error> {
-        for file in self.files.values_mut() {
-            file.write().at(&file.path)?;
-        }
-        let Some(ticket) = ticket else { return Ok(()) };
-        for file in self.files.values_mut() {
-            file.sync().at(&file.path)?;
-        }
-        if mem::take(&mut self.renamed) {
-            sync_folder(&self.folder).at(&self.folder)?;
-        }
-        self.mailbox.tell(Input::Synced { volume: self.volume, ticket });
-        Ok(())
-    }
-}
-
-fn remove_if_present(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
-}
-
-/// A file that is being appended to.
-struct Growing {
-    path: PathBuf,
-    file: File,
-    /// The contents from `tail_offset` on: the last, partial block and whatever is unwritten.
-    tail: Vec<u8>,
-    tail_offset: u64,
-    /// Counts the zeros too.
-    size_bytes: u64,
-    unwritten: bool,
-    unsynced: bool,
-}
-
-impl Growing {
-    /// The file is new, unless a replacement made it.
-    fn open(path: PathBuf) -> io::Result<Self> {
-        let file = direct::open(&path)?;
-        let tail = fs::read(&path)?;
-        let size_bytes = tail.len() as u64;
-        let mut growing = Growing { path, file, tail, tail_offset: 0, size_bytes, unwritten: false, unsynced: false };
-        growing.forget_whole_blocks();
-        Ok(growing)
-    }
-
-    fn append(&mut self, bytes: &[u8]) {
-        self.tail.extend_from_slice(bytes);
-        self.unwritten = true;
-    }
-
-    fn write(&mut self) -> io::Result<()> {
-        if mem::take(&mut self.unwritten) {
-            let mut end = direct::whole_blocks(self.tail_offset + self.tail.len() as u64);
-            if end > self.size_bytes {
-                end += GROWTH_BYTES;
-                self.size_bytes = end;
-            }
-            direct::write(&self.file, self.tail_offset, end, [&self.tail, &[]])?;
-            self.unsynced = true;
-            self.forget_whole_blocks();
-        }
-        Ok(())
-    }
-
-    fn sync(&mut self) -> io::Result<()> {
-        if mem::take(&mut self.unsynced) { self.file.sync_data() } else { Ok(()) }
-    }
-
-    fn forget_whole_blocks(&mut self) {
-        let whole_bytes = self.tail.len() - self.tail.len() % BLOCK_BYTES;
-        self.tail.drain(..whole_bytes);
-        self.tail.shrink_to(HELD_LIMIT_BYTES);
-        self.tail_offset += whole_bytes as u64;
-    }
+/// The file and the ticket, if the batch only appends to one file and syncs it.
+fn as_one_write(batch: &[DiskOp]) -> Option<(String, u64)> {
+    let [DiskOp::Append { file: first, .. }, .., DiskOp::Sync { ticket }] = batch else { return None };
+    let is_plain = |op: &DiskOp| match op {
+        DiskOp::Append { file, .. } => file == first,
+        DiskOp::Sync { .. } => true,
+        DiskOp::Replace { .. } | DiskOp::Remove { .. } => false,
+    };
+    batch.iter().all(is_plain).then(|| (first.clone(), *ticket))
 }

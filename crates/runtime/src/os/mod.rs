@@ -1,5 +1,6 @@
 //! Thin wrappers around what Linux offers.
 
+pub mod aio;
 pub mod clock;
 pub mod heap;
 pub mod process;
@@ -13,6 +14,8 @@ use mio::{Interest, Registry, Token, unix::SourceFd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::rand::{GetRandomFlags, getrandom};
 
+const FILES_PREPARED_FOR: u64 = 8_192;
+
 /// Reports each time that `source` becomes readable, until it is closed.
 pub fn watch(registry: &Registry, source: impl AsFd, token: Token) -> io::Result<()> {
     registry.register(&mut SourceFd(&source.as_fd().as_raw_fd()), token, Interest::READABLE)
@@ -24,8 +27,11 @@ pub fn random() -> io::Result<u64> {
     Ok(u64::from_le_bytes(bytes))
 }
 
-/// The usual limit of 1,024 is less than a busy node's workers and peers.
+/// The usual limit of 1,024 is less than a busy node's workers and peers. The table of descriptors is grown now too:
+/// once a process has threads, each doubling stops the one that asked for tens of milliseconds.
 pub fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let last = maximum.unwrap_or(u64::MAX).min(FILES_PREPARED_FOR) - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32);
 }

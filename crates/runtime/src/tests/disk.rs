@@ -39,6 +39,25 @@ fn the_next_life_finds_what_was_synced_and_then_only_zeros() {
 }
 
 #[test]
+fn appends_keep_their_order_whether_the_loop_or_the_thread_writes_them_and_however_the_life_ends() {
+    let dir = tempdir().unwrap();
+    let rig = Rig::new(dir.path(), &Key::generate());
+    let mut expected = Vec::new();
+    for ticket in 1..=600 {
+        // Most are small enough for the loop. The large ones, and the file's growth, need the thread.
+        let bytes = pattern(ticket, if ticket % 97 == 0 { 100_000 } else { 900 });
+        rig.order([append("log", &bytes), sync(ticket)]);
+        expected.extend(bytes);
+        if ticket % 7 == 0 {
+            hear!(rig, Input::Synced { ticket: synced, .. } if synced == ticket);
+        }
+    }
+    let (_, disk) = rig.restart();
+    let (found, rest) = disk.log["log"].split_at(expected.len());
+    assert!(found == expected && rest.iter().all(|byte| *byte == 0));
+}
+
+#[test]
 fn a_failed_write_stops_the_node() {
     let dir = tempdir().unwrap();
     let rig = Rig::new(dir.path(), &Key::generate());
