@@ -17,6 +17,7 @@ mod ledger;
 mod lookout;
 mod mailer;
 mod name_route;
+mod pairing;
 mod placer;
 mod planner;
 mod reads;
@@ -48,6 +49,7 @@ use self::keeper::Keeper;
 use self::ledger::{Deferred, Ledger, Waiter};
 use self::lookout::Lookout;
 use self::mailer::Mailer;
+use self::pairing::Pairing;
 use self::placer::Placer;
 use self::planner::Planner;
 use self::reads::Reads;
@@ -72,6 +74,7 @@ pub(crate) struct Shard {
     keeper: Keeper,
     lookout: Lookout,
     mailer: Mailer,
+    pairing: Pairing,
     placer: Placer,
     planner: Planner,
     reads: Reads,
@@ -169,6 +172,7 @@ impl Shard {
             keeper: Keeper::new(first),
             lookout: Lookout::default(),
             mailer,
+            pairing: Pairing::default(),
             placer: Placer::default(),
             planner: Planner::default(),
             reads: Reads::default(),
@@ -198,7 +202,10 @@ impl Shard {
                 Deferred::Retry(Waiter::Session(session)) => self.serve_backlog(cx, session),
                 Deferred::Retry(Waiter::Rebuild(blob)) => keeper.rebuild(cx, ledger, blob),
                 Deferred::Saved(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
-                Deferred::Saved(session, number) => cx.reply(session, Reply::Saved(number)),
+                Deferred::Saved(session, number) => {
+                    self.pairing.handle_confirmed(cx.now, session);
+                    cx.reply(session, Reply::Saved(number))
+                }
                 Deferred::Reply(session, reply) => cx.reply(session, *reply),
                 Deferred::Post(to, count) => self.mailer.post(to, count),
                 Deferred::Acknowledge(from, count) => self.mailer.acknowledge(cx.now, from, count),
@@ -211,7 +218,10 @@ impl Shard {
     fn handle_effect(&mut self, cx: &mut Context, effect: Effect) {
         let Shard { ledger, executor, keeper, .. } = self;
         match effect {
-            Effect::Sealed(object) => ledger.wake(object),
+            Effect::Sealed(object) => {
+                self.pairing.handle_sealed(ledger, object);
+                ledger.wake(object)
+            }
             Effect::Ready(job) if executor.adopted.remove(&job) => {}
             Effect::Ready(job) => {
                 if self.intake.admit(cx.now, job) {
@@ -296,6 +306,7 @@ impl Shard {
             }
         }
         self.mailer.poll(cx, &self.ledger);
+        self.pairing.poll(cx.now, &mut self.ledger);
         self.ledger.poll(cx);
         self.lookout.arm(cx.now, &self.ledger);
 
@@ -349,6 +360,7 @@ impl Shard {
             self.interruptions.deadline(),
             self.lookout.deadline(),
             self.mailer.deadline(),
+            self.pairing.deadline(),
             self.placer.deadline(&self.executor),
             self.planner.deadline(),
             self.reads.deadline(),
@@ -403,7 +415,7 @@ impl Shard {
 
     fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
-            let Shard { ledger, executor, interruptions, keeper, reads, surveys, .. } = self;
+            let Shard { ledger, executor, interruptions, keeper, pairing, reads, surveys, .. } = self;
             let Some(request) = caller.backlog.front_mut() else { return };
             if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
@@ -428,7 +440,7 @@ impl Shard {
                 return;
             }
             let request = caller.backlog.pop_front().expect("it was looked at");
-            Desk { ledger, executor, interruptions, keeper, reads, surveys }.serve(
+            Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys }.serve(
                 cx,
                 session,
                 caller.id,
@@ -457,6 +469,7 @@ impl Shard {
     }
 
     fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
+        self.pairing.forget(session);
         let Shard { ledger, executor, keeper, reads, .. } = self;
         let Some(caller) = self.callers.remove(session) else { return };
         caller.backlog.iter().flat_map(blobs_of).for_each(|blob| keeper.let_go(ledger, blob));

@@ -13,6 +13,7 @@ use super::interruptions::Interruptions;
 use super::keeper::Keeper;
 use super::ledger::{Deferred, Ledger, Sight};
 use super::name_route;
+use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::surveys::Surveys;
 use crate::context::Context;
@@ -33,6 +34,7 @@ pub(super) struct Desk<'a> {
     pub executor: &'a mut Executor,
     pub interruptions: &'a mut Interruptions,
     pub keeper: &'a mut Keeper,
+    pub pairing: &'a mut Pairing,
     pub reads: &'a mut Reads,
     pub surveys: &'a mut Surveys,
 }
@@ -63,7 +65,11 @@ impl Desk<'_> {
         };
         let is_repeat =
             driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
-        let is_hurried = !matches!(op, Op::Direct { .. });
+        let is_hurried = match &op {
+            Op::Submit { spec, .. } if confirm => !self.pairing.handle_submission(cx.now, session, spec),
+            Op::Direct { .. } => false,
+            _ => true,
+        };
         if !is_repeat {
             self.carry_out(cx, asker, lease, op);
         }
@@ -95,6 +101,7 @@ impl Desk<'_> {
             Op::Flush => {}
 
             Op::Get(objects) => {
+                self.pairing.handle_get(cx.now, id.session, &objects);
                 self.hold_strays(cx, by, &objects);
                 let sight = match self.executor.attempt(id.session, reader.task) {
                     Some(_) if reader.sight == Sight::Undeclared => Sight::Undeclared,
