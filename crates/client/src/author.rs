@@ -3,18 +3,23 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
+use std::{io, thread};
 
+use bytes::Bytes;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
 
 use crate::context::{Context, Contexts};
 use crate::exchange::{Exchange, Locked};
 use crate::ledger::Answer;
+use crate::memory::Memory;
 use crate::state::{Role, Staged};
 use crate::{Error, Host, Outgoing, waiters::Want, work::Step};
 
 /// Hashing more than this takes long enough to let the host's other threads run.
 const LONG_HASH_BYTES: usize = 1 << 20;
+/// Copying more than this takes long enough to be worth a thread.
+const LONG_COPY_BYTES: usize = 2 << 20;
 
 /// On whose behalf something is made, and whether its maker needs to know that it is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,12 +87,13 @@ impl Author {
         let offset = self.exchange.lock()?.allocations.remove(&blob.id).flatten().flatten();
         waited?;
         blobs.push(host.block(|| {
-            let room = memory.zip(offset);
-            let placed_in = room
-                .map(|(memory, offset)| payload.with_pieces(|pieces| memory.write(offset, pieces)).map(|()| memory))
-                .transpose()?;
+            let Some((memory, offset)) = memory.zip(offset) else {
+                return Ok(Staged { id: blob.id, placed_in: None, bytes: Some(payload.to_bytes()) });
+            };
             // A node may reuse the room before the blob is saved, so only a copy is sure to be there to send again.
-            let bytes = (placed_in.is_none() || self.role == Role::RoamingDriver).then(|| payload.to_bytes());
+            let must_keep = self.role == Role::RoamingDriver;
+            let (bytes, placed_in) =
+                (payload.with_pieces(|pieces| place(&memory, offset, pieces, must_keep))?, Some(memory));
             Ok::<_, Error>(Staged { id: blob.id, placed_in, bytes })
         })?);
         Ok(Value { body: Body::Blob(blob), refs })
@@ -166,4 +172,15 @@ impl Author {
         }
         Ok(())
     }
+}
+
+/// Writes a blob to the shared memory. Returns a copy of its own if it `must_keep` one.
+fn place(memory: &Memory, offset: u64, pieces: &[&[u8]], must_keep: bool) -> io::Result<Option<Bytes>> {
+    let copy = || Bytes::from(pieces.concat());
+    let is_long = must_keep && pieces.iter().map(|piece| piece.len()).sum::<usize>() > LONG_COPY_BYTES;
+    thread::scope(|scope| {
+        let helper = is_long.then(|| thread::Builder::new().spawn_scoped(scope, copy).ok()).flatten();
+        memory.write(offset, pieces)?;
+        Ok(must_keep.then(|| helper.and_then(|helper| helper.join().ok()).unwrap_or_else(copy)))
+    })
 }
