@@ -14,12 +14,13 @@ use rustix::net::{RecvFlags, Shutdown};
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::tls::{self, Tls};
 use upwell_link::{Error, rustls};
-use upwell_protocol::{BlobId, Duration, Map, Set, wire::Hello};
+use upwell_protocol::{BlobId, Duration, Map, Set, Time, wire::Hello};
 
 use super::connection::{self, Connection, Socket, TURN_BYTES};
 use crate::blobs::{Content, Store};
 use crate::log::log;
 use crate::mailbox::{Mailbox, News};
+use crate::os::clock;
 use crate::os::threads::{self, Priority};
 
 /// For a handshake, and then for each write.
@@ -29,13 +30,16 @@ const SENDER_IDLE: Duration = Duration::from_secs(20);
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// In each direction. Blobs that would need one more are dropped, and asked for again.
 const LANES_LIMIT: usize = 1_024;
+/// Beyond this many, a new lane ends those that have been idle longest. Otherwise a node that had a blob from each of
+/// thousands would turn the last away until the first had timed out.
+const KEPT_LANES: usize = 256;
 
 pub struct Transfers {
     tls: Tls,
     store: Arc<Store>,
     mailbox: Mailbox,
     lanes: Map<(SocketAddr, Priority), Arc<Lane>>,
-    receivers: Vec<Weak<Socket>>,
+    receivers: Vec<Weak<Receiver>>,
     sent: Arc<AtomicU64>,
 }
 
@@ -52,6 +56,20 @@ struct Queue {
     /// Those waiting and the one being sent. Asking again for one of them changes nothing.
     pending: Set<BlobId>,
     closed: bool,
+    idle_since: Option<Time>,
+}
+
+struct Receiver {
+    socket: Socket,
+    idle_since: Mutex<Option<Time>>,
+}
+
+/// The lanes to end before one more is opened.
+fn surplus<T>(lanes: Vec<T>, idle_since: impl Fn(&T) -> Option<Time>) -> impl Iterator<Item = T> {
+    let count = (lanes.len() + 1).saturating_sub(KEPT_LANES);
+    let mut idle: Vec<_> = lanes.into_iter().filter_map(|lane| Some((idle_since(&lane)?, lane))).collect();
+    idle.sort_unstable_by_key(|(since, _)| *since);
+    idle.into_iter().take(count).map(|(_, lane)| lane)
 }
 
 impl Transfers {
@@ -69,6 +87,7 @@ impl Transfers {
             return;
         }
         self.lanes.retain(|_, lane| !lane.queue.lock().unwrap().closed);
+        surplus(self.lanes.values().collect(), |lane| lane.queue.lock().unwrap().idle_since).for_each(|it| it.close());
         let (true, Entry::Vacant(entry)) = (self.lanes.len() < LANES_LIMIT, self.lanes.entry((to, priority))) else {
             return;
         };
@@ -83,15 +102,18 @@ impl Transfers {
     }
 
     pub fn receive(&mut self, connection: Connection) {
-        self.receivers.retain(|socket| socket.strong_count() > 0);
+        self.receivers.retain(|receiver| receiver.strong_count() > 0);
+        let receivers = self.receivers.iter().filter_map(Weak::upgrade).collect();
+        surplus(receivers, |receiver| *receiver.idle_since.lock().unwrap()).for_each(|receiver| receiver.hang_up());
         let Some((socket, tls)) = connection.into_parts().filter(|_| self.receivers.len() < LANES_LIMIT) else {
             return;
         };
-        let (socket, store, mailbox) = (Arc::new(socket), self.store.clone(), self.mailbox.clone());
-        self.receivers.push(Arc::downgrade(&socket));
+        let receiver = Arc::new(Receiver { socket, idle_since: Mutex::default() });
+        let (store, mailbox) = (self.store.clone(), self.mailbox.clone());
+        self.receivers.push(Arc::downgrade(&receiver));
         // However a connection ends, the blob that was on its way is dropped and its room is freed.
         if let Err(error) =
-            threads::spawn("receive", Priority::Normal, move || drop(receive(&socket, tls, &store, &mailbox)))
+            threads::spawn("receive", Priority::Normal, move || drop(receiver.run(tls, &store, &mailbox)))
         {
             log!("cannot start receiving blobs: {error}");
         }
@@ -101,9 +123,7 @@ impl Transfers {
 impl Drop for Transfers {
     fn drop(&mut self) {
         self.lanes.values().for_each(|lane| lane.close());
-        for socket in self.receivers.iter().filter_map(Weak::upgrade) {
-            let _ = rustix::net::shutdown(socket, Shutdown::Both);
-        }
+        self.receivers.iter().filter_map(Weak::upgrade).for_each(|receiver| receiver.hang_up());
     }
 }
 
@@ -115,6 +135,7 @@ impl Lane {
             return false;
         }
         if queue.pending.insert(blob) {
+            queue.idle_since = None;
             queue.waiting.push_back((blob, content.clone()));
             drop(queue);
             self.changed.notify_one();
@@ -125,7 +146,9 @@ impl Lane {
     /// Waits for a blob, or else closes the lane for being idle.
     fn pop(&self) -> Option<(BlobId, Arc<Content>)> {
         let idle = |queue: &mut Queue| queue.waiting.is_empty() && !queue.closed;
-        let (mut queue, _) = self.changed.wait_timeout_while(self.queue.lock().unwrap(), SENDER_IDLE, idle).unwrap();
+        let mut queue = self.queue.lock().unwrap();
+        queue.idle_since = queue.waiting.is_empty().then(clock::now);
+        let (mut queue, _) = self.changed.wait_timeout_while(queue, SENDER_IDLE, idle).unwrap();
         let next = queue.waiting.pop_front();
         queue.closed = next.is_none();
         next
@@ -193,21 +216,30 @@ fn is_open(stream: &tls::Stream) -> bool {
     matches!(peeked, Err(rustix::io::Errno::AGAIN))
 }
 
-fn receive(socket: &Socket, mut tls: rustls::Connection, store: &Store, mailbox: &Mailbox) -> io::Result<()> {
-    rustix::io::ioctl_fionbio(socket, false)?;
-    set_socket_timeout(socket, Timeout::Recv, Some(RECEIVE_TIMEOUT))?;
-    tls.writer().write_all(&frame::encode(&Hello::Blobs))?;
-    tls.write_tls(&mut &*socket)?;
-    let mut stream = Decrypted { tls, records: BufReader::with_capacity(TURN_BYTES, socket) };
-    while !store.is_closed() {
-        let (mut blob, mut size_bytes) = ([0; BlobId::BYTES], [0; 8]);
-        stream.read_exact(&mut blob)?;
-        stream.read_exact(&mut size_bytes)?;
-        let mut buffer = store.any_room(u64::from_le_bytes(size_bytes))?;
-        stream.read_exact(buffer.bytes_mut())?;
-        mailbox.tell(News::Stored(BlobId::from_bytes(blob), store.in_memory(buffer)));
+impl Receiver {
+    fn hang_up(&self) {
+        let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
     }
-    Ok(())
+
+    fn run(&self, mut tls: rustls::Connection, store: &Store, mailbox: &Mailbox) -> io::Result<()> {
+        let socket = &self.socket;
+        rustix::io::ioctl_fionbio(socket, false)?;
+        set_socket_timeout(socket, Timeout::Recv, Some(RECEIVE_TIMEOUT))?;
+        tls.writer().write_all(&frame::encode(&Hello::Blobs))?;
+        tls.write_tls(&mut &*socket)?;
+        let mut stream = Decrypted { tls, records: BufReader::with_capacity(TURN_BYTES, socket) };
+        while !store.is_closed() {
+            let (mut blob, mut size_bytes) = ([0; BlobId::BYTES], [0; 8]);
+            stream.read_exact(&mut blob)?;
+            *self.idle_since.lock().unwrap() = None;
+            stream.read_exact(&mut size_bytes)?;
+            let mut buffer = store.any_room(u64::from_le_bytes(size_bytes))?;
+            stream.read_exact(buffer.bytes_mut())?;
+            mailbox.tell(News::Stored(BlobId::from_bytes(blob), store.in_memory(buffer)));
+            *self.idle_since.lock().unwrap() = Some(clock::now());
+        }
+        Ok(())
+    }
 }
 
 /// Unlike the stream in rustls, this reads the socket in large pieces.

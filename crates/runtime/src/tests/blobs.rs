@@ -1,10 +1,10 @@
-use std::{fs, path::Path, thread, time::Instant};
+use std::{fs, io::Write, path::Path, thread, time::Instant};
 
 use tempfile::tempdir;
-use upwell_link::Key;
+use upwell_link::{Key, frame, frame::FrameReader, tls::Tls};
 use upwell_node::{Input, Output};
 use upwell_protocol::Time;
-use upwell_protocol::wire::{ClientFrame, NodeFrame};
+use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 
 use super::rig::*;
 use crate::blobs::Blobs;
@@ -164,5 +164,20 @@ fn blobs_of_every_size_cross_between_nodes() {
         from.order([send(), send(), Output::RemoveBlob(blob(number))]);
         hear!(to, Input::BlobStored(stored) if stored == blob(number));
         assert!(to.get(&mut reader, &[number]) == [pattern(number, size_bytes)]);
+    }
+}
+
+#[test]
+fn a_blob_from_each_of_more_nodes_than_there_may_be_lanes_is_taken() {
+    let (dir, key) = (tempdir().unwrap(), Key::generate());
+    let (rig, tls, mut senders) = (Rig::new(dir.path(), &key), Tls::new(&key), Vec::new());
+    for number in 0..1_100 {
+        let mut stream = tls.dial(rig.at.address, PATIENCE).unwrap();
+        stream.sock.set_nodelay(true).unwrap();
+        stream.write_all(&frame::encode(&Hello::Blobs)).unwrap();
+        FrameReader::default().read_frame::<Hello>(&mut stream).unwrap();
+        stream.write_all(&[&blob(number).to_bytes()[..], &1u64.to_le_bytes(), &[7]].concat()).unwrap();
+        hear!(rig, Input::BlobStored(stored) if stored == blob(number));
+        senders.push(stream);
     }
 }
