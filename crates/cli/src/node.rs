@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use upwell_client::Viewing;
 use upwell_link::{Address, KEY_FILE_VARIABLE, Key, tls::Tls};
 use upwell_protocol::{Charter, Durability, Resources};
 use upwell_runtime::{Listening, Options};
@@ -66,7 +67,7 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
 
 /// Contacts that are down are waited for, but if all turn this node away, waiting would not help.
 fn check_welcome(contacts: &[SocketAddr], key: &Key) -> Result<(), Error> {
-    let answers = upwell_client::survey(contacts.iter().copied(), &Tls::new(key), CONTACT_TIMEOUT);
+    let answers = upwell_client::survey(contacts.iter().copied(), &Tls::new(key), Viewing::Never, CONTACT_TIMEOUT);
     let refusals = answers.iter().map(|(_, answer)| answer.err().filter(upwell_link::Error::is_mismatch));
     refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()).map_or(Ok(()), |refusal| Err(refusal.into()))
 }

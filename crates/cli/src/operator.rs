@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{collections::BTreeSet, net::SocketAddr, thread};
 
+use upwell_client::Viewing;
 use upwell_link::tls::Tls;
 use upwell_protocol::{Command, Duty, Outage, View};
 
@@ -37,7 +38,7 @@ impl Console {
 
     /// The newest that any node shows.
     fn view(&mut self) -> Result<View, Error> {
-        let answers = upwell_client::survey(self.endpoints.iter().copied(), &self.tls, ANSWER_TIMEOUT);
+        let answers = upwell_client::survey(self.endpoints.iter().copied(), &self.tls, Viewing::Always, ANSWER_TIMEOUT);
         let views = answers.into_iter().filter_map(|(_, answer)| answer.ok()?.status.view);
         let view = views.max_by_key(|view| view.version).ok_or(Error::NoView)?;
         let living = view.members.values().filter(|member| member.alive);
@@ -58,7 +59,7 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     let mut was_relieved = false;
     loop {
         thread::sleep(POLL_PERIOD);
-        let is_gone = match upwell_client::status(peer.address, &console.tls, ANSWER_TIMEOUT) {
+        let is_gone = match upwell_client::status(peer.address, &console.tls, Viewing::Always, ANSWER_TIMEOUT) {
             Err(upwell_link::Error::Io(error)) => error.kind() == std::io::ErrorKind::ConnectionRefused,
             _ => false,
         };

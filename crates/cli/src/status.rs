@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration};
 
 use serde::Serialize;
+use upwell_client::Viewing;
 use upwell_link::{Address, tls::Tls};
 use upwell_protocol::{Counts, Duty, NodeId, Outage, Peer, Status, UNIT, View};
 
@@ -36,7 +37,7 @@ pub fn ask_local_nodes(cluster: &Cluster) -> Answers {
 /// Also returns why some node did not answer, if one did not.
 fn ask(endpoints: impl IntoIterator<Item = SocketAddr>, tls: &Tls) -> (Answers, Option<upwell_link::Error>) {
     let (mut answers, mut failure) = (Answers::new(), None);
-    for (_, answer) in upwell_client::survey(endpoints, tls, ANSWER_TIMEOUT) {
+    for (_, answer) in upwell_client::survey(endpoints, tls, Viewing::Always, ANSWER_TIMEOUT) {
         match answer {
             Ok(report) => drop(answers.insert(report.status.node, report.status)),
             Err(error) => failure = Some(error),

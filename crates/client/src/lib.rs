@@ -49,7 +49,7 @@ pub use payload::{Delivery, Incoming, Outcome, Outgoing};
 pub use performer::Performer;
 pub use recipe::Recipe;
 pub use session::{RECONNECT_TIMEOUT, Session};
-pub use status::{Report, command, local_status, status, survey};
+pub use status::{Report, Viewing, command, local_status, status, survey};
 pub use work::Order;
 pub use worker::{Inputs, Worker};
 

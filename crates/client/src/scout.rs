@@ -11,7 +11,7 @@ use upwell_protocol::wire::Hello;
 use upwell_protocol::{CallerId, Peer, Set, ShardId, View};
 
 use crate::connection::Connection;
-use crate::{Error, Host, Report, alarm::Alarm, status, survey};
+use crate::{Error, Host, Report, Viewing, alarm::Alarm, status, survey};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a new driver waits for a cluster that answers to have a node that is ready.
@@ -117,7 +117,9 @@ impl Scout {
         let working = self.view.members.keys().filter_map(|node| self.view.working(*node));
         let nearby = working.map(|info| info.peer.address).take_while(|_| !is_on_this_machine(endpoint));
         let nearby = nearby.filter(|address| is_on_this_machine(*address)).take(1).find_map(|address| {
-            let report = status(address, &self.tls, PREFERENCE_GRACE).ok().filter(|report| report.status.ready)?;
+            let report = status(address, &self.tls, Viewing::Never, PREFERENCE_GRACE)
+                .ok()
+                .filter(|report| report.status.ready)?;
             self.attach(address, &report, None)
         });
         let connection = nearby.or_else(|| self.attach(endpoint, report, None))?;
@@ -140,8 +142,8 @@ impl Scout {
     }
 
     fn ask(&mut self, endpoint: SocketAddr) {
-        let (answers, tls) = (self.channel.0.clone(), self.tls.clone());
-        let ask = move || answers.send((endpoint, status(endpoint, &tls, STATUS_TIMEOUT))).is_ok();
+        let (answers, tls, viewing) = (self.channel.0.clone(), self.tls.clone(), Viewing::After(self.view.version));
+        let ask = move || answers.send((endpoint, status(endpoint, &tls, viewing, STATUS_TIMEOUT))).is_ok();
         if !self.asking.contains(&endpoint) && thread::Builder::new().spawn(ask).is_ok() {
             self.asking.insert(endpoint);
         }
@@ -169,7 +171,7 @@ impl Scout {
 
 /// The earliest of `endpoints` that is ready, `None` if some answer but none is ready, and else why none answers.
 fn choose(endpoints: &[SocketAddr], tls: &Tls) -> Result<Option<(SocketAddr, Report, View)>, upwell_link::Error> {
-    let answers = survey(endpoints.iter().copied(), tls, STATUS_TIMEOUT);
+    let answers = survey(endpoints.iter().copied(), tls, Viewing::Always, STATUS_TIMEOUT);
     let rank = |endpoint| endpoints.iter().position(|listed| *listed == endpoint);
     let mut unheard = endpoints.to_vec();
     let mut deadline = Instant::now() + 2 * STATUS_TIMEOUT;

@@ -15,9 +15,28 @@ pub struct Report {
     pub socket: String,
 }
 
+/// Whether a report should have the node's view, which is some 300 KB in a cluster of 2,000.
+#[derive(Clone, Copy)]
+pub enum Viewing {
+    Always,
+    After(u64),
+    Never,
+}
+
+impl Viewing {
+    fn hello(self) -> Hello {
+        let view_after = match self {
+            Viewing::Always => 0,
+            Viewing::After(version) => version,
+            Viewing::Never => u64::MAX,
+        };
+        Hello::Status { view_after }
+    }
+}
+
 /// Asks one node. A frozen one makes this fail after about `timeout`.
-pub fn status(endpoint: SocketAddr, tls: &Tls, timeout: Duration) -> Result<Report, Error> {
-    ask(tls.dial(endpoint, timeout)?, Hello::Status)
+pub fn status(endpoint: SocketAddr, tls: &Tls, viewing: Viewing, timeout: Duration) -> Result<Report, Error> {
+    ask(tls.dial(endpoint, timeout)?, viewing.hello())
 }
 
 /// Gives one node a command. The report is from before the command has had any effect.
@@ -25,21 +44,22 @@ pub fn command(endpoint: SocketAddr, tls: &Tls, command: Command, timeout: Durat
     ask(tls.dial(endpoint, timeout)?, Hello::Command(command))
 }
 
-/// Asks the node behind a Unix socket.
+/// Asks the node behind a Unix socket, but not for its view.
 pub fn local_status(socket: &str, timeout: Duration) -> Result<Report, Error> {
-    ask(unix::dial(socket, timeout)?.0, Hello::Status)
+    ask(unix::dial(socket, timeout)?.0, Viewing::Never.hello())
 }
 
 /// Asks many nodes at once. Answers come as they arrive, so a caller may stop at the first that suits it.
 pub fn survey(
     endpoints: impl IntoIterator<Item = SocketAddr>,
     tls: &Tls,
+    viewing: Viewing,
     timeout: Duration,
 ) -> mpsc::Receiver<(SocketAddr, Result<Report, Error>)> {
     let (sender, answers) = mpsc::channel();
     for endpoint in endpoints {
         let (sender, tls) = (sender.clone(), tls.clone());
-        thread::spawn(move || sender.send((endpoint, status(endpoint, &tls, timeout))).is_ok());
+        thread::spawn(move || sender.send((endpoint, status(endpoint, &tls, viewing, timeout))).is_ok());
     }
     answers
 }

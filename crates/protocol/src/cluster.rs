@@ -213,7 +213,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub node: NodeId,
-    /// `None` until the node has joined.
+    /// `None` until the node has joined, or if the asker has it already.
     pub view: Option<View>,
     pub leader: Option<NodeId>,
     /// The node's own shard is at home and saving, and the node is not draining.

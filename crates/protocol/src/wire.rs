@@ -19,8 +19,8 @@ pub enum Hello {
     Driver { resume: Option<CallerId> },
     /// As for a driver. Only on the Unix socket.
     Worker,
-    /// Answered by one [`NodeFrame::Status`].
-    Status,
+    /// Answered by one [`NodeFrame::Status`]. A large cluster's view is large, so it is left out unless it is later.
+    Status { view_after: u64 },
     /// Answered like [`Hello::Status`]. Later statuses show what came of it.
     Command(Command),
     /// From another node, and answered in kind. Blobs then follow, unframed.

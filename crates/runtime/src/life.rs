@@ -268,8 +268,9 @@ impl<C: Core> Life<C> {
                     self.core.handle(now, Input::BlobDamaged(blob));
                 }
             }
-            News::StatusWanted(session) => {
+            News::StatusWanted { session, view_after } => {
                 let mut status = Box::new(self.core.status());
+                status.view.take_if(|view| view.version <= view_after);
                 status.counts.traffic = Traffic { blobs_sent: self.transfers.blobs_sent(), ..self.peers.traffic() };
                 let frame = NodeFrame::Status { status, socket: self.socket.clone() };
                 self.sessions.send(session, frame, &self.blobs);

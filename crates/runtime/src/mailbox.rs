@@ -65,7 +65,10 @@ pub enum News {
     Rotten(BlobId),
     /// The node named a blob that is not here.
     Missing(BlobId),
-    StatusWanted(SessionId),
+    StatusWanted {
+        session: SessionId,
+        view_after: u64,
+    },
 }
 
 /// The news that the node has yet to hear.

@@ -62,8 +62,8 @@ impl Node {
             let mut wire = Wire { stream, reader: FrameReader::default() };
             let view = view.lock().unwrap().clone()?;
             match wire.reader.read_frame(&mut wire.stream).ok()? {
-                Hello::Status => {
-                    let (view, counts) = (Some(view), Counts::default());
+                Hello::Status { view_after } => {
+                    let (view, counts) = (Some(view).filter(|view| view.version > view_after), Counts::default());
                     let status = Box::new(Status { node: peer.node, view, leader: None, ready: true, counts });
                     wire.stream.write_all(&frame::encode(&NodeFrame::Status { status, socket: socket.clone() })).ok()
                 }

@@ -376,10 +376,10 @@ impl Session {
     fn greet(&mut self, now: Time, id: SessionId, hello: Hello, template: &mut Template, inbox: &mut Inbox) {
         let (role, news) = match (hello, &self.process) {
             (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
-            (Hello::Status, _) => (Role::Inquirer, News::StatusWanted(id)),
+            (Hello::Status { view_after }, _) => (Role::Inquirer, News::StatusWanted { session: id, view_after }),
             (Hello::Command(command), _) => {
                 inbox.push(Input::Command(command));
-                (Role::Inquirer, News::StatusWanted(id))
+                (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })
             }
             (Hello::Worker, Some(_)) if template.claim_worker(now) => (Role::Worker, Input::WorkerStarted(id).into()),
             (Hello::Worker, Some(process)) => return process.kill(),

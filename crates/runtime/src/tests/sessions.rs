@@ -46,7 +46,7 @@ fn a_status_says_where_the_unix_socket_is() {
     let (dir, key) = (tempdir().unwrap(), Key::generate());
     let rig = Rig::new(dir.path(), &key);
     let mut stream = Tls::new(&key).dial(rig.at.address, PATIENCE).unwrap();
-    stream.write_all(&frame::encode(&Hello::Status)).unwrap();
+    stream.write_all(&frame::encode(&Hello::Status { view_after: 0 })).unwrap();
     let answer = FrameReader::default().read_frame(&mut stream).unwrap();
     assert!(matches!(answer, NodeFrame::Status { socket, .. } if socket == rig.at.socket));
 }
