@@ -17,7 +17,7 @@ pub struct Context {
 }
 
 thread_local! {
-    static CURRENT: Cell<(u64, Context)> = Cell::default();
+    pub static CURRENT: Cell<(u64, Context)> = Cell::default();
 }
 
 /// One session's contexts. What a thread left unfinished in an earlier session does not show through.
