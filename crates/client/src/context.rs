@@ -17,7 +17,7 @@ pub struct Context {
 }
 
 thread_local! {
-    pub static CURRENT: Cell<(u64, Context)> = Cell::default();
+    static CURRENT: Cell<(u64, Context)> = Cell::default();
 }
 
 /// One session's contexts. What a thread left unfinished in an earlier session does not show through.

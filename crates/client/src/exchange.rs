@@ -40,18 +40,7 @@ impl Exchange {
         let mut is_late = false;
         loop {
             let mut state = self.lock()?;
-            let is_coroutine = host.has_coroutines() && !matches!(want, Want::Order | Want::Turn) && deadline.is_none();
-            if is_coroutine && !state.is_met(want, me) && state.ending.is_none() {
-                state.suspensions += 1;
-                let (token, context) = (state.suspensions, crate::context::CURRENT.get());
-                state.suspended.push((token, want));
-                state.write();
-                drop(state);
-                host.suspend(token)?;
-                crate::context::CURRENT.set(context);
-                continue;
-            }
-            if want != Want::Order && !host.has_coroutines() && state.work.needs_thread() {
+            if want != Want::Order && state.work.needs_thread() {
                 state.work.promise_thread();
                 drop(state);
                 host.start_thread().inspect_err(|_| self.state.lock().work.break_promise())?;
@@ -67,7 +56,7 @@ impl Exchange {
             drop(state);
 
             // These two are where idle processes sit, and they must stay idle.
-            let ticks = !matches!(want, Want::Order | Want::Turn | Want::Notice) && host.is_interruptible();
+            let ticks = !matches!(want, Want::Order | Want::Notice) && host.is_interruptible();
             let until = ticks.then(|| Instant::now() + INTERRUPT_TICK).into_iter().chain(deadline).min();
             host.block(|| self.sleep(want, until));
             host.check_interrupt()?;
@@ -95,9 +84,7 @@ impl Exchange {
         let mut state = self.state.lock();
         state.write();
         state.waiters.join(thread, want);
-        let needs_host = |state: &State| {
-            state.ending.is_some() || (!matches!(want, Want::Order | Want::Turn) && state.work.needs_thread())
-        };
+        let needs_host = |state: &State| state.ending.is_some() || (want != Want::Order && state.work.needs_thread());
         while !state.is_met(want, me) && !needs_host(&state) {
             let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
             if state.may_lead(want, me) && state.waiters.try_lead(me) {

@@ -17,16 +17,6 @@ pub trait Host {
         Ok(())
     }
 
-    /// Whether a wait should hand this thread to other coroutines.
-    fn has_coroutines(&self) -> bool {
-        false
-    }
-
-    /// Returns once [`crate::Worker::next_turn`] has given out this token.
-    fn suspend(&self, _token: u64) -> Result<(), Error> {
-        Ok(())
-    }
-
     /// Starts a thread that will ask for an order, because a task has come while all the others are blocked.
     fn start_thread(&self) -> Result<(), Error> {
         Ok(())

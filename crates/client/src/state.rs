@@ -66,8 +66,6 @@ pub struct State {
     /// The nursery's time counts from this.
     origin: Instant,
     pub waiters: Waiters,
-    pub suspended: Vec<(u64, Want)>,
-    pub suspensions: u64,
     pub notices: VecDeque<Notice>,
     /// Each blob for which room has been asked, and the answer once there is one.
     pub allocations: Map<BlobId, Option<Option<u64>>>,
@@ -97,8 +95,6 @@ impl State {
             work: Work::default(),
             nursery: Nursery::default(),
             origin: Instant::now(),
-            suspended: Vec::new(),
-            suspensions: 0,
             waiters: Waiters::new(bell),
             notices: VecDeque::new(),
             allocations: Map::default(),
@@ -463,7 +459,6 @@ impl State {
             Want::Room => self.has_room(),
             Want::Written => !self.connection.as_ref().is_some_and(Connection::has_unwritten),
             Want::Order => self.work.queued() > 0 && self.work.serves(thread),
-            Want::Turn => self.work.queued() > 0 || self.suspended.iter().any(|(_, want)| self.is_met(*want, thread)),
             Want::Notice => !self.notices.is_empty(),
             Want::Nothing => false,
         }

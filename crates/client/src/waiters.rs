@@ -19,8 +19,6 @@ pub enum Want {
     /// All has been written.
     Written,
     Order,
-    /// An order, or what a suspended coroutine wants.
-    Turn,
     Notice,
     /// Only the end of the session ends this wait.
     Nothing,

@@ -55,13 +55,6 @@ impl Worker<'_> {
         }
     }
 
-    /// The token of a coroutine that can go on, or `None` if there is an order.
-    pub fn next_turn(self, host: &impl Host) -> Result<Option<u64>, Error> {
-        let (mut state, me) = (self.0.author.exchange.wait(host, Want::Turn, None)?, thread::current().id());
-        let index = state.suspended.iter().rposition(|(_, want)| state.is_met(*want, me));
-        Ok(index.map(|index| state.suspended.remove(index).0))
-    }
-
     /// Continues if the order was a step that has been withdrawn.
     fn take_order(self, host: &impl Host, timeout: Option<Duration>) -> Result<ControlFlow<Option<Order>>, Error> {
         let author = &self.0.author;

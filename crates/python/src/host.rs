@@ -22,23 +22,7 @@ impl<'a> Interpreter<'a> {
     }
 }
 
-static SUSPEND: std::sync::OnceLock<Py<PyAny>> = std::sync::OnceLock::new();
-
-#[pyfunction]
-pub fn suspend_with(suspend: Py<PyAny>) {
-    _ = SUSPEND.set(suspend);
-}
-
 impl Host for Interpreter<'_> {
-    fn has_coroutines(&self) -> bool {
-        SUSPEND.get().is_some() && self.is_interruptible()
-    }
-
-    fn suspend(&self, token: u64) -> Result<(), Error> {
-        let resumed = SUSPEND.get().map(|suspend| suspend.call1(self.py, (token,))).transpose();
-        resumed.map(drop).map_err(|raised| Error::Interrupted(raised.into()))
-    }
-
     fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         self.py.detach(work)
     }

@@ -30,7 +30,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         caller::Caller,
-        host::{SessionLost, suspend_with},
+        host::SessionLost,
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest},
         performer::Performer,

@@ -219,10 +219,6 @@ impl Session {
         Worker(&self.client).finish(&host, &outgoing, checkpoint.as_ref(), digest_of.as_ref()).or_raise()
     }
 
-    fn next_turn(&self, py: Python) -> PyResult<Option<u64>> {
-        Worker(&self.client).next_turn(&self.host(py)).or_raise()
-    }
-
     fn keep_children_apart(&self) -> PyResult<()> {
         client::Children(&self.client).keep_apart().or_raise()
     }

@@ -54,8 +54,6 @@ def _preload() -> None:
     with contextlib.suppress(ImportError):
         importlib.import_module("numpy.random")
     randomness.watch_seeding()
-    if os.environ.get("UPWELL_GREENLETS"):
-        importlib.import_module("upwell._worker.coroutines")
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()
     gc.freeze()

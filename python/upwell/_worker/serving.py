@@ -58,10 +58,6 @@ class Worker:
                 self._performer.withdraw()
 
     def _obey(self, idle_limit_s: float | None) -> None:
-        if os.environ.get("UPWELL_GREENLETS"):
-            from upwell._worker import coroutines
-
-            coroutines.serve(self._session, self._run)
         while (order := self._session.next_order(idle_limit_s)) is not None:
             actor = process.actor
             if type(order) is Run:
