@@ -112,3 +112,9 @@ audit, with kills aimed at that step; it has no test of its own.
 The answer was forgotten once its reader dropped the ref, so a submission that arrived later still ran. The answer is now
 kept for the retention period. Found by reading the code. Guarded by
 `test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs`.
+
+## A gone driver's actor was ended while a call to it was in the post
+
+A shard looks through its unacknowledged letters for work of the program. It took a letter that it could not decode for
+one with no work in it, and once letters went in parts it could decode none. It now joins the parts, and a failure to decode
+is a panic. Found by the simulator's `orphan` scene, in 2 of 5,000 seeds.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, CallerId, Lsn, ShardId, codec};
 
@@ -99,15 +100,15 @@ pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
         let finished = job.indices().take_while(|index| !is_open(*index)).count();
         job.group().is_none() && job.specs().skip(finished).any(|spec| is_ward || spec.driver == driver)
     };
-    let carries_work = |bytes: &bytes::Bytes| match codec::decode::<Envelope>(bytes).map(|it| it.letter) {
-        Ok(Letter::Job(job)) => is_work(&job),
-        Ok(Letter::ToActor { errand: Errand::Call(call), .. }) => call.spec.driver == driver,
+    let carries_work = |bytes: Bytes| match codec::decode::<Envelope>(&bytes).expect("this shard wrote it").letter {
+        Letter::Job(job) => is_work(&job),
+        Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.driver == driver,
         _ => false,
     };
     tables.jobs.shelved().next().is_some()
         || tables.jobs.open().any(|(_, job)| is_work(job))
         || tables.lanes.unsent().any(|spec| spec.driver == driver)
-        || tables.post.channels().flat_map(|(_, channel)| &channel.outbox).any(carries_work)
+        || tables.post.channels().flat_map(|(_, channel)| channel.unacknowledged()).any(carries_work)
 }
 
 pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {

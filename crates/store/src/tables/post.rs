@@ -35,7 +35,7 @@ pub struct Channel {
     arrived: Parts,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Parts(Vec<Bytes>);
 
 impl Parts {
@@ -53,6 +53,12 @@ impl Parts {
 impl Channel {
     pub fn written(&self) -> u64 {
         self.acknowledged + self.outbox.len() as u64
+    }
+
+    /// The letters that the other shard has not saved all of, each whole.
+    pub(super) fn unacknowledged(&self) -> impl Iterator<Item = Bytes> {
+        let mut parts = self.delivered.clone();
+        self.outbox.iter().filter_map(move |part| parts.add(part))
     }
 }
 
@@ -76,8 +82,7 @@ impl Post {
     /// Returns the letters that the other shard never acknowledged.
     pub(super) fn close(&mut self, other: ShardId) -> Vec<Bytes> {
         self.closed.insert(other);
-        let Channel { outbox, mut delivered, .. } = self.channels.remove(&other).unwrap_or_default();
-        outbox.iter().filter_map(|part| delivered.add(part)).collect()
+        self.channels.remove(&other).unwrap_or_default().unacknowledged().collect()
     }
 
     /// Returns how many letters have now been written to `to`.
