@@ -168,6 +168,13 @@ def test_only_a_detached_group_outlives_its_driver(cluster):
     remove_placement_group(get_placement_group("detached"))
 
 
+def test_a_group_that_a_task_made_lasts_as_long_as_the_driver():
+    make = upwell.remote(lambda: placement_group([ONE], name="made").wait())
+    assert upwell.get(make.remote())
+    until(lambda: free_cpus() == 5)
+    assert get_placement_group("made").wait()
+
+
 def test_what_could_never_run_in_a_group_is_refused_at_once():
     for bundles in [], [{}], [{"CPU": 0}], [{"CPU": "1"}], ONE:
         with pytest.raises(ValueError):

@@ -41,9 +41,11 @@ impl Resources {
     }
 
     fn add_times(&mut self, change: &Resources, times: i64) {
-        self.cpu += change.cpu * times;
+        // A group may ask for any amount, many times over.
+        self.cpu = self.cpu.saturating_add(change.cpu * times);
         for (name, amount) in &change.other {
-            *self.other.entry(name.clone()).or_default() += amount * times;
+            let total = self.other.entry(name.clone()).or_default();
+            *total = total.saturating_add(amount * times);
         }
     }
 }

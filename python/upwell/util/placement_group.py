@@ -104,7 +104,7 @@ def placement_group(
         strategy: "PACK" and "SPREAD" use as few or as many nodes as they can. "STRICT_PACK" insists on one node, and
             "STRICT_SPREAD" on one for each bundle.
         name: for `get_placement_group`.
-        lifetime: "detached" keeps it until it is removed. Otherwise it also ends once the driver that made it has, and
+        lifetime: "detached" keeps it until it is removed. Otherwise it also ends once the program's driver has, and
             no handle, task or actor refers to it.
         bundle_label_selector: a `label_selector` for each bundle.
     """
@@ -228,7 +228,7 @@ def _made_in(_job: str) -> dict[PlacementGroupID, PlacementGroup]:
     return {}
 
 
-def _placement_group_ready(group: PlacementGroup) -> PlacementGroup:
+def _identity(group: PlacementGroup) -> PlacementGroup:
     return group
 
 
@@ -236,4 +236,4 @@ def _placement_group_ready(group: PlacementGroup) -> PlacementGroup:
 def _probe() -> Any:
     from upwell._decorator import remote  # It imports this module.
 
-    return remote(num_cpus=0)(_placement_group_ready)
+    return remote(num_cpus=0, name="PlacementGroup.ready")(_identity)

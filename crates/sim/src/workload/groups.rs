@@ -38,7 +38,8 @@ impl Wish {
     }
 }
 
-/// Makes a group, runs two waves of tasks in it and perhaps an actor, and then removes it or just lets go.
+/// Makes a group, runs two waves of tasks in it and perhaps an actor, and then removes it or just lets go. A task
+/// may do all that in the script's place.
 pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId {
     let strategy = rng.pick(&[Strategy::Pack, Strategy::Spread, Strategy::StrictPack, Strategy::StrictSpread]);
     // It must fit what is left of the cluster.
@@ -83,5 +84,9 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
         slots += 2;
     }
     body.push(Get((first..slots).collect()));
-    library.add(Function::of(body))
+    let user = library.add(Function::of(body));
+    if rng.percent(30) {
+        return library.add(Function::of([Task(user.with(&[], &[]), Placement::Spread), Get(vec![0])]));
+    }
+    user
 }

@@ -7,17 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, CallerId, Lsn, ShardId, codec};
+use upwell_protocol::{ActorId, CallerId, GroupId, Lsn, ShardId, Spec, codec};
 
 use super::delivery::Delivery;
 use super::job::{Job, Progress};
-use super::record::{Envelope, Errand, Letter};
+use super::record::{By, Envelope, Errand, Letter};
 use super::{Effect, Tables};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Estates {
     /// What each of this shard's drivers has made that is not detached. Some of it may have ended.
     made: BTreeMap<CallerId, BTreeSet<ActorId>>,
+    /// The placement groups that its tasks and actors have made, each of which is held until the driver goes.
+    kept: BTreeMap<CallerId, Vec<GroupId>>,
     /// For a program of any shard: the poll since which none of its work has been here, or passed through.
     quiet: BTreeMap<CallerId, Poll>,
 }
@@ -42,6 +44,7 @@ pub(super) enum Word {
     Question(Poll),
     Answer { poll: Poll, quiet_since: Option<Poll> },
     Closed,
+    Keep(GroupId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +67,17 @@ impl Estates {
     }
 }
 
-pub(super) fn note_actor(tables: &mut Tables, actor: ActorId) {
+/// The actor or placement group is not detached.
+pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool) {
+    let (actor, driver) = (spec.id.actor(), spec.driver);
+    if matches!(by, By::Lease { driver: true, .. }) {
+        note_actor(d.tables, actor);
+    } else if is_group {
+        d.send(driver.shard, Letter::Estate(driver, Word::Keep(actor)));
+    }
+}
+
+fn note_actor(tables: &mut Tables, actor: ActorId) {
     let made = tables.estates.made.entry(actor.task.caller).or_default();
     if made.len().is_power_of_two() {
         made.retain(|earlier| tables.objects.contains(*earlier));
@@ -73,6 +86,7 @@ pub(super) fn note_actor(tables: &mut Tables, actor: ActorId) {
 }
 
 pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
+    d.tables.objects.release_all(d.tables.estates.kept.remove(&driver).unwrap_or_default());
     d.effects.extend(d.tables.estates.made.contains_key(&driver).then_some(Effect::Departed(driver)));
 }
 
@@ -112,7 +126,7 @@ pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
 }
 
 pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
-    let Estates { made, quiet } = &mut d.tables.estates;
+    let Estates { made, quiet, .. } = &mut d.tables.estates;
     let (shards, word) = match ruling {
         Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
         Ruling::Answer { poll, is_busy } => {
@@ -137,6 +151,12 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word
         Word::Question(poll) => d.effects.push(Effect::Polled(driver, poll)),
         Word::Answer { poll, quiet_since } => {
             d.effects.push(Effect::Answered(Answer { driver, from, poll, quiet_since }))
+        }
+        Word::Keep(group) => {
+            if d.tables.leases.get(driver).is_some() {
+                d.tables.objects.hold(group);
+                d.tables.estates.kept.entry(driver).or_default().push(group);
+            }
         }
         Word::Closed => _ = d.tables.estates.quiet.remove(&driver),
     }

@@ -304,6 +304,7 @@ impl Envelope {
     pub fn holds(&self) -> Vec<ObjectId> {
         let mut holds: Vec<_> = match &self.letter {
             Letter::Job(job) => job.holds().collect(),
+            Letter::Estate(_, Word::Keep(group)) => vec![*group],
             Letter::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
             Letter::Yielded { piece, .. } => piece.holds().collect(),
             Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.holds().collect(),

@@ -154,8 +154,8 @@ fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     match &spec.kind {
         Kind::Task(_) => add_job(d, spec, depth, rests_on),
         Kind::Actor(_, options) => {
-            if !options.detached && matches!(by, By::Lease { driver: true, .. }) {
-                estates::note_actor(tables, id.actor());
+            if !options.detached {
+                estates::note_making(d, by, &spec, options.group.is_some());
             }
             if let Some(name) = options.name.clone() {
                 ask_registry(d, id, Letter::Claim { actor: id.actor(), name });
