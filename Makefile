@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build test lint test-rust test-python chaos demo bench scale rust-tools
+.PHONY: endurance build test lint test-rust test-python chaos demo bench scale rust-tools
 .NOTPARALLEL:
 
 build: .venv/built
@@ -57,6 +57,21 @@ SCALE ?= small
 scale: .venv/build-tools
 	$(BIN)/pip install --quiet "matplotlib>=3.7"
 	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),docs/scale,build/scale)
+	$(MAKE) --no-print-directory endurance
+
+# See docs/long-runs.md. Real nodes, for about five minutes. With SCALE=full it takes an hour and a quarter.
+ENDURE = $(BIN)/python -m benchmarks.endurance $(1) --out $(if $(filter full,$(SCALE)),docs/long-runs,build/long-runs) \
+	$(if $(filter full,$(SCALE)),,$(2))
+endurance: build
+	$(BIN)/pip install --quiet "matplotlib>=3.7"
+	$(call ENDURE,ages,--calls 1000000 --calls-without 1000000)
+	$(call ENDURE,crowd,--calls 10000)
+	$(call ENDURE,history,--calls 100000)
+	$(call ENDURE,checkpoints,--seconds 6)
+	$(call ENDURE,queue)
+	$(call ENDURE,producer)
+	$(call ENDURE,spill)
+	$(call ENDURE,hour,--minutes 2 --kill-every-s 20)
 
 rust-tools:
 	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy

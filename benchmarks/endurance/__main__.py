@@ -5,6 +5,7 @@ import inspect
 import json
 import signal
 import sys
+from pathlib import Path
 
 from . import actors, hour, limits
 
@@ -27,6 +28,7 @@ def parse_arguments() -> dict:
     for name, measure in MEASUREMENTS.items():
         command = commands.add_parser(name, help=measure.__doc__, description=measure.__doc__)
         command.add_argument("--json", action="store_true", help="print the report as one line of JSON")
+        command.add_argument("--out", type=Path, metavar="FOLDER", help="also save it there, with a plot if it has one")
         for parameter in inspect.signature(measure).parameters.values():
             kind = {"action": "store_true"} if parameter.annotation is bool else {"type": parameter.annotation}
             flag = "--" + parameter.name.replace("_", "-")
@@ -48,12 +50,22 @@ def render(result: dict) -> str:
     return "\n".join(lines)
 
 
+def save(what: str, result: dict, folder: Path) -> None:
+    from . import plots  # only this needs matplotlib
+
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / f"{what}.json").write_text(json.dumps(result) + "\n")
+    plots.draw(what, result, folder / f"{what}.svg")
+
+
 def main() -> int:
     arguments = parse_arguments()
-    measure, as_json = MEASUREMENTS[arguments.pop("what")], arguments.pop("json")
+    what, as_json, out = arguments.pop("what"), arguments.pop("json"), arguments.pop("out")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is ended then too
-    result = measure(**arguments)
+    result = MEASUREMENTS[what](**arguments)
     print(json.dumps(result) if as_json else render(result))
+    if out:
+        save(what, result, out)
     return 0 if result["right"] else 1
 
 
