@@ -20,6 +20,10 @@ ROUND_LIMIT_S = 60
 
 # Each bug is a file, a piece of it, and what takes that piece's place.
 BUGS = {
+    "splice-two-runs-of-a-stream": ("store/src/tables/streams.rs", "=> yielded.digest != so_far.digest", "=> false"),
+    "cut-turns-that-follow-a-checkpoint": ("store/src/tables/annex.rs", "*outlasts >= step", "*outlasts > step"),
+    "replay-overlapping-calls-in-any-order": ("node/src/shard/actor.rs", "annex.turns())", "annex.turns().take(0))"),
+    "forget-the-void-call-s-holds": ("store/src/tables/cancel.rs", "objects.release_all(spec.holds());", ""),
     "confirm-before-saving": (
         "node/src/shard/ledger.rs",
         "self.saved >= Some(lsn.max(self.inherited))",

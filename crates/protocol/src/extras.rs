@@ -62,6 +62,23 @@ impl Extras {
 const FIRST_STREAM_INDEX: u32 = 2;
 const OBJECTS_PER_ITEM: u32 = 3;
 
+/// What an object of a submission that streams is, with the index of its item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamPart {
+    Link(u32),
+    Item(u32),
+    Receipt(u32),
+}
+
+impl ObjectId {
+    /// Only the submission's spec can tell whether it has a stream at all.
+    pub fn stream_part(self) -> Option<StreamPart> {
+        let offset = self.index.checked_sub(FIRST_STREAM_INDEX)?;
+        let part = [StreamPart::Link, StreamPart::Item, StreamPart::Receipt][(offset % OBJECTS_PER_ITEM) as usize];
+        Some(part(offset / OBJECTS_PER_ITEM))
+    }
+}
+
 impl TaskId {
     /// A stream is a list of links. Each has refs to its item and to the next link, and the last has none. A reader
     /// holds only the link that it has come to, so what it has passed is collected.

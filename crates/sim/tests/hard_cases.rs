@@ -1,9 +1,9 @@
 //! Each hard case is staged on purpose, with several timings. The oracle judges every read on the way, so a test need
 //! only assert that the case really arose, and what is special about its end.
 
-use upwell_protocol::{Duration, Failure, NodeId, Placement, ShardId};
+use upwell_protocol::{Duration, Failure, Flow, NodeId, Placement, ShardId};
 use upwell_sim::workload::scenes::{self, Rollout, Scene};
-use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood};
+use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood, extras};
 use upwell_sim::{Damage, Death, Detail, Fault, HostId, Promise, Setup, Simulation, Violation, audit, finish_work};
 
 const TIMINGS: u64 = 8;
@@ -382,6 +382,39 @@ fn work_waits_for_a_shard_that_is_out_of_reach_and_resumes_when_its_copies_retur
         sim.strike(Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: 2 * PAUSE });
         finish_work(sim)?;
         assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_half_read_stream_goes_on_where_it_was_or_says_that_it_cannot() {
+    for (flow, is_seeded) in [(Flow::Free, true), (Flow::Paced, true), (Flow::Paced, false)] {
+        let write = |library: &mut Library| extras::long_stream(library, flow, is_seeded, GO_AWAY);
+        stage(write, |sim, generator| {
+            assert!(sim.run_until(PATIENCE, |sim| sim.oracle().values_shown() >= 6)?);
+            sim.strike(destroy(AWAY));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(generator).len(), 2);
+            let failures = sim.oracle().failures_shown();
+            assert_eq!(matches!(failures.first(), Some(Failure::StreamDiverged { .. })), !is_seeded, "{failures:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_cancellation_finds_a_task_whose_machine_has_just_died() {
+    let write = |library: &mut Library| {
+        let star = library.add(Function::of([Compute(PATIENCE * 100)]));
+        let cancel = Cancel { slot: 0, force: false, recursive: true };
+        let body = [Task(star.with(&[], &[]), GO_AWAY), Compute(Duration::from_millis(500)), cancel, Get(vec![0])];
+        Scene { script: library.add(Function::of(body)), star }
+    };
+    stage(write, |sim, task| {
+        run_until_started(sim, task, 1)?;
+        sim.strike(destroy(AWAY));
+        finish_work(sim)?;
+        assert!(matches!(sim.oracle().failures_shown(), [Failure::Cancelled { .. }]));
         Ok(())
     });
 }

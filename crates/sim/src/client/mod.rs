@@ -6,6 +6,7 @@ mod hotline;
 mod memory;
 mod pipe;
 mod thread;
+mod turns;
 mod worker;
 
 pub use driver::{Driver, DriverEvent};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use upwell_protocol::session::{Reply, Request};
-use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, SessionId, Time, Value, codec};
+use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, SessionId, StreamPart, Time, Value, codec};
 
 use super::hotline::End;
 use crate::cluster::HostEvent;
@@ -88,6 +88,12 @@ impl Delivery {
 
     pub fn outcome(&self, object: ObjectId, value: &Value, oracle: &mut Oracle) -> Outcome {
         let bytes = self.payload(value, oracle)?;
+        if let Some(StreamPart::Link(index)) = oracle.stream_part(object) {
+            if !value.refs.is_empty() && value.refs != [object.task.item(index), object.task.link(index + 1)] {
+                oracle.flag(Promise::OneValue, format!("{object:?} leads to {:?}", value.refs));
+            }
+            return Ok(Datum { number: value.refs.len() as u64, inner: value.refs.first().copied() });
+        }
         if oracle.is_answered_by_engine(object) {
             return Ok(Datum { number: 0, inner: bytes.first_chunk().copied().map(ObjectId::from_bytes) });
         }

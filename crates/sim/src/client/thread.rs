@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Conditions, Demand, Duration, Kind, Name, ObjectId, Placement, Resources, Seat, Spec,
-    TaskId, UNIT, Value,
+    ActorOptions, CallerId, Cancel, Conditions, Demand, Duration, Extras, Flow, Kind, Name, ObjectId, Placement,
+    Resources, Seat, Spec, StreamPart, TaskId, UNIT, Value, Yield,
 };
 
 use super::caller::{Caller, padded};
@@ -62,6 +62,7 @@ pub struct Thread {
     pub memory: Memory,
     /// What a declared step has read. The engine may show it values that are not yet saved.
     pub readings: Vec<Reading>,
+    yielded: Vec<Datum>,
     /// Stands for its refs to kept children.
     kept: Vec<Arc<Spec>>,
     /// What its open get asks for, with the values that were kept.
@@ -79,12 +80,13 @@ pub struct Thread {
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
         let (step, readings, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
-        let (kept, getting, wish) = Default::default();
+        let (yielded, kept, getting, wish) = Default::default();
         Thread {
             function,
             step,
             memory,
             readings,
+            yielded,
             kept,
             getting,
             driver,
@@ -161,11 +163,22 @@ impl Thread {
             Instruction::Ask(wish) => self.wish = *wish,
             Instruction::Lookup(name) => self.order(Kind::Lookup(name.clone()), caller, cx),
 
+            Instruction::Yield { large, export } => {
+                let inner = export.and_then(|slot| memory.slots[slot]);
+                self.yield_item(inner, *large, caller, cx);
+            }
+            Instruction::Next(slot) if memory.slots[*slot].is_none() => memory.slots.extend([None, None]),
+            &Instruction::Cancel { slot, force, recursive } => {
+                let cancel = Cancel { task: memory.slots[slot]?.task, force, recursive };
+                cx.oracle.cancelled(cancel);
+                caller.send(None, false, Op::Cancel(cancel), cx);
+            }
+
             Instruction::Get(slots) => {
                 let objects = memory.objects(slots);
                 return self.get(objects, caller, cx);
             }
-            Instruction::Open(slot) => match memory.slots[*slot] {
+            Instruction::Open(slot) | Instruction::Next(slot) => match memory.slots[*slot] {
                 Some(object) => {
                     self.getting = vec![(object, None)];
                     self.ask(Op::Get(vec![object]), true, caller, cx);
@@ -266,14 +279,27 @@ impl Thread {
         self.propose(Op::Put { id, value, digest }, id, vec![id.result(0)], caller, cx);
     }
 
+    fn yield_item(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
+        let (step, index) = (self.step.expect("a driver does not yield"), self.yielded.len() as u32);
+        let datum = Datum { number: self.token(), inner };
+        let item = Some(caller.pack(&datum, Vec::from_iter(inner), large, cx));
+        self.yielded.push(datum);
+        cx.oracle.yielded(step, &self.yielded);
+        caller.send(self.step, false, Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), cx);
+        if cx.library[self.function].extras.stream == Some(Flow::Paced) {
+            self.ask(Op::Get(vec![step.receipt(index)]), false, caller, cx);
+        }
+    }
+
     fn invoke(&mut self, kind: Option<Kind>, call: &Invocation, returns: u32, caller: &mut Caller, cx: &mut Context) {
-        let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))));
+        let extras = cx.library[call.function].extras.clone();
+        let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))) || extras.stream.is_some());
         let (Some(kind), Some(refs)) = (kind, self.memory.all_objects(&call.refs)) else {
             return self.memory.slots.extend(std::iter::repeat_n(None, creates));
         };
         let (function, token) = (call.function, self.token());
         let follows = if let Kind::Call(actor) = kind { self.memory.last_calls.insert(actor, token) } else { None };
-        let arguments = Arguments { function, token, follows };
+        let arguments = Arguments { function, token, follows: follows.filter(|_| !extras.is_concurrent) };
         let mut needs = self.memory.objects(&call.needs);
         let digest = digest_of(&(&kind, arguments, &needs, &refs));
 
@@ -287,8 +313,8 @@ impl Thread {
         }
         let (label, args, deterministic) =
             (format!("f{}", function.0), padded(&arguments, cx), cx.library[function].declared);
-        let spec =
-            Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras: None };
+        let extras = (extras != Extras::default()).then(|| extras.into());
+        let spec = Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras };
         self.submit(spec, Origin { step: self.step, digest, token, function: Some(function) }, caller, cx);
     }
 
@@ -305,7 +331,8 @@ impl Thread {
 
     fn submit(&mut self, spec: Spec, origin: Origin, caller: &mut Caller, cx: &mut Context) {
         let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor());
-        let (id, digest, creates) = (spec.id, origin.digest, handle.into_iter().chain(spec.results()).collect());
+        let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
+        let (id, digest) = (spec.id, origin.digest);
         cx.oracle.submitted(spec.clone(), origin);
         let (spec, parent) = (Arc::new(spec), self.step.filter(|_| self.implied && !self.replaying));
         if parent.is_some_and(|parent| caller.nursery.keep(cx.agenda.now(), parent, &spec, digest)) {
@@ -352,6 +379,10 @@ impl Thread {
         false
     }
 
+    pub fn awaits_identity(&self) -> bool {
+        matches!(self.awaited, Some(Awaited::Identity { .. }))
+    }
+
     pub fn is_asking(&self, asked: u64) -> bool {
         matches!(self.awaited, Some(Awaited::Answer { number, .. }) if number == asked)
     }
@@ -381,6 +412,11 @@ impl Thread {
                 }
                 cx.oracle.identified(proposed, *id, self.declared);
             }
+            // A receipt says nothing, whether it is sealed or has gone.
+            (
+                Some(Awaited::Answer { number: awaited, question: Op::Get(objects), .. }),
+                Reply::Values { number, .. },
+            ) if awaited == *number && matches!(cx.oracle.stream_part(objects[0]), Some(StreamPart::Receipt(_))) => {}
             (
                 Some(Awaited::Answer { number: awaited, question: Op::Get(objects), opens }),
                 Reply::Values { number, values },
@@ -431,6 +467,14 @@ impl Thread {
     fn take_up(&mut self, wrapper: ObjectId, outcome: &Outcome, caller: &mut Caller, cx: &mut Context) {
         let inner = outcome.as_ref().ok().and_then(|datum| datum.inner);
         self.memory.slots.push(inner);
+        if let Some(StreamPart::Link(index)) = cx.oracle.stream_part(wrapper) {
+            let (task, next) = (wrapper.task, inner.map(|_| wrapper.task.link(index + 1)));
+            self.memory.slots.push(next);
+            if let Some(next) = next.filter(|_| self.step.is_none()) {
+                caller.send(None, false, Op::Hold(vec![next]), cx);
+            }
+            caller.send(None, false, Op::Consume { task, count: index + 1 }, cx);
+        }
         if let Some(inner) = inner.filter(|_| self.step.is_none() || cx.oracle.is_answered_by_engine(wrapper)) {
             caller.send(self.step, false, Op::Hold(vec![inner]), cx);
         }

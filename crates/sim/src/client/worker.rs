@@ -11,6 +11,7 @@ use super::hotline::{Answering, Calling, Signal};
 use super::memory::{ActorState, Memory};
 use super::pipe::{Delivery, Pipe, Upload};
 use super::thread::{Pause, Thread};
+use super::turns::Turns;
 use crate::cluster::HostEvent;
 use crate::context::{Context, Event, Life};
 use crate::oracle::{Applied, Product, Promise};
@@ -38,6 +39,8 @@ struct Work {
     answering: Option<Answering>,
     /// What hotlines have brought and is yet to be read, by their numbers. It may overtake the node's word of them.
     signals: Vec<(u64, Signal)>,
+    turns: Turns,
+    cancelled: Vec<TaskId>,
 }
 
 /// Tasks that wait for their turn.
@@ -103,7 +106,14 @@ impl Worker {
             cx.oracle.admitted(caller);
             let (steps, actor, orders, bundle, write_by, answering, signals) = Default::default();
             let caller = Caller::new(caller, pipe);
-            self.work = Some(Work { caller, steps, actor, orders, bundle, write_by, answering, signals });
+            let (turns, cancelled) = Default::default();
+            self.work =
+                Some(Work { caller, steps, actor, orders, bundle, write_by, answering, signals, turns, cancelled });
+        } else if matches!(delivery.reply, Reply::Farewell) {
+            // Or else its hook hangs.
+            if cx.rng.percent(70) {
+                self.crash(cx);
+            }
         } else if let Some(work) = &mut self.work {
             work.hear(delivery, self.life, cx);
             work.read_signals();
@@ -138,7 +148,8 @@ impl Worker {
         while let Some(work) = &mut self.work {
             work.settle_hotlines(cx);
             let Some(index) = work.steps.iter().position(|step| step.is_runnable) else {
-                match work.orders.pop_front_if(|_| work.steps.is_empty()) {
+                let is_free = work.steps.is_empty() || work.is_concurrent(cx);
+                match work.orders.pop_front_if(|_| is_free) {
                     Some(order) => work.obey(&order, self.life, cx),
                     None => return work.hurry(cx),
                 }
@@ -154,7 +165,7 @@ impl Worker {
                         work.hurry(cx);
                     }
                     // Its results stay unwritten meanwhile, for a crash to lose.
-                    if work.steps.len() == 1 {
+                    if work.steps.len() == 1 && !work.is_concurrent(cx) {
                         return;
                     }
                 }
@@ -164,6 +175,7 @@ impl Worker {
                     work.begin(&child, parent, &Delivery::bare(), self.life, cx);
                 }
                 Pause::Crashed => self.crash(cx),
+                Pause::Done if work.actor.is_some() && !work.turns.is_due(step.run.spec.id) => {}
                 // A crash that a kept child may have caused uses up no retry.
                 Pause::Done if step.parent.is_some() && cx.rng.percent(1) => self.crash(cx),
                 // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
@@ -174,6 +186,9 @@ impl Worker {
                     let (id, parent) = (step.run.spec.id, step.parent);
                     cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.agenda.now());
                     work.finish(step, cx);
+                    if work.is_concurrent(cx) {
+                        work.steps.iter_mut().for_each(|step| step.is_runnable = true);
+                    }
                     if let Some(parent) = work.steps.iter_mut().find(|step| Some(step.run.spec.id) == parent) {
                         parent.thread.computed();
                         parent.is_runnable = true;
@@ -213,6 +228,17 @@ impl Work {
                     end.send(Signal::HungUp, cx);
                 }
             }
+            Reply::Turns { pieces, skipped } => self.turns.load(pieces, skipped),
+            &Reply::Cancel(id) => match self.steps.iter_mut().find(|step| step.run.spec.id == id) {
+                Some(Step { run: Run { spec, .. }, doom, is_runnable, thread, .. })
+                    if matches!(spec.kind, Kind::Task(_)) =>
+                {
+                    *doom = Some(Failure::Cancelled { function: spec.label.clone() });
+                    // The oracle must hear whether its last proposal stood.
+                    *is_runnable |= !thread.awaits_identity();
+                }
+                _ => self.cancelled.push(id),
+            },
             Reply::Listen => self.answering = Some(Answering { end: delivery.hotline, taken: None }),
             Reply::HangUp => {
                 let end = self.answering.as_mut().and_then(|answering| answering.end.take());
@@ -227,6 +253,10 @@ impl Work {
                 }
             }
         }
+    }
+
+    fn is_concurrent(&self, cx: &Context) -> bool {
+        self.actor.as_ref().is_some_and(|actor| cx.library[actor.class].extras.is_concurrent)
     }
 
     fn read_signals(&mut self) {
@@ -287,6 +317,11 @@ impl Work {
 
     fn obey(&mut self, order: &Delivery, life: Life, cx: &mut Context) {
         match &order.reply {
+            Reply::Run(Run { spec, .. })
+                if spec.is_void() || (self.cancelled.contains(&spec.id) && !spec.is_concurrent()) =>
+            {
+                self.caller.send(Some(spec.id), false, Op::Withdraw, cx);
+            }
             Reply::Run(run) => self.begin(run, None, order, life, cx),
             Reply::Restore { spec, checkpoint, .. } => {
                 let bytes = order.payload(checkpoint, &mut cx.oracle);
@@ -296,7 +331,7 @@ impl Work {
                 }
             }
             _ => {
-                let checkpoint = self.checkpoint(cx);
+                let checkpoint = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
                 self.caller.send(None, false, Op::Checkpoint(checkpoint), cx);
             }
         }
@@ -310,11 +345,16 @@ impl Work {
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
         cx.oracle.started(run, life.host);
+        if cx.library[function].retires {
+            self.caller.send(None, false, Op::Retire, cx);
+        }
         let memory = match (&spec.kind, &self.actor) {
             (Kind::Call(_), Some(actor)) => {
                 cx.oracle.applying(spec.id, follows, &actor.applied);
                 let mut memory = actor.memory.clone();
                 memory.slots.push(memory.kept);
+                // What else has finished by now depends on timing, so a call that overlaps others does not look.
+                memory.number = if spec.is_concurrent() { 0 } else { memory.number };
                 memory.learn(token);
                 memory
             }
@@ -344,6 +384,10 @@ impl Work {
         let function = &library[thread.function];
         let Thread { mut memory, readings, .. } = thread;
         let inner = function.export.and_then(|slot| *memory.slots.get(slot)?);
+        if let Some(actor) = self.actor.as_ref().filter(|_| spec.is_concurrent()) {
+            memory.learn(actor.memory.number);
+            self.turns.take(spec.id).into_iter().for_each(|op| _ = self.caller.send(None, false, op, cx));
+        }
         let number = memory.number;
         let mut returns = spec.returns;
 

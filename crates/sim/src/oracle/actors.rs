@@ -24,6 +24,10 @@ pub struct Actors {
     /// Those that there were when each call was made. A fork's calls queue behind them.
     behind: Map<TaskId, Vec<u64>>,
     saved: Set<TaskId>,
+    /// The tokens of calls that may never be applied. If one is, that must still be in its place.
+    excused: Set<u64>,
+    /// For each call that has been applied anywhere, the token of the one that its caller made before it.
+    follows: Map<u64, u64>,
     /// How often someone has tried to end each.
     doomed: Map<ActorId, u32>,
     /// The actors whose kills have been answered, in order, and how many there were when each lookup was made.
@@ -63,12 +67,26 @@ impl Actors {
         }
     }
 
-    pub fn applying(&self, call: TaskId, token: u64, follows: Option<u64>, past: &[Applied]) -> Result<(), Violation> {
+    pub fn excuse(&mut self, token: u64) {
+        self.excused.insert(token);
+    }
+
+    pub fn applying(
+        &mut self,
+        call: TaskId,
+        token: u64,
+        follows: Option<u64>,
+        past: &[Applied],
+    ) -> Result<(), Violation> {
         let has = |token: u64| past.iter().any(|applied| applied.token == token);
         if has(token) {
             return Promise::ActorCalls.broken(format!("{call:?} is applied to a state that has it already"));
         }
-        if follows.is_some_and(|earlier| !has(earlier)) {
+        self.follows.extend(follows.map(|earlier| (token, earlier)));
+        if past.iter().any(|applied| self.follows.get(&applied.token) == Some(&token)) {
+            return Promise::ActorCalls.broken(format!("{call:?} is applied after a later call of its caller"));
+        }
+        if follows.is_some_and(|earlier| !has(earlier) && !self.excused.contains(&earlier)) {
             return Promise::ActorCalls.broken(format!("{call:?} is applied before an earlier call of its caller"));
         }
         Ok(())
@@ -85,7 +103,9 @@ impl Actors {
             // A fenced node may go on for a moment with calls that are never saved, and those owe the others nothing.
             let mut behind =
                 self.behind.get(&next.call).filter(|_| self.saved.contains(&next.call)).into_iter().flatten();
-            if behind.any(|earlier| known.iter().all(|applied| applied.token != *earlier)) {
+            if behind
+                .any(|earlier| !self.excused.contains(earlier) && known.iter().all(|applied| applied.token != *earlier))
+            {
                 return Promise::ActorCalls
                     .broken(format!("{:?} overtook a saved call of an earlier attempt", next.call));
             }

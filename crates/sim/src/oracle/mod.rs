@@ -7,6 +7,7 @@
 mod actors;
 mod ledger;
 mod seats;
+mod streams;
 mod violation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,8 @@ use std::rc::Rc;
 
 use upwell_protocol::session::Run;
 use upwell_protocol::{
-    ActorId, CallerId, Digest, Failure, Kind, Map, ObjectId, Placement, Set, ShardId, Spec, Strategy, TaskId, Time,
+    ActorId, CallerId, Cancel, Digest, Failure, Flow, Kind, Map, ObjectId, Placement, Set, ShardId, Spec, Strategy,
+    StreamPart, TaskId, Time,
 };
 
 pub use actors::Applied;
@@ -23,16 +25,19 @@ pub use ledger::{Origin, Product, Reading};
 pub use violation::{Promise, Violation};
 
 use crate::context::{HostId, Life};
-use crate::workload::{Checkpoints, Datum, FunctionId, Library, Outcome};
+use crate::workload::{Checkpoints, Datum, Function, FunctionId, Library, Outcome};
 use actors::Actors;
 use ledger::{Entry, Ledger};
 use seats::{Seats, Stay};
+use streams::Streams;
 
 pub struct Oracle {
     library: Rc<Library>,
     ledger: Ledger,
     actors: Actors,
     seats: Seats,
+    streams: Streams,
+    cancels: Map<TaskId, Cancel>,
     callers: Set<CallerId>,
     shown: Map<ObjectId, Outcome>,
     /// What each declared step's first attempt got from each of its reads.
@@ -60,6 +65,8 @@ impl Oracle {
             ledger,
             actors,
             seats: Seats::default(),
+            streams: Streams::default(),
+            cancels: Map::default(),
             callers,
             shown,
             first_glimpses: Map::default(),
@@ -121,6 +128,9 @@ impl Oracle {
 
     pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
         self.actors.submitted(&spec, origin.step);
+        if origin.function.map(|id| &self.library[id]).is_some_and(|it| it.may_be_cancelled || it.crashes()) {
+            self.actors.excuse(origin.token);
+        }
         self.ledger.enter(spec.id, Entry::new(Some(spec), origin));
     }
 
@@ -163,7 +173,8 @@ impl Oracle {
     /// An actor whose state has `applied` in it is about to apply `call`.
     pub(crate) fn applying(&mut self, call: TaskId, follows: Option<u64>, applied: &[Applied]) {
         if let Some(entry) = self.ledger.get(call) {
-            self.judge(self.actors.applying(call, entry.origin.token, follows, applied));
+            let verdict = self.actors.applying(call, entry.origin.token, follows, applied);
+            self.judge(verdict);
         }
     }
 
@@ -185,6 +196,44 @@ impl Oracle {
         matches!(kind, Kind::Task(demand) if demand.terms.seat.is_some_and(|seat| self.actors.is_doomed(seat.group)))
     }
 
+    pub(crate) fn cancelled(&mut self, cancel: Cancel) {
+        self.cancels.entry(cancel.task).or_insert(cancel).recursive |= cancel.recursive;
+    }
+
+    fn is_cancelled(&self, task: TaskId) -> bool {
+        let parent = |task: &TaskId| self.ledger.get(*task)?.origin.step;
+        let mut ancestors = std::iter::successors(parent(&task), parent);
+        self.cancels.contains_key(&task) || ancestors.any(|it| self.cancels.get(&it).is_some_and(|it| it.recursive))
+    }
+
+    pub(crate) fn yielded(&mut self, task: TaskId, so_far: &[Datum]) {
+        self.streams.yielded(task, so_far);
+    }
+
+    pub(crate) fn stream_part(&self, object: ObjectId) -> Option<StreamPart> {
+        self.ledger.get(object.task)?.spec.as_ref()?.stream().and(object.stream_part())
+    }
+
+    fn function_of(&self, task: TaskId) -> Option<&Function> {
+        Some(&self.library[self.ledger.get(task)?.origin.function?])
+    }
+
+    /// A stream ends where its generator does, unless that was stopped.
+    fn judge_stream(&mut self, task: TaskId, part: StreamPart, datum: &Datum) -> Result<(), Violation> {
+        match part {
+            StreamPart::Item(index) => self.streams.read(task, index, datum),
+            StreamPart::Link(index) if datum.inner.is_none() && !self.is_cancelled(task) && self.lost.is_empty() => {
+                let length = self.function_of(task).map(Function::yields);
+                if length == Some(index) {
+                    Ok(())
+                } else {
+                    Promise::Completion.broken(format!("{task:?} ended at {index}"))
+                }
+            }
+            StreamPart::Link(_) | StreamPart::Receipt(_) => Ok(()),
+        }
+    }
+
     pub(crate) fn doom(&mut self, actor: ActorId) {
         self.actors.doom(actor);
     }
@@ -203,6 +252,10 @@ impl Oracle {
         let Reading { object, outcome } = reading;
         match outcome {
             _ if self.ledger.product(reading).is_some() => {}
+            Ok(datum) if let Some(part) = self.stream_part(*object) => {
+                let verdict = self.judge_stream(object.task, part, datum);
+                self.judge(verdict);
+            }
             Ok(_) if self.is_answered_by_engine(*object) => {}
             Ok(datum) => self.flag(Promise::OneValue, format!("{object:?} read as {datum:?}, which it never made")),
             Err(failure) if self.is_earned(*object, failure) => {}
@@ -227,7 +280,9 @@ impl Oracle {
             (Failure::Lost, _) => !self.lost.is_empty(),
             // Declared code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || !self.lost.is_empty(),
-            (Failure::WorkerCrashed { .. }, _) => self.crashes(object.task),
+            (Failure::WorkerCrashed { .. } | Failure::CallCrashed { .. }, _) => self.crashes(object.task),
+            (Failure::StreamDiverged { .. }, _) => self.function_of(object.task).is_some_and(Function::is_unseeded),
+            (Failure::Cancelled { .. } | Failure::Aborted { .. }, _) => self.is_cancelled(object.task),
             (Failure::Unschedulable { .. }, Some(kind)) => has_hard_affinity(kind),
             (Failure::GroupRemoved { is_actor: false, .. }, Some(kind)) => self.has_doomed_group(kind),
             (Failure::ActorDied { .. } | Failure::GroupRemoved { .. }, Some(Kind::Call(actor))) => {
@@ -263,6 +318,8 @@ impl Oracle {
             let product = self.ledger.product(&reading);
             readings.extend(product.iter().flat_map(|product| product.readings.clone()));
             let verdict = match (self.ledger.kind(object.task), product, outcome) {
+                // The engine may have said so itself, whatever an attempt that was never saved said.
+                (_, _, Err(Failure::Cancelled { .. })) if self.is_cancelled(object.task) => Ok(()),
                 (Some(Kind::Call(actor)), Some(product), _) => self.actors.acknowledge(*actor, &product.applied),
                 (Some(Kind::Actor(..)), _, Ok(_)) => self.actors.won_name(object.task.actor()),
                 (Some(Kind::Lookup(name)), _, Ok(datum)) => self.actors.found(object.task, name, datum.inner),
@@ -311,11 +368,13 @@ impl Oracle {
 
     /// Saved tasks and calls that have not run to their end, and have no excuse.
     pub(crate) fn outstanding(&self) -> impl Iterator<Item = &Spec> {
-        self.ledger.saved_but_unfinished().filter(|spec| match &spec.kind {
+        // A paced generator waits for a driver that has vanished until the driver's lease ends.
+        let must_end = |spec: &&Spec| !self.is_cancelled(spec.id) && spec.stream() != Some(Flow::Paced);
+        self.ledger.saved_but_unfinished().filter(must_end).filter(|spec| match &spec.kind {
             Kind::Task(_) => {
                 !has_hard_affinity(&spec.kind) && !self.has_doomed_group(&spec.kind) && !self.crashes(spec.id)
             }
-            Kind::Call(actor) => !self.actors.is_doomed(*actor),
+            Kind::Call(actor) => !self.actors.is_doomed(*actor) && !self.crashes(spec.id),
             Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) => false,
         })
     }

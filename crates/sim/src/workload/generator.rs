@@ -4,9 +4,9 @@
 
 use upwell_protocol::{Duration, NodeId, Placement};
 
-use super::groups;
 use super::scenes::{self, Rollout};
 use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood, stepping};
+use super::{extras, groups};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
@@ -117,6 +117,11 @@ impl Workload {
         }
         if rng.percent(25) {
             scripts.push(scenes::orphan(&mut generator.library, rng.within(0..=30), rng.span_ms(1..=400)).script);
+        }
+        let mut rng = Rng::new(seed, "extras");
+        for _ in 0..rng.pick(&[0, 0, 1, 3]) {
+            let placement = generator.soft_placement();
+            scripts.push(extras::draw(&mut generator.library, &mut rng, placement, workers_crash).script);
         }
         Workload { library: generator.library, scripts }
     }

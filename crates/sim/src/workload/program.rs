@@ -4,7 +4,7 @@
 //! Its submissions and its result depend on that number, so a difference anywhere shows in everything downstream.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Duration, GroupSpec, ObjectId, Placement};
+use upwell_protocol::{Duration, Extras, GroupSpec, ObjectId, Placement};
 
 use super::groups::Wish;
 
@@ -28,6 +28,12 @@ pub struct Function {
     /// The ref that its results contain.
     pub export: Option<Slot>,
     pub checkpoints: Checkpoints,
+    /// With a stream, submitting it adds a slot for the first link.
+    pub extras: Extras,
+    /// Nothing that depends on its having run is checked.
+    pub may_be_cancelled: bool,
+    /// Its worker takes no more tasks.
+    pub retires: bool,
 }
 
 /// When an actor can be saved.
@@ -82,6 +88,19 @@ pub enum Instruction {
     /// Applies to the tasks and actors that follow.
     Ask(Wish),
 
+    /// Waits for the reader if the stream is paced.
+    Yield {
+        large: bool,
+        export: Option<Slot>,
+    },
+    /// Gets a link of a stream, and adds slots for its item and the next link.
+    Next(Slot),
+    Cancel {
+        slot: Slot,
+        force: bool,
+        recursive: bool,
+    },
+
     Get(Vec<Slot>),
     /// Gets a value, and adds a slot for the ref inside it.
     Open(Slot),
@@ -130,8 +149,16 @@ impl Function {
         self.body.iter().any(|instruction| matches!(instruction, Instruction::Crash))
     }
 
+    pub fn is_unseeded(&self) -> bool {
+        self.body.iter().any(|instruction| matches!(instruction, Instruction::Unseeded))
+    }
+
+    pub fn yields(&self) -> u32 {
+        self.body.iter().filter(|instruction| matches!(instruction, Instruction::Yield { .. })).count() as u32
+    }
+
     pub fn lies(&self) -> bool {
-        self.declared && self.body.iter().any(|instruction| matches!(instruction, Instruction::Unseeded))
+        self.declared && self.is_unseeded()
     }
 }
 

@@ -157,6 +157,15 @@ pub(super) fn stop_pacing_for(d: &mut Delivery, driver: CallerId) {
     own.into_iter().for_each(|task| consume(d, task, u32::MAX));
 }
 
+/// A stream cannot be passed on, so it has no reader once the task that made it has ended.
+pub(super) fn stop_pacing_for_task(d: &mut Delivery, job: &Job) {
+    if job.hops > 0 || !d.tables.streams.is_empty() {
+        for ObjectId { task, .. } in job.holds().filter(|id| *id == id.task.link(0)) {
+            d.send(task.owner(), Letter::Consumed { task, count: u32::MAX });
+        }
+    }
+}
+
 pub(super) fn handle_loss(d: &mut Delivery) {
     let all: Vec<_> = d.tables.streams.keys().copied().collect();
     all.into_iter().for_each(|task| end_if_gap_is_lost(d, task));

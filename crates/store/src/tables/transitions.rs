@@ -281,6 +281,7 @@ fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
     let tables = &mut *d.tables;
     let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
     tables.objects.release_all(job.holds());
+    streams::stop_pacing_for_task(d, &job);
     job
 }
 
