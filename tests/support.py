@@ -109,3 +109,9 @@ class Counter:
 
     def pid(self):
         return os.getpid()
+
+
+@upwell.remote
+class Doubler(Counter.__ray_actor_class__):
+    def add(self, amount=1):
+        return super().add(2 * amount)

@@ -4,7 +4,7 @@ import sys
 import pytest
 
 import upwell
-from support import CPUS, Counter, echo, is_running, once_exists, until
+from support import CPUS, Counter, Doubler, echo, is_running, once_exists, until
 from upwell import get, get_actor, kill, put, remote
 from upwell.actor import ActorHandle, exit_actor
 from upwell.exceptions import ActorDiedError, RayActorError
@@ -158,6 +158,10 @@ def test_kill_fails_running_queued_and_later_calls(tmp_path):
         with pytest.raises(RayActorError):
             get(ref)
     until(lambda: not is_running(pid))
+
+
+def test_a_method_of_an_imported_class_can_call_its_base_s():
+    assert get(Doubler.remote().add.remote(2)) == 4
 
 
 def test_an_actor_can_end_itself():

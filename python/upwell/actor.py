@@ -12,6 +12,8 @@ state on `self`, or have those two methods save and restore the rest.
 from __future__ import annotations
 
 import contextlib
+import functools
+import inspect
 import pickle
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn, TypeVar, overload
@@ -97,7 +99,10 @@ class ActorClass:
         """The plain class's constants and static methods."""
         if name.startswith("__") or "_code" not in vars(self):
             raise AttributeError(name)
-        return getattr(self._code.target, name)
+        found = getattr(self._code.target, name)
+        # Were a method to be found by its name, it would be pickled as that name. A worker would then import it, and
+        # its `super()` and its globals would be those of another copy of the class.
+        return functools.wraps(found)(functools.partial(found)) if inspect.isfunction(found) else found
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__
