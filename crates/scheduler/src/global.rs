@@ -128,11 +128,15 @@ fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, is_dealt: bool)
         Class::Task => (0, Reverse(load.free.cpu)),
         Class::Actor | Class::DisplacedActor => (load.actors, Reverse(load.capacity.cpu)),
     };
+    // Tasks that go to one node share packets and saves at both ends. Half of its room is left for other askers.
+    let shares_a_trip = |Candidate { account, granted, .. }: &Candidate| {
+        shape.class == Class::Task && *granted > 0 && 2 * account.expected.free.cpu > account.reported.free.cpu
+    };
     for placed in 0..count {
         let roomy = candidates.iter_mut().filter(|candidate| fits(&candidate.account.expected));
         // Equals take turns, or the first of them would get every small overflow.
         let Some(best) = roomy.min_by_key(|c| {
-            (is_dealt && c.granted > 0, crowding(&c.account.expected), c.granted, c.account.granted_at)
+            (!shares_a_trip(c), is_dealt && c.granted > 0, crowding(&c.account.expected), c.granted, c.account.granted_at)
         }) else {
             return count - placed;
         };
@@ -201,6 +205,11 @@ mod tests {
         assert_eq!(grant(&mut global, Time(0), Class::Task, 3), [(2, 2)]);
         assert_eq!(grant(&mut global, Time(1), Class::Task, 3), []);
         assert_eq!(grant(&mut global, Time(0) + TASK_CREDIT_LIFE, Class::Task, 3), [(2, 2)]);
+    }
+
+    #[test]
+    fn a_few_tasks_go_to_one_node_but_take_only_half_of_its_room() {
+        assert_eq!(grant(&mut cluster(&[0, 4, 4, 4]), Time(0), Class::Task, 3), [(2, 2), (3, 1)]);
     }
 
     #[test]
