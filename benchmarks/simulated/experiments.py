@@ -63,7 +63,7 @@ def _machines_die_together(size: Size) -> Iterator[Run]:
     yield Run("disaster-whole-lineage", "random", f"{disaster} --victims random", "whole-lineage")
     for depth in DEPTHS:
         # An idle cluster, since the undefended engine needs more simulated time than a busy one can be given.
-        deep = f"disaster --nodes 40 --deaths 1 --chains 2 --actors 0 --rate 2 --depth {depth} --seconds 60"
+        deep = f"disaster --nodes 40 --deaths 1 --chains 2 --stored-mb 0 --actors 0 --rate 2 --depth {depth} --seconds 60"
         yield Run("depth", depth, f"{deep} --sample-ms 30000 --threads 1")
         yield Run("depth-whole-lineage", depth, f"{deep} --sample-ms 30000 --threads 1", "whole-lineage")
 

@@ -77,7 +77,8 @@ fn the_actors_of_one_driver_are_spread_over_the_cluster() {
 #[test]
 fn machines_that_die_together_cost_only_what_is_needed_and_each_thing_once() {
     for victims in ["random", "rack", "roles"] {
-        let options = format!("--nodes 40 --deaths 3 --rack-size 3 --victims {victims} --chains 2 --depth 500");
+        let options =
+            format!("--nodes 40 --deaths 3 --rack-size 3 --victims {victims} --chains 2 --depth 500 --stored-mb 50");
         let report = scenario::<Disaster>(&options).run().unwrap();
         assert_eq!(report.chains_back_s.len(), report.chains_read, "{victims}");
         assert!((1..=50 * report.chains_read).contains(&report.recomputed.links), "{victims}: {:?}", report.recomputed);

@@ -136,7 +136,13 @@ fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, is_dealt: bool)
         let roomy = candidates.iter_mut().filter(|candidate| fits(&candidate.account.expected));
         // Equals take turns, or the first of them would get every small overflow.
         let Some(best) = roomy.min_by_key(|c| {
-            (!shares_a_trip(c), is_dealt && c.granted > 0, crowding(&c.account.expected), c.granted, c.account.granted_at)
+            (
+                !shares_a_trip(c),
+                is_dealt && c.granted > 0,
+                crowding(&c.account.expected),
+                c.granted,
+                c.account.granted_at,
+            )
         }) else {
             return count - placed;
         };

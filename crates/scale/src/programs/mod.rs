@@ -74,6 +74,9 @@ pub enum Function {
         size_bytes: u64,
         machines: usize,
     },
+    Hoard {
+        size_bytes: u64,
+    },
     Register,
     LookUp {
         actor: ActorId,
@@ -170,6 +173,7 @@ impl Function {
             Function::Broadcast { word, size_bytes, machines } => {
                 Box::pin(sharing::broadcast(port, word, size_bytes, machines))
             }
+            Function::Hoard { size_bytes } => Box::pin(sharing::hoard(port, size_bytes)),
             Function::Register => Box::pin(sharing::register(port)),
             Function::LookUp { actor } => Box::pin(sharing::look_up(port, actor)),
             Function::RunEverywhere { machines } => Box::pin(sharing::run_everywhere(port, machines)),

@@ -1,4 +1,4 @@
-//! Things that every node wants at once.
+//! Values and names that drivers share, often with every node at once.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, ObjectId};
@@ -7,10 +7,19 @@ use super::{Function, chore};
 use crate::client::{Datum, Order, Port, word_of};
 
 pub const NAME: &str = "learner";
+const HOARDED_VALUE_BYTES: u64 = 10_000_000;
 const BRANCHES: usize = 4;
 
 pub async fn publish(port: Port, word: u64, size_bytes: u64) -> Datum {
     Datum { refs: vec![port.put(Datum { size_bytes, ..word.into() }).await], ..word.into() }
+}
+
+/// Gives the shard's copies something to keep.
+pub async fn hoard(port: Port, size_bytes: u64) -> Datum {
+    for word in 0..size_bytes / HOARDED_VALUE_BYTES {
+        port.put(Datum { size_bytes: HOARDED_VALUE_BYTES, ..word.into() }).await;
+    }
+    Datum::default()
 }
 
 pub async fn read(port: Port, object: ObjectId, expected: u64) -> Datum {

@@ -33,6 +33,9 @@ pub struct Disaster {
     /// Of each chain.
     #[arg(long, default_value_t = 5_000)]
     depth: u32,
+    /// Of values that were put in each shard, and whose copies must be restored.
+    #[arg(long, default_value_t = 1_000)]
+    stored_mb: u64,
     /// How long to observe for.
     #[arg(long, default_value_t = 6)]
     seconds: u64,
@@ -86,6 +89,9 @@ impl Disaster {
         let cluster = &mut Cluster::start(self.shape)?;
         let victims = self.choose_victims(cluster);
         let survivors: Vec<_> = (0..self.shape.nodes).filter(|machine| !victims.contains(machine)).collect();
+        (0..self.shape.nodes)
+            .for_each(|it| cluster.launch(it, Function::Hoard { size_bytes: self.stored_mb * 1_000_000 }));
+        cluster.finish_scripts()?;
         let reads = self.make_chains(cluster, &victims, &survivors)?;
         bring_to_full_load(cluster, self.shape.nodes)?;
         let before = cluster.observe(BASELINE)?;
