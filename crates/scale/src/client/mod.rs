@@ -13,11 +13,20 @@ pub use self::hotline::{End, Signal};
 pub use self::port::{Order, Port, Watch};
 pub use self::process::Process;
 
+const SMALL_LIMIT_BYTES: u64 = 2 << 20;
+
 /// A payload: what it means, and how large it would be.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Content {
     pub word: u64,
     pub size_bytes: u64,
+}
+
+impl Content {
+    /// The runtime lets such a blob pass larger ones, on the network and on the way to disk.
+    pub fn is_small(self) -> bool {
+        self.size_bytes <= SMALL_LIMIT_BYTES
+    }
 }
 
 /// A value, as a program sees it.

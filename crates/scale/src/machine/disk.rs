@@ -2,6 +2,7 @@
 
 use upwell_protocol::{DiskOp, Duration, Time, Volume};
 
+use crate::client::Content;
 use crate::costs::{Costs, micros};
 use crate::meter::{Count, Meter};
 
@@ -11,6 +12,7 @@ const BLOB_PIECE_BYTES: u64 = 256 << 10;
 #[derive(Default)]
 pub struct Disk {
     volumes: [Writer; 2],
+    small_blobs_done_at: Time,
     blobs_done_at: Time,
 }
 
@@ -54,9 +56,15 @@ impl Disk {
     }
 
     /// When the blob is on disk.
-    pub fn persist(&mut self, now: Time, size_bytes: u64, costs: &Costs, meter: &mut Meter) -> Time {
-        meter.add(Count::DiskBytes, size_bytes);
-        self.blobs_done_at = self.blobs_done_at.max(now) + costs.write(size_bytes);
-        self.blobs_done_at + micros(costs.sync_us)
+    pub fn persist(&mut self, now: Time, content: Content, costs: &Costs, meter: &mut Meter) -> Time {
+        meter.add(Count::DiskBytes, content.size_bytes);
+        let writing = costs.write(content.size_bytes);
+        self.blobs_done_at = self.blobs_done_at.max(now) + writing;
+        if !content.is_small() {
+            return self.blobs_done_at + micros(costs.sync_us);
+        }
+        // It has half of the disk at least.
+        self.small_blobs_done_at = self.blobs_done_at.min(self.small_blobs_done_at.max(now) + 2 * writing);
+        self.small_blobs_done_at + micros(costs.sync_us)
     }
 }

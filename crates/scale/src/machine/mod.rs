@@ -3,6 +3,7 @@
 mod disk;
 mod network;
 mod runtime;
+mod transfers;
 
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ pub enum Event {
     Packet(Packet),
     Synced(Volume, u64),
     Replay(Box<Replay>),
+    LinkFree,
     BlobArrived(BlobId, Content),
     BlobWritten(BlobId),
     WorkerUp,

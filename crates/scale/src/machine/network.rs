@@ -1,13 +1,11 @@
 //! A machine's link. It loses nothing, and its switch is never the limit.
-//!
-//! Blobs queue behind each other at both ends. Messages have connections of their own, and pass them.
 
 use std::net::SocketAddr;
 
-use upwell_protocol::{BlobId, Map, Message, Peer, PlacementMessage, Time, codec};
+use upwell_protocol::{Map, Message, Peer, PlacementMessage, Time, codec};
 use upwell_sim::host_at;
 
-use crate::client::Content;
+use super::transfers::Piece;
 use crate::cluster::Mailboxes;
 use crate::costs::Costs;
 use crate::meter::{Count, Meter};
@@ -24,7 +22,7 @@ pub struct Packet {
 pub enum Cargo {
     /// Each with its encoded size.
     Messages(Vec<(Message, u64)>),
-    Blob(BlobId, Content),
+    Piece(Piece),
 }
 
 #[derive(Default)]
@@ -35,8 +33,6 @@ pub struct Link {
     unsent: Vec<(usize, Vec<(Message, u64)>)>,
     departed: Vec<(usize, Packet)>,
     messages_sent_at: Time,
-    blobs_sent_at: Time,
-    blobs_received_at: Time,
     encoding: Vec<u8>,
 }
 
@@ -92,18 +88,8 @@ impl Link {
         }
     }
 
-    /// The packet stands for the blob's first byte.
-    pub fn send_blob(&mut self, now: Time, from: Peer, to: SocketAddr, blob: (BlobId, Content), costs: &Costs) {
-        let begins_at = self.blobs_sent_at.max(now);
-        self.blobs_sent_at = begins_at + costs.transfer(blob.1.size_bytes);
-        let packet = Packet { from, arrives_at: begins_at + costs.latency(), cargo: Cargo::Blob(blob.0, blob.1) };
-        self.departed.push((host_at(to), packet));
-    }
-
-    /// When the last byte is here.
-    pub fn receive_blob(&mut self, now: Time, size_bytes: u64, costs: &Costs) -> Time {
-        self.blobs_received_at = self.blobs_received_at.max(now) + costs.transfer(size_bytes);
-        self.blobs_received_at
+    pub fn send_piece(&mut self, now: Time, from: Peer, to: usize, piece: Piece, costs: &Costs) {
+        self.departed.push((to, Packet { from, arrives_at: now + costs.latency(), cargo: Cargo::Piece(piece) }));
     }
 
     pub fn hear_from(&mut self, now: Time, peer: Peer) {

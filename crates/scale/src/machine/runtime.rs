@@ -8,9 +8,11 @@ use std::time::Instant;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, Peer, SessionId, Time, Value};
+use upwell_sim::host_at;
 
 use super::disk::Disk;
 use super::network::{self, Cargo, Link, Packet};
+use super::transfers::Transfers;
 use super::{Context, Event};
 use crate::client::{Content, Delivery, End, Process, Upload};
 use crate::costs::micros;
@@ -28,6 +30,7 @@ pub struct Runtime {
     me: Peer,
     pub link: Link,
     pub has_ended: bool,
+    transfers: Transfers,
     disk: Disk,
     blobs: Map<BlobId, Content>,
     clients: Map<SessionId, Process>,
@@ -46,13 +49,14 @@ pub struct Runtime {
 
 impl Runtime {
     pub fn new(config: Config, starts_at: Time) -> Self {
-        let (link, has_ended, disk, blobs, clients, sessions, hotlines, forked_at) = Default::default();
+        let (link, has_ended, transfers, disk, blobs, clients, sessions, hotlines, forked_at) = Default::default();
         let (inbox, owed_us, outputs, replies) = Default::default();
         Runtime {
             me: config.info.peer,
             node: Node::new(config, DiskImage::default(), starts_at),
             link,
             has_ended,
+            transfers,
             disk,
             blobs,
             clients,
@@ -99,6 +103,7 @@ impl Runtime {
             Event::Replay(replay) => self.input(Input::Replayed(replay.run()), cx),
             Event::BlobArrived(blob, content) => self.store(blob, content, cx),
             Event::BlobWritten(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobPersisted(blob), cx),
+            Event::LinkFree => self.send_piece(cx),
             Event::WorkerUp => {
                 let session = self.connect(None);
                 self.input(Input::WorkerStarted(session), cx);
@@ -140,10 +145,12 @@ impl Runtime {
     fn receive(&mut self, Packet { from, cargo, .. }: Packet, cx: &mut Context) {
         let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
         match cargo {
-            Cargo::Blob(blob, content) => {
-                cx.meter.add(Count::BlobBytesReceived, content.size_bytes);
-                cx.agenda
-                    .add(self.link.receive_blob(now, content.size_bytes, costs), Event::BlobArrived(blob, content));
+            Cargo::Piece(piece) => {
+                cx.meter.add(Count::BlobBytesReceived, piece.size_bytes);
+                let received_at = self.transfers.receive(now, &piece, costs);
+                if let Some((blob, content)) = piece.completes {
+                    cx.agenda.add(received_at, Event::BlobArrived(blob, content));
+                }
             }
             Cargo::Messages(messages) => {
                 self.link.hear_from(now, from);
@@ -158,6 +165,15 @@ impl Runtime {
                 }
             }
         }
+    }
+
+    fn send_piece(&mut self, cx: &mut Context) {
+        let Some((to, piece)) = self.transfers.next_piece() else { return };
+        let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
+        cx.meter.add(Count::BlobsSent, piece.completes.is_some().into());
+        cx.meter.add(Count::BlobBytesSent, piece.size_bytes);
+        cx.agenda.add(now + costs.transfer(piece.size_bytes), Event::LinkFree);
+        self.link.send_piece(now, self.me, to, piece, costs);
     }
 
     fn store(&mut self, blob: BlobId, content: Content, cx: &mut Context) {
@@ -251,14 +267,13 @@ impl Runtime {
                 }
             }
             Output::SendBlob { to, blob } => {
-                let Some(content) = self.content(blob, cx) else { return };
-                cx.meter.add(Count::BlobsSent, 1);
-                cx.meter.add(Count::BlobBytesSent, content.size_bytes);
-                self.link.send_blob(now, self.me, to, (blob, content), costs);
+                if self.content(blob, cx).is_some_and(|content| self.transfers.queue(host_at(to), blob, content)) {
+                    cx.agenda.add(now, Event::LinkFree);
+                }
             }
             Output::PersistBlob(blob) => {
                 let Some(content) = self.content(blob, cx) else { return };
-                cx.agenda.add(self.disk.persist(now, content.size_bytes, costs, cx.meter), Event::BlobWritten(blob));
+                cx.agenda.add(self.disk.persist(now, content, costs, cx.meter), Event::BlobWritten(blob));
             }
             Output::CopyBlob { from, to } => {
                 let Some(content) = self.content(from, cx) else { return };
