@@ -64,6 +64,7 @@ pub enum Note {
     Step { simulator: u32, due: Time, length: Duration },
     Task { due: Time, length: Duration },
     Link { chain: u32, depth: u32 },
+    Put { began: Time },
     Wrong(String),
 }
 
@@ -71,6 +72,7 @@ pub struct Meter {
     pub tally: Tally,
     pub step_overhead_us: Histogram<u32>,
     pub task_overhead_us: Histogram<u32>,
+    pub put_us: Histogram<u32>,
     pub stints: Map<u32, Stint>,
     /// Each run of a link, by chain and depth.
     pub links: Vec<(u32, u32)>,
@@ -83,10 +85,15 @@ fn histogram() -> Histogram<u32> {
     Histogram::new(2).expect("two digits are not too many")
 }
 
+fn record(histogram: &mut Histogram<u32>, time: Duration) {
+    histogram.record(time.as_micros() as u64).expect("the histogram grows as it must");
+}
+
 impl Meter {
     pub fn new() -> Self {
         let (tally, stints, links, endings, wrong) = Default::default();
-        Meter { tally, step_overhead_us: histogram(), task_overhead_us: histogram(), stints, links, endings, wrong }
+        let [step_overhead_us, task_overhead_us, put_us] = [(); 3].map(|()| histogram());
+        Meter { tally, step_overhead_us, task_overhead_us, put_us, stints, links, endings, wrong }
     }
 
     pub fn add(&mut self, count: Count, amount: u64) {
@@ -96,6 +103,7 @@ impl Meter {
     pub fn note(&mut self, now: Time, note: Note) {
         let (count, overheads, due, length) = match note {
             Note::Link { chain, depth } => return self.links.push((chain, depth)),
+            Note::Put { began } => return record(&mut self.put_us, now - began),
             Note::Wrong(what) => return self.wrong.push(what),
             Note::Task { due, length } => (Count::Tasks, &mut self.task_overhead_us, due, length),
             Note::Step { simulator, due, length } => {
@@ -105,7 +113,7 @@ impl Meter {
                 (Count::Steps, &mut self.step_overhead_us, due, length)
             }
         };
-        overheads.record((now - (due + length)).as_micros() as u64).expect("the histogram grows as it must");
+        record(overheads, now - (due + length));
         self.add(count, 1);
         self.add(Count::UsefulUs, length.as_micros() as u64);
     }
@@ -132,15 +140,15 @@ impl Spread {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Overhead {
+pub struct Quantiles {
     pub p50_ms: f64,
     pub p99_ms: f64,
 }
 
-impl Overhead {
+impl Quantiles {
     fn of(histogram: &Histogram<u32>) -> Self {
         let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
-        Overhead { p50_ms, p99_ms }
+        Quantiles { p50_ms, p99_ms }
     }
 }
 
@@ -150,28 +158,33 @@ pub struct Period {
     pub seconds: f64,
     pub nodes: usize,
     pub counts: EnumMap<Count, Spread>,
-    pub step_overhead: Overhead,
-    pub task_overhead: Overhead,
+    pub step_overhead: Quantiles,
+    pub task_overhead: Quantiles,
+    pub large_put: Quantiles,
 }
 
 impl Period {
     /// Reads the meters, and sets them back to zero.
     pub(crate) fn read<'a>(length: Duration, meters: impl Iterator<Item = (usize, &'a mut Meter)>) -> Self {
-        let (mut tallies, mut steps, mut tasks) = (Vec::new(), histogram(), histogram());
+        let (mut tallies, mut times) = (Vec::new(), [(); 3].map(|()| histogram()));
         for (machine, meter) in meters {
             tallies.push((machine, std::mem::take(&mut meter.tally)));
-            for (all, own) in [(&mut steps, &mut meter.step_overhead_us), (&mut tasks, &mut meter.task_overhead_us)] {
+            for (all, own) in
+                times.iter_mut().zip([&mut meter.step_overhead_us, &mut meter.task_overhead_us, &mut meter.put_us])
+            {
                 *all += &*own;
                 own.reset();
             }
         }
         let spread = |count| Spread::of(tallies.iter().map(|(machine, tally)| (*machine, tally[count])));
+        let [step_overhead, task_overhead, large_put] = times.each_ref().map(Quantiles::of);
         Period {
             seconds: length.as_secs_f64(),
             nodes: tallies.len(),
             counts: EnumMap::from_fn(spread),
-            step_overhead: Overhead::of(&steps),
-            task_overhead: Overhead::of(&tasks),
+            step_overhead,
+            task_overhead,
+            large_put,
         }
     }
 

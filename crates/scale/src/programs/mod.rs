@@ -77,6 +77,9 @@ pub enum Function {
     Hoard {
         size_bytes: u64,
     },
+    KeepPublishing {
+        machine: usize,
+    },
     Register,
     LookUp {
         actor: ActorId,
@@ -174,6 +177,7 @@ impl Function {
                 Box::pin(sharing::broadcast(port, word, size_bytes, machines))
             }
             Function::Hoard { size_bytes } => Box::pin(sharing::hoard(port, size_bytes)),
+            Function::KeepPublishing { machine } => Box::pin(sharing::keep_publishing(port, machine)),
             Function::Register => Box::pin(sharing::register(port)),
             Function::LookUp { actor } => Box::pin(sharing::look_up(port, actor)),
             Function::RunEverywhere { machines } => Box::pin(sharing::run_everywhere(port, machines)),

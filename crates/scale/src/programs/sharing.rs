@@ -1,13 +1,16 @@
 //! Values and names that drivers share, often with every node at once.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, ObjectId};
+use upwell_protocol::{ActorId, Duration, ObjectId};
+use upwell_sim::Rng;
 
 use super::{Function, chore};
 use crate::client::{Datum, Order, Port, word_of};
+use crate::meter::Note;
 
 pub const NAME: &str = "learner";
-const HOARDED_VALUE_BYTES: u64 = 10_000_000;
+const LARGE_VALUE_BYTES: u64 = 10_000_000;
+const PUBLISHING_GAP: Duration = Duration::from_secs(1);
 const BRANCHES: usize = 4;
 
 pub async fn publish(port: Port, word: u64, size_bytes: u64) -> Datum {
@@ -16,10 +19,22 @@ pub async fn publish(port: Port, word: u64, size_bytes: u64) -> Datum {
 
 /// Gives the shard's copies something to keep.
 pub async fn hoard(port: Port, size_bytes: u64) -> Datum {
-    for word in 0..size_bytes / HOARDED_VALUE_BYTES {
-        port.put(Datum { size_bytes: HOARDED_VALUE_BYTES, ..word.into() }).await;
+    for word in 0..size_bytes / LARGE_VALUE_BYTES {
+        port.put(Datum { size_bytes: LARGE_VALUE_BYTES, ..word.into() }).await;
     }
     Datum::default()
+}
+
+/// Times large puts, for ever. They need the same links and disks as copies that are being restored.
+pub async fn keep_publishing(port: Port, machine: usize) -> Datum {
+    let mut rng = Rng::new(machine as u64, "publishing");
+    loop {
+        port.sleep_until(port.now() + rng.around(PUBLISHING_GAP)).await;
+        let began = port.now();
+        let object = port.put(Datum { size_bytes: LARGE_VALUE_BYTES, ..rng.word().into() }).await;
+        port.note(Note::Put { began }).await;
+        port.release(vec![object]).await;
+    }
 }
 
 pub async fn read(port: Port, object: ObjectId, expected: u64) -> Datum {

@@ -94,6 +94,7 @@ impl Disaster {
         cluster.finish_scripts()?;
         let reads = self.make_chains(cluster, &victims, &survivors)?;
         bring_to_full_load(cluster, self.shape.nodes)?;
+        survivors.iter().for_each(|&machine| cluster.launch(machine, Function::KeepPublishing { machine }));
         let before = cluster.observe(BASELINE)?;
 
         let (died_at, chains_read) = (cluster.now(), reads.len());
