@@ -6,6 +6,7 @@ mod cursor;
 mod feed;
 mod link;
 mod orders;
+mod pace;
 
 use std::{net::SocketAddr, sync::Arc};
 

@@ -5,15 +5,16 @@ use std::collections::VecDeque;
 use upwell_protocol::replication::{Order, Receipt, ToFollower};
 use upwell_protocol::{BlobId, Duration, Map, Time};
 
-use super::{Context, blobs::Blobs, cursor::Cursor};
+use super::{Context, blobs::Blobs, cursor::Cursor, pace::Pace};
 use crate::copies::event::{Channel, Event};
-use crate::copies::limits::{FETCH_PATIENCE, OLD_ORDERS_IN_FLIGHT, ORDERS_IN_FLIGHT};
+use crate::copies::limits::{FETCH_PATIENCE, ORDERS_IN_FLIGHT};
 
 pub struct Orders {
     stream: u64,
     /// Blobs to speak of. What is said of each is decided when its turn comes, so the two queues cannot disagree.
     new: VecDeque<BlobId>,
     old: Vec<BlobId>,
+    pace: Pace,
     swept: bool,
     /// Those that the follower is not known to have, each with the number of its order once that is given.
     lacking: Map<BlobId, Option<u64>>,
@@ -29,6 +30,7 @@ impl Orders {
             stream,
             new: VecDeque::new(),
             old: Vec::new(),
+            pace: Pace::new(),
             swept: false,
             lacking: Map::default(),
             given: 0,
@@ -99,7 +101,7 @@ impl Orders {
     }
 
     pub fn poll(&mut self, now: Time, context: &Context, channel: Channel, events: &mut Vec<Event>) {
-        self.give_orders(context.blobs);
+        self.give_orders(now, context.blobs);
         let first = self.cursor.sent;
         if self.cursor.should_ask(now, !self.unfinished.is_empty()) || first < self.given {
             let orders =
@@ -116,16 +118,20 @@ impl Orders {
         self.cursor.timer.deadline()
     }
 
-    fn give_orders(&mut self, blobs: &Blobs) {
+    fn give_orders(&mut self, now: Time, blobs: &Blobs) {
         while self.unfinished.len() < ORDERS_IN_FLIGHT
             && let Some(blob) = self.new.pop_front()
         {
             self.speak_of(blob, blobs);
         }
-        while self.unfinished.len() < OLD_ORDERS_IN_FLIGHT
+        self.pace.review(now, |order| self.unfinished.binary_search_by_key(&order, |(number, _)| *number).is_err());
+        while self.unfinished.len() < ORDERS_IN_FLIGHT
+            && self.pace.has_room()
             && let Some(blob) = self.old.pop()
         {
+            let next = self.given + 1;
             self.speak_of(blob, blobs);
+            (next..=self.given).for_each(|order| self.pace.note_given(now, order));
         }
         if !self.swept && blobs.are_swept() && self.new.is_empty() && self.old.is_empty() {
             self.swept = true;
