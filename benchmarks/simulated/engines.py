@@ -31,10 +31,11 @@ ENGINES = {
         Cut("node/src/spreading.rs", "FAN_OUT: usize = 2", "FAN_OUT: usize = 1 << 20"),
         Cut("coordinator/src/topology.rs", "TREE_FANOUT: usize = 6", "TREE_FANOUT: usize = 1 << 20"),
     ],
-    # Lineage is never cut, and recomputing is not rationed.
-    "whole-lineage": [
+    # Lineage is never cut, and neither recomputing nor the restoring of copies is rationed.
+    "unrationed": [
         Cut("node/src/shard/reruns.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
         Cut("node/src/shard/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, ledger.shard));", ""),
+        Cut("store/src/copies/primary/pace.rs", "self.unfinished.len() < self.window", "true"),
     ],
 }
 

@@ -60,12 +60,14 @@ def _machines_die_together(size: Size) -> Iterator[Run]:
     disaster = f"disaster --nodes {size.nodes[-1]} --deaths {size.deaths} --rack-size {size.deaths} --share-memory"
     for victims in VICTIMS:
         yield Run("disaster", victims, f"{disaster} --victims {victims}")
-    yield Run("disaster-whole-lineage", "random", f"{disaster} --victims random", "whole-lineage")
+    yield Run("disaster-unrationed", "random", f"{disaster} --victims random", "unrationed")
     for depth in DEPTHS:
         # An idle cluster, since the undefended engine needs more simulated time than a busy one can be given.
-        deep = f"disaster --nodes 40 --deaths 1 --chains 2 --stored-mb 0 --actors 0 --rate 2 --depth {depth} --seconds 60"
+        deep = (
+            f"disaster --nodes 40 --deaths 1 --chains 2 --stored-mb 0 --actors 0 --rate 2 --depth {depth} --seconds 60"
+        )
         yield Run("depth", depth, f"{deep} --sample-ms 30000 --threads 1")
-        yield Run("depth-whole-lineage", depth, f"{deep} --sample-ms 30000 --threads 1", "whole-lineage")
+        yield Run("depth-unrationed", depth, f"{deep} --sample-ms 30000 --threads 1", "unrationed")
 
 
 def _old_actors(size: Size) -> Iterator[Run]:

@@ -80,9 +80,9 @@ def _messages(period: dict) -> float:
 
 
 def _disaster(results: Results) -> Figure:
-    figure, (work, chains, copies, depth) = _panels("Machines die together, at time 0", 2, 2)
+    figure, (work, chains, depth, copies, puts, tasks) = _panels("Machines die together, at time 0", 2, 3)
     runs = [(*run, color) for run, color in zip(results.curve("disaster").items(), BLUES, strict=False)]
-    runs += [("whole lineage", report, RED) for report in results.curve("disaster-whole-lineage").values()]
+    runs += [("undefended", report, RED) for report in results.curve("disaster-unrationed").values()]
     for label, report, color in runs:
         ends_s, back_s = sample_ends_s(report), report["chains_back_s"]
         work.plot([0, *ends_s], [100, *(100 * share for share in work_rates(report))], color=color, label=label)
@@ -90,14 +90,18 @@ def _disaster(results: Results) -> Figure:
         chains.step([0, *back_s, ends_s[-1]], [100 * n / report["chains_read"] for n in counts], color, where="post")
         received = [rate(period, "blob_bytes_received") / period["nodes"] / 1e6 for period in report["timeline"]]
         copies.plot(ends_s, received, color=color)
+        for axes, timed in [(puts, "large_put"), (tasks, "task_overhead")]:
+            axes.plot(ends_s, [period[timed]["p99_ms"] for period in report["timeline"]], color=color)
+    puts.set(title="A put of 10 MB, p99 in ms", xlabel="seconds", yscale="log")
+    tasks.set(title="Task overhead, p99 in ms", xlabel="seconds", yscale="log")
     work.axhline(80, color="grey", linestyle=":")
     work.set(title="New work, % of the old rate", xlabel="seconds", ylim=(0, 110))
     work.legend()
     chains.set(title="Chains that have answered, %", xlabel="seconds")
     copies.set(title="Blobs received by the mean node, MB a second", xlabel="seconds", ylim=(0, None))
-    for curve, color in [("depth", BLUES[0]), ("depth-whole-lineage", RED)]:
+    for curve, color in [("depth", BLUES[0]), ("depth-unrationed", RED)]:
         _line(depth, results.curve(curve), lambda it: max(it["chains_back_s"], default=float("nan")), curve, color)
-    depth.set(title="Seconds until a chain answers", xlabel="depth", ylim=(0, None))
+    depth.set(title="Seconds until a chain answers (40 idle nodes)", xlabel="depth", ylim=(0, None))
     return figure
 
 

@@ -50,6 +50,11 @@ def sample_ends_s(disaster: Report) -> list[float]:
     return [(index + 1) * period["seconds"] for index, period in enumerate(disaster["timeline"])]
 
 
+def settled(disaster: Report) -> list[Period]:
+    """The samples that begin once the deaths are known."""
+    return disaster["timeline"][round(disaster["detected_s"] / disaster["timeline"][0]["seconds"]) :]
+
+
 def worst_second(disaster: Report) -> float:
     """The least share of the old rate in any whole second from detection on."""
     sample_s = disaster["timeline"][0]["seconds"]

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from .results import Report, Results, count, rate, share, worst_second
+from .results import Report, Results, count, rate, settled, share, worst_second
 
 Rows = dict[str, Callable[[Report], object]]
 
@@ -98,12 +98,16 @@ DISASTER: Rows = {
     "Seconds until all are known dead": lambda it: it["detected_s"],
     "Seconds of work lost": lambda it: it["work_lost_s"],
     "Longest that an actor stood still, s": lambda it: it["stall_s"]["most"],
-    "Worst second from then on, % of the old rate": lambda it: 100 * worst_second(it),
+    "Actors that are not back by the end": lambda it: it["simulators_still_stalled"],
+    "Worst second from detection on, % of the old rate": lambda it: 100 * worst_second(it),
     **RECOMPUTING,
     "Most moves of a task": lambda it: it["most_moves"],
     "Seconds until every shard has all its copies": lambda it: it["restored_s"],
     "Blobs received at the peak, MB a second": _pair(
         lambda it, which: max(rate(period, "blob_bytes_received", which) for period in it["timeline"]) / 1e6
+    ),
+    "A put of 10 MB, p99 in ms: before; worst after detection": lambda it: "; ".join(
+        [_text(it["before"]["large_put"]["p99_ms"]), _text(max(p["large_put"]["p99_ms"] for p in settled(it)))]
     ),
     "Survivors expelled": lambda it: sum(count(period, "restarts") for period in it["timeline"]),
 }
@@ -127,9 +131,9 @@ SECTIONS: list[str | tuple[str, str, Rows]] = [
     ("actor-start", "One driver starts every actor, by nodes", ACTOR_START),
     "## Machines die together\n\n![The disaster](disaster.svg)",
     ("disaster", "By choice of victims", DISASTER),
-    ("disaster-whole-lineage", "Undefended: lineage is never cut or rationed", DISASTER),
+    ("disaster-unrationed", "Undefended: lineage is not cut, and nothing is rationed", DISASTER),
     ("depth", "One idle machine of 40, by depth of chain", RECOMPUTING),
-    ("depth-whole-lineage", "Undefended, by depth of chain", RECOMPUTING),
+    ("depth-unrationed", "Undefended, by depth of chain", RECOMPUTING),
     "## Old actors\n\n![Old actors](old-actors.svg)",
     ("old", "By calls behind it", OLD_ACTORS),
     ("old-unpicklable", "Undefended: no checkpoints", OLD_ACTORS),

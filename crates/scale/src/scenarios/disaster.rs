@@ -11,7 +11,7 @@ use crate::meter::{Count, Period, Spread, Stint};
 use crate::programs::{Chain, Function};
 use crate::shape::{Shape, node_on};
 
-const BASELINE: Duration = Duration::from_millis(500);
+const BASELINE: Duration = Duration::from_secs(1);
 /// Lineage is cut at regular depths, so chains of one length would all have the same stretch to recompute.
 const DEPTH_VARIETY: u32 = 50;
 /// A simulator that has taken no step for this long is not back.
@@ -37,7 +37,7 @@ pub struct Disaster {
     #[arg(long, default_value_t = 1_000)]
     stored_mb: u64,
     /// How long to observe for.
-    #[arg(long, default_value_t = 6)]
+    #[arg(long, default_value_t = 7)]
     seconds: u64,
     #[arg(long, default_value_t = 250)]
     sample_ms: u64,
