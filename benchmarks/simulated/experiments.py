@@ -71,8 +71,8 @@ def _machines_die_together(size: Size) -> Iterator[Run]:
 
 
 def _old_actors(size: Size) -> Iterator[Run]:
-    # Python is quick at calls that come a thousand at a time.
-    old = "old-actors --nodes 8 --threads 1 --share-memory --python-us 3"
+    # Calls that come a thousand at a time find warm caches.
+    old = "old-actors --nodes 8 --threads 1 --share-memory --python-us 3 --request-us 3"
     for calls in size.old_calls:
         yield Run("old", calls, f"{old} --calls {calls}")
         yield Run("old-unpicklable", calls, f"{old} --calls {calls} --unpicklable")

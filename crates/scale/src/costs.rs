@@ -28,8 +28,11 @@ pub struct Costs {
     /// For a node to read from or write to one client, or to hand work to one of its own threads.
     #[arg(long, default_value_t = 8.0)]
     pub syscall_us: f64,
-    /// For a node to act on one request, message or piece of news.
-    #[arg(long, default_value_t = 4.0)]
+    /// For a node to act on one request of a client. When they come by the thousand it is 3.
+    #[arg(long, default_value_t = 14.0)]
+    pub request_us: f64,
+    /// For a node to act on one message, or any other news.
+    #[arg(long, default_value_t = 3.0)]
     pub input_us: f64,
     /// For a node to encrypt, copy and check a thousand bytes.
     #[arg(long, default_value_t = 1.0)]

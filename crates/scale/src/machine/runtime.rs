@@ -182,8 +182,9 @@ impl Runtime {
     }
 
     fn input(&mut self, input: Input, cx: &mut Context) {
+        let costs = &cx.shape.costs;
+        self.owed_us += if matches!(input, Input::Request { .. }) { costs.request_us } else { costs.input_us };
         self.inbox.push(input);
-        self.owed_us += cx.shape.costs.input_us;
         self.next_turn = self.busy_until.max(cx.agenda.now());
     }
 
