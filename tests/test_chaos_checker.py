@@ -41,6 +41,17 @@ class Run:
         self.submit("history", "history", ledger="shared")
         self.read("history", self.entries)
         self.op({"f": "open", "actor": "shared"}, id="1")
+        self.items = [{"value": value_of("flow", digest("flow", "seeded", index))} for index in range(2)]
+        self.stream(self.items, self.items)
+        self.cancel_calls(["c 1 a 7"])
+        self.op({"f": "cancel-tasks"}, result={"error": "TaskCancelledError"})
+
+    def stream(self, first, again):
+        self.op({"f": "stream", "name": "flow", "size": 0, "length": 2, "is_seeded": True}, first=first, again=again)
+
+    def cancel_calls(self, entries):
+        replies = [{"error": "TaskCancelledError"}, {"value": [0, "0000", "c 1 a 7"]}]
+        self.op({"f": "cancel-calls", "cancelled": [True, False]}, replies=replies, entries=entries)
 
     def op(self, asked, outcome="ok", **answer):
         self.ops.append([asked, outcome and {"is": outcome, **answer}])
@@ -112,6 +123,11 @@ DOCTORED = {
     "the wrong answer about an actor or a name": lambda run: run.op({"f": "claim-taken-name", "actor": "shared"}),
     "one reservation had two holders": lambda run: run.shown.extend([STAY, STAY | {"began": 1.5}]),
     "a task ran in the wrong environment": lambda run: run.shown.append(STAY | {"variable": None}),
+    "two reads of a stream differ": lambda run: run.stream(run.items, run.items[::-1]),
+    "a stream is not the values of one run": lambda run: run.stream(run.items[::-1], run.items[::-1]),
+    "a stream ended early": lambda run: run.stream(run.items[:1], run.items[:1]),
+    "a cancellation was dropped": lambda run: run.op({"f": "cancel-tasks"}, result={"value": None}),
+    "a cancelled call out of its place": lambda run: run.cancel_calls(["c 1 a 7", "c 0 a 7"]),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),

@@ -2,15 +2,10 @@
 
 from pathlib import Path
 
-from chaos.checker import actors, groups, progress, values
+from chaos.checker import actors, extras, groups, progress, values
 from chaos.checker.history import History, Violation
 
 
 def check(history: History, folder: Path) -> list[Violation]:
-    return [
-        *values.check(history),
-        *actors.check(history),
-        *groups.check(history),
-        *progress.check(history),
-        *progress.check_logs(folder),
-    ]
+    judges = values, actors, extras, groups, progress
+    return [*(found for judge in judges for found in judge.check(history)), *progress.check_logs(folder)]

@@ -34,11 +34,19 @@ def _figures(history: History) -> dict[str, Counter]:
         "Faults": Counter(note["fault"] for note in history.faults if note["is"] == "strike"),
         "Operations": Counter(op.outcome for op in history.ops),
         "Submissions": Counter(op.asked["kind"] for op in history.submissions.values()),
+        "Streams and cancellations": Counter(_extras(history)),
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
         "Rollouts that forked": Counter(unseeded=len(set(_forked_rollouts(history)))),
     }
+
+
+def _extras(history: History):
+    for op in history.ops:
+        if op.asked["f"] in ("stream", "cancel-tasks", "cancel-calls") and op.outcome == "ok":
+            has_diverged = any("error" in one for one in op.answer.get("first", []))
+            yield "stream that diverged" if has_diverged else op.asked["f"]
 
 
 def _rerun_rollouts(history: History):

@@ -9,7 +9,7 @@ import random
 import time
 
 import upwell
-from chaos.clients import programs
+from chaos.clients import extras, programs
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -66,6 +66,9 @@ class Workload:
             self.lock_step: 1,
             self.names: 0.3,
             self.placement_group: 0.7,
+            self.stream: 0.7,
+            self.cancellation: 0.7,
+            self.overlapping_calls: 0.7,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
@@ -181,6 +184,33 @@ class Workload:
             self._read_and_keep(named)
         read_history(self.recorder, next(self._names), name, ledger)
         self.recorder.do("remove", lambda: upwell.util.remove_placement_group(group), group=name)
+
+    def stream(self) -> None:
+        plan = {
+            "name": next(self._names),
+            "size": min(self._size(), 3 * LARGE_BYTES),
+            "length": self.random.randint(5, 30),
+            "is_seeded": self.random.random() < 0.7,
+            "backpressure": self.random.choice([-1, 1, 4]),
+        }
+        self.recorder.do("stream", lambda: extras.read_stream(**plan), dict, **plan)
+
+    def cancellation(self) -> None:
+        pause_s, force = self.random.uniform(0, 0.2), self.random.random() < 0.3
+        self.recorder.do("cancel-tasks", lambda: extras.cancel_tasks(pause_s, force), lambda it: {"result": it})
+        name, cancelled = next(self._names), [self.random.random() < 0.4 for _ in range(20)]
+        self.recorder.do("cancel-calls", lambda: extras.cancel_calls(name, cancelled), dict, cancelled=cancelled)
+
+    def overlapping_calls(self) -> None:
+        """Each call has its own caller, since they keep no order. Threads that overlap would not replay exactly."""
+        name, is_async = next(self._names), self.random.random() < 0.75
+        kind = extras.AsyncLedger if is_async else extras.ThreadedLedger.options(max_concurrency=4)
+        ledger = self.recorder.do("create", kind.options(scheduling_strategy="SPREAD").remote, actor=name)
+        for _ in range(self.random.randint(2, 8)):
+            wave = [self._calls(name, ledger, at_most=1) for _ in range(8 if is_async else 1)]
+            for (named,) in wave:
+                self.recorder.read(named)
+        read_history(self.recorder, next(self._names), name, ledger)
 
     def _use_ledger(self, name: str, ledger) -> None:
         """Rollouts, this driver and perhaps another actor all call it at once."""

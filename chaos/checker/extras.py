@@ -1,0 +1,47 @@
+"""A stream is one run's values, each once. What is cancelled stops, and takes effect in its place or not at all."""
+
+from collections.abc import Iterator
+
+from chaos.checker.history import History, Op, Violation, digest
+
+CANCELLED = {"TaskCancelledError", "RayTaskError(TaskCancelledError)", "TaskAbortedError"}
+
+
+def check(history: History) -> Iterator[Violation]:
+    judges = {"stream": _stream_is_one_run, "cancel-tasks": _task_stopped, "cancel-calls": _calls_kept_their_places}
+    for op in history.ops:
+        if op.asked["f"] in judges and op.outcome == "ok":
+            yield from judges[op.asked["f"]](op)
+
+
+def _stream_is_one_run(op: Op) -> Iterator[Violation]:
+    asked, first = op.asked, op.answer["first"]
+    if first != op.answer["again"]:
+        yield Violation("P2", "two reads of a stream differ", str(op))
+    values = [one["value"] for one in first if "value" in one]
+    run = "seeded" if asked["is_seeded"] or not values else values[0]["run"]
+    due = [(digest(asked["name"], run, index), asked["size"], True) for index in range(len(values))]
+    if [(value["head"], value["size"], value["intact"]) for value in values] != due:
+        yield Violation("P2", "a stream is not the values of one run", str(op))
+    is_whole = len(values) == len(first) == asked["length"]
+    has_diverged = first[len(values) :] == [{"error": "StreamingGeneratorReplayInconsistentError"}]
+    if not is_whole and (asked["is_seeded"] or not has_diverged):
+        yield Violation("P1", "a stream ended early", str(op))
+
+
+def _task_stopped(op: Op) -> Iterator[Violation]:
+    if op.answer["result"].get("error") not in CANCELLED:
+        yield Violation("P4", "a cancellation was dropped", str(op))
+
+
+def _calls_kept_their_places(op: Op) -> Iterator[Violation]:
+    entries = op.answer["entries"]
+    steps = [int(entry.split()[1]) for entry in entries]
+    if steps != sorted(set(steps)):
+        yield Violation("P3", "a cancelled call out of its place", str(op))
+    for step, (is_cancelled, reply) in enumerate(zip(op.asked["cancelled"], op.answer["replies"], strict=True)):
+        if "error" in reply:
+            if not is_cancelled or reply["error"] not in CANCELLED:
+                yield Violation("P1", "an error that the code did not cause", str(op))
+        elif step not in steps or reply["value"][::2] != [steps.index(step), entries[steps.index(step)]]:
+            yield Violation("P3", "the state forgot what a reply showed", str(op))
