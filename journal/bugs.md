@@ -118,3 +118,10 @@ kept for the retention period. Found by reading the code. Guarded by
 A shard looks through its unacknowledged letters for work of the program. It took a letter that it could not decode for
 one with no work in it, and once letters went in parts it could decode none. It now joins the parts, and a failure to decode
 is a panic. Found by the simulator's `orphan` scene, in 2 of 5,000 seeds.
+
+## `super()` failed in the methods of an imported actor class
+
+The class was pickled by value, but its methods could be found by name through the actor class, so they were pickled as
+names. In the worker they then belonged to the module's own copy of the class. An actor class no longer gives out the
+functions themselves. Found when the audit gained an actor with a base class. Guarded by
+`test_a_method_of_an_imported_class_can_call_its_base_s`.

@@ -121,9 +121,20 @@ def test_a_queued_call_takes_no_effect_and_a_running_one_goes_on_to_its_end(tmp_
     with pytest.raises(ValueError, match="force"):
         cancel(running, force=True)
     cancel(queued)
+    assert_cancelled(queued)
     cancel(running)
-    assert_cancelled(running, queued)
+    assert_cancelled(running)
     assert get(kept) == 101
+
+
+def test_a_call_that_waits_for_a_thread_takes_no_effect(tmp_path):
+    counter = Counter.options(max_concurrency=2).remote()
+    busy = [counter.__ray_call__.remote(lambda _self: until((tmp_path / "go").exists)) for _ in range(2)]
+    queued = counter.add.remote(10)
+    cancel(queued)
+    assert_cancelled(queued)
+    (tmp_path / "go").touch()
+    assert get([*busy, counter.add.remote()]) == [True, True, 1]
 
 
 def test_a_call_that_lacks_an_argument_makes_way_for_those_behind_it(tmp_path):

@@ -111,6 +111,14 @@ def test_a_call_that_lacks_an_argument_holds_up_no_other_call_of_an_async_actor(
     assert get(late) == 7
 
 
+def test_a_plain_actor_can_allow_that_too(tmp_path):
+    counter = Counter.options(allow_out_of_order_execution=True).remote()
+    late = counter.add.remote(once_exists.remote(tmp_path / "go", 10))
+    assert get(counter.add.remote()) == 1
+    (tmp_path / "go").touch()
+    assert get(late) == 11
+
+
 def test_refs_can_be_awaited_in_drivers_tasks_and_actors():
     async def total(numbers):
         return sum(await asyncio.gather(*map(echo.remote, numbers)))

@@ -9,7 +9,7 @@ import pytest
 import upwell
 from support import attempt, echo
 from upwell import get, put, remote
-from upwell.exceptions import RayError, RayTaskError, WorkerCrashedError
+from upwell.exceptions import RayError, RayTaskError, UnserializableException, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -59,7 +59,7 @@ def test_an_error_that_does_not_survive_pickling_keeps_its_traceback():
     for make_error in (lambda: Exception("the message", threading.Lock()), lambda: Demanding(1, 2)):
         with pytest.raises(RayTaskError, match="the message") as caught:
             get(throw.remote(make_error))
-        assert type(caught.value.cause) is RayError
+        assert type(caught.value.cause) in (RayError, UnserializableException)
 
 
 def test_a_ref_inside_an_error_stays_readable():

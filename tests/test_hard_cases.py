@@ -1,5 +1,6 @@
 """The cases that the promises were made for, with real nodes killed. The simulator has the same, with more timings."""
 
+import asyncio
 import ctypes
 import gc
 import os
@@ -277,3 +278,46 @@ def test_a_booked_actor_is_freed_although_actors_hold_every_surviving_core(clust
         upwell.kill(hog)
     get(stepping)
     assert get(counter.add.remote(0)) == 3000
+
+
+def test_a_half_read_generator_goes_on_where_it_was_on_another_machine(victim, tmp_path):
+    @remote(_generator_backpressure_num_objects=2, **at(victim))
+    def chunks():
+        attempt(tmp_path / "runs")
+        for index in range(STEPS):
+            yield bytes([index]) * LARGE_BYTES
+
+    stream = chunks.remote()
+    refs = [next(stream) for _ in range(STEPS // 2)]
+    destroy(victim)
+    assert get([*refs, *stream]) == [bytes([index]) * LARGE_BYTES for index in range(STEPS)]
+    assert (tmp_path / "runs").read_text() == ".."
+
+
+def test_an_async_actor_comes_back_on_another_machine_with_its_calls_still_waiting(victim):
+    @remote(**at(victim))
+    class Mailbox:
+        def __init__(self):
+            self.queue = asyncio.Queue()
+
+        async def put(self, letter):
+            await self.queue.put(letter)
+
+        async def take(self):
+            return await self.queue.get()
+
+    mailbox = Mailbox.remote()
+    taken = [mailbox.take.remote() for _ in range(STEPS)]
+    get([mailbox.put.remote(letter) for letter in range(STEPS // 2)])
+    destroy(victim)
+    get([mailbox.put.remote(letter) for letter in range(STEPS // 2, STEPS)])
+    assert get(taken) == list(range(STEPS))
+
+
+def test_a_cancellation_finds_a_task_whose_machine_has_just_died(victim, tmp_path):
+    ref = remote(lambda: attempt(tmp_path / "runs") and threading.Event().wait()).options(**at(victim)).remote()
+    until((tmp_path / "runs").exists)
+    destroy(victim)
+    upwell.cancel(ref)
+    with pytest.raises(upwell.exceptions.TaskCancelledError):
+        get(ref)

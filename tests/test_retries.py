@@ -5,9 +5,9 @@ import os
 import pytest
 
 import upwell
-from support import Counter, attempt, crash, is_running, until
+from support import Counter, attempt, crash, echo, is_running, until
 from upwell import get, method, remote
-from upwell.exceptions import ActorDiedError, ActorUnavailableError
+from upwell.exceptions import ActorDiedError, ActorUnavailableError, RayTaskError, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -78,6 +78,13 @@ def test_max_restarts_counts_over_the_actor_s_whole_life(tmp_path, options):
         assert get(counter.add.remote()) == count
     with pytest.raises(ActorDiedError):
         get(crash_in(counter, tmp_path / "tally", **options))
+
+
+def test_a_crash_is_the_cause_of_the_error_of_a_task_that_needed_the_result():
+    with pytest.raises(RayTaskError) as caught:
+        get(echo.remote(remote(max_retries=0)(crash).remote()))
+    assert isinstance(caught.value, WorkerCrashedError)
+    assert isinstance(caught.value.cause, WorkerCrashedError)
 
 
 def test_a_kill_that_allows_a_restart_uses_one_up():

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell import exceptions
 from upwell._native import Failure
-from upwell._serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, loads
+from upwell._serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads
 from upwell.exceptions import RayError, RayTaskError
 
 if TYPE_CHECKING:
@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 _OUR_FILES = os.path.dirname(__file__) + os.sep
 
 CONSTRUCTOR_RAISED = "its constructor raised an error. The actor died because of an error raised in its creation task"
+
+# What befell another task, and becomes the cause of a `RayTaskError`. The engine must see other failures passed on.
+_MISHAPS = {"Aborted", "ActorDied", "CallCrashed", "WorkerCrashed"}
 
 _FAILURES: dict[str, type[RayError]] = {
     "WorkerCrashed": exceptions.WorkerCrashedError,
@@ -31,8 +34,6 @@ _FAILURES: dict[str, type[RayError]] = {
     "NameTaken": exceptions.ActorAlreadyExistsError,
     "Lost": exceptions.ObjectLostError,
     "CallCrashed": exceptions.CallCrashedError,
-    "Aborted": exceptions.TaskAbortedError,
-    "Cancelled": exceptions.TaskCancelledError,
     "StreamDiverged": exceptions.StreamingGeneratorReplayInconsistentError,
 }
 
@@ -44,19 +45,33 @@ def is_error(payload: Incoming) -> bool:
 def exception_of(payload: Incoming) -> RayError:
     """What a reader of this error should raise."""
     if isinstance(payload, Failure):
-        kind = _FAILURES.get(payload.kind, RayError)
-        failure = (
-            kind(None, payload.message) if issubclass(kind, exceptions.TaskCancelledError) else kind(payload.message)
-        )
-        if isinstance(failure, exceptions.RayActorError):
-            failure.actor_init_failed = CONSTRUCTOR_RAISED in payload.message
-        return failure
+        return _exception_of_failure(payload)
     function_name, traceback_str, pid, pickled_cause = loads(payload)
     try:
         cause = loads((ERROR_TAG, pickled_cause, payload[2]))
-    except Exception as error:
-        cause = RayError(f"The exception could not be unpickled ({error}); its traceback is all that is left.")
-    return RayTaskError(function_name, traceback_str, cause, pid).as_instanceof_cause()
+    except Exception:
+        cause = exceptions.UnserializableException(traceback_str)
+    return RayTaskError(function_name, traceback_str, cause, pid=pid).as_instanceof_cause()
+
+
+def _exception_of_failure(failure: Failure) -> RayError:
+    if failure.kind == "Cancelled":
+        # A caller catches the same classes whether or not the task had begun.
+        cause = exceptions.TaskCancelledError(error_message=failure.message)
+        return RayTaskError("cancel", f"TaskCancelledError: {cause}", cause).as_instanceof_cause()
+    if failure.kind == "Aborted":
+        return exceptions.TaskAbortedError(error_message=failure.message)
+    error = _FAILURES.get(failure.kind, RayError)(failure.message)
+    if isinstance(error, exceptions.RayActorError):
+        error.actor_init_failed = CONSTRUCTOR_RAISED in failure.message
+    return error
+
+
+def inherited(function_name: str, failed: Incoming) -> Outgoing | Failure:
+    """The result of a task or a call whose argument is this error."""
+    if isinstance(failed, Failure) and failed.kind in _MISHAPS:
+        return payload_of(function_name, exception_of(failed))
+    return forwarded(failed)  # type: ignore[no-any-return]
 
 
 def payload_of(function_name: str, error: BaseException) -> Outgoing:

@@ -92,7 +92,7 @@ def for_call(recipe: Recipe, own: Options, actors: Options, generator: bool) -> 
     return recipe.with_extras(
         manner=manner.encode(),
         is_paced=_is_paced(manner),
-        is_concurrent="groups" in actors,
+        is_concurrent=actors.get("allow_out_of_order_execution", "groups" in actors),
         max_call_retries=own.get("max_task_retries"),
     )
 

@@ -15,6 +15,7 @@ from upwell._signature import Parameters, Signature, parameters_of
 METHOD_OPTIONS = "__upwell_method_options__"
 
 _CACHED_INTERFACES = 1024
+_OPTIONS_OF_CALLS = "allow_out_of_order_execution", "max_pending_calls", "max_task_retries"
 
 
 class ActorExit(SystemExit):
@@ -63,7 +64,7 @@ class Interface(NamedTuple):
 
     def encode_for(self, options: Options, concurrency: _extras.Concurrency | None) -> bytes:
         """The interface of one actor of the class."""
-        own: Options = {name: options[name] for name in ("max_task_retries", "max_pending_calls") if name in options}
+        own: Options = {name: options[name] for name in _OPTIONS_OF_CALLS if name in options}
         own |= {"groups": list(concurrency.limits)} if concurrency else {}
         return pickle.dumps((*pickle.loads(self.encoded)[:-1], own)) if own else self.encoded
 

@@ -16,15 +16,27 @@ class RayError(Exception):
 class RayTaskError(RayError):
     """User code raised `cause`. Where Python allows, `get` raises an instance of both this class and the cause's."""
 
-    def __init__(self, function_name: str, traceback_str: str, cause: BaseException, pid: int | None = None) -> None:
-        super().__init__(function_name, traceback_str, cause, pid)
+    def __init__(
+        self,
+        function_name: str,
+        traceback_str: str,
+        cause: BaseException,
+        proctitle: str | None = None,
+        pid: int | None = None,
+        ip: str | None = None,
+        actor_repr: str | None = None,
+        actor_id: str | None = None,
+    ) -> None:
+        super().__init__(function_name, traceback_str, cause, proctitle, pid)
+        self.proctitle, self.ip, self.actor_repr, self._actor_id = proctitle, ip, actor_repr, actor_id
         self.function_name = function_name
         self.traceback_str = traceback_str
         self.cause = cause
         self.pid = pid
 
     def __str__(self) -> str:
-        return f"{self.function_name}() raised (pid={self.pid}):\n{self.traceback_str.rstrip()}"
+        where = f" (pid={self.pid})" if self.pid else ""
+        return f"{self.function_name}() raised{where}:\n{self.traceback_str.rstrip()}"
 
     def as_instanceof_cause(self) -> RayTaskError:
         """An equivalent that `except` also catches by the cause's class, or itself if that cannot be subclassed."""
@@ -43,7 +55,7 @@ class _Blended(RayTaskError):
         return getattr(object.__getattribute__(self, "cause"), name)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, self.pid),)
+        return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, pid=self.pid),)
 
 
 def _blend(error: RayTaskError) -> RayTaskError:
@@ -163,6 +175,25 @@ class RaySystemError(RayError):
 
 class StreamingGeneratorReplayInconsistentError(NondeterminismError, RaySystemError):
     """A generator was run again, and did not repeat the values that it had already given."""
+
+
+class UnserializableException(RayError):
+    """Stands in for a cause that could not be unpickled in this process."""
+
+    def __init__(self, original_stack_trace: str) -> None:
+        super().__init__(original_stack_trace)
+        self._original_stack_trace = original_stack_trace
+
+    def __str__(self) -> str:
+        return f"Failed to deserialize exception, so its traceback is all that is left:\n{self._original_stack_trace}"
+
+
+class ActorHandleNotFoundError(ValueError, RayError):
+    """Never raised: a handle of an earlier session raises a plain `ValueError`."""
+
+
+class ObjectRefStreamEndOfStreamError(RayError):
+    """Never raised: a generator that has ended raises `StopIteration`."""
 
 
 class UserCodeException(RayError):

@@ -440,7 +440,10 @@ impl State {
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => {
                 self.calling.take_if(|calling| calling.task == step);
-                self.work.cancel(step);
+                if self.work.cancel(step) {
+                    self.send(Some(step), false, Op::Withdraw, Vec::new());
+                    self.write();
+                }
             }
         }
         Ok(())

@@ -119,12 +119,17 @@ impl Work {
         (self.steps.is_empty() || self.is_concurrent) && self.orders.is_empty()
     }
 
-    /// Does nothing to a step that is over.
-    pub fn cancel(&mut self, step: TaskId) {
+    /// Does nothing to a step that is over. Returns whether it was a call in the queue, and has been taken out.
+    pub fn cancel(&mut self, step: TaskId) -> bool {
+        let queued = self.orders.iter().position(|order| matches!(order, Order::Run(run, _) if run.spec.id == step));
+        if let Some(place) = queued.filter(|_| self.actor_step.is_some()) {
+            return self.orders.remove(place).is_some();
+        }
         let has_begun = self.steps.contains_key(&step);
-        if has_begun || self.orders.iter().any(|order| matches!(order, Order::Run(run, _) if run.spec.id == step)) {
+        if has_begun || queued.is_some() {
             self.cancellations.add(step, has_begun);
         }
+        false
     }
 
     pub fn thread_of(&self, task: TaskId) -> Option<libc::pthread_t> {
@@ -166,7 +171,9 @@ impl Work {
             self.actor_thread = Some(thread);
             self.vigil.handle_order(&order);
             self.is_concurrent |= match &order {
-                Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => spec.is_concurrent(),
+                Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => {
+                    spec.demand().is_some() && spec.is_concurrent()
+                }
                 _ => false,
             };
         }

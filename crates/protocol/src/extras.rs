@@ -12,7 +12,7 @@ pub struct Extras {
     pub manner: Bytes,
     /// It yields items before its one result. See [`TaskId::link`].
     pub stream: Option<Flow>,
-    /// An actor whose calls overlap, or a call to one. Such a call keeps none of its caller's later ones waiting.
+    /// An actor whose calls overlap, or a call that keeps none of its caller's later ones waiting for its arguments.
     pub is_concurrent: bool,
     /// How often an actor may be restarted in its whole life. Losing a machine never counts.
     pub max_restarts: Option<u32>,

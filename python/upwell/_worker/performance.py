@@ -14,7 +14,7 @@ from upwell import _errors
 from upwell._extras import Manner
 from upwell._generators import DynamicObjectRefGenerator
 from upwell._native import Performer
-from upwell._serialization import dumps, forwarded
+from upwell._serialization import dumps
 from upwell._submission import unpack
 from upwell._worker.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
@@ -53,7 +53,7 @@ class Performance:
     async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
         """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
         if failed := next(filter(_errors.is_error, [self._args, *self._needed]), None):
-            return [forwarded(failed)] * self._returns, FAILED
+            return [_errors.inherited(self.label, failed)] * self._returns, FAILED
         retries = self.manner.retries
         while True:
             try:

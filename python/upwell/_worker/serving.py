@@ -14,7 +14,6 @@ from upwell import _errors
 from upwell._interface import ActorExit
 from upwell._native import Checkpoint, ObjectRef, PastTurns, Performer, Restore, Run, Session, SessionLost, adopt
 from upwell._process import process, thread
-from upwell._serialization import forwarded
 from upwell._submission import unpack
 from upwell._worker import checkpoints, gpus, interruptions
 from upwell._worker.actors import HostedActor
@@ -127,7 +126,7 @@ class Worker:
                 self._construct(run, args, needed, failed)
                 results = []
             elif failed is not None:
-                results, digest_of = [forwarded(failed)] * returns, FAILED
+                results, digest_of = [_errors.inherited(label, failed)] * returns, FAILED
             else:
                 if kind == "task":
                     loaded = self._library.for_run(run)

@@ -229,16 +229,7 @@ impl Work {
                 }
             }
             Reply::Turns { pieces, skipped } => self.turns.load(pieces, skipped),
-            &Reply::Cancel(id) => match self.steps.iter_mut().find(|step| step.run.spec.id == id) {
-                Some(Step { run: Run { spec, .. }, doom, is_runnable, thread, .. })
-                    if matches!(spec.kind, Kind::Task(_)) =>
-                {
-                    *doom = Some(Failure::Cancelled { function: spec.label.clone() });
-                    // The oracle must hear whether its last proposal stood.
-                    *is_runnable |= !thread.awaits_identity();
-                }
-                _ => self.cancelled.push(id),
-            },
+            &Reply::Cancel(id) => self.cancel(id, cx),
             Reply::Listen => self.answering = Some(Answering { end: delivery.hotline, taken: None }),
             Reply::HangUp => {
                 let end = self.answering.as_mut().and_then(|answering| answering.end.take());
@@ -252,6 +243,22 @@ impl Work {
                     step.is_runnable |= step.thread.hear(&delivery, &mut self.caller, cx);
                 }
             }
+        }
+    }
+
+    fn cancel(&mut self, id: TaskId, cx: &mut Context) {
+        let is_it = |order: &Delivery| matches!(&order.reply, Reply::Run(run) if run.spec.id == id);
+        let queued = self.orders.iter().position(is_it).filter(|_| !self.steps.is_empty() && !self.is_concurrent(cx));
+        if queued.and_then(|place| self.orders.remove(place)).is_some() {
+            self.caller.send(Some(id), false, Op::Withdraw, cx);
+        } else if let Some(step) =
+            self.steps.iter_mut().find(|step| step.run.spec.id == id && step.run.spec.code().is_some())
+        {
+            step.doom = Some(Failure::Cancelled { function: step.run.spec.label.clone() });
+            // The oracle must hear whether its last proposal stood.
+            step.is_runnable |= !step.thread.awaits_identity();
+        } else {
+            self.cancelled.push(id);
         }
     }
 

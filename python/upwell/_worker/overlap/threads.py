@@ -18,23 +18,28 @@ class Threads(Overlap):
     def __init__(self, session: Session, stage: Stage, concurrency: Concurrency, past: list[PastTurns]) -> None:
         super().__init__(session, stage, concurrency, past)
         self._pools = {name: ThreadPoolExecutor(size, f"upwell-{name}") for name, size in concurrency.limits.items()}
+        self._queued: dict[bytes, Call] = {}
         self._running: set[bytes] = set()
 
     def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:
         return function()
 
     def cancel(self, step: bytes) -> None:
-        """A thread cannot be interrupted. It looks before it begins."""
+        """A thread cannot be interrupted, so this affects only a call that has never begun."""
+        if (step,) not in self.turns.scripted and (call := self._queued.pop(step, None)):
+            self._performer.act_for(step)
+            self._performer.withdraw()
+            self._forget(call)
 
     def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None:
+        self._queued[call.id] = call
         self._pools[performance.manner.group].submit(self._serve, call, performance, find_method)
 
     def _serve(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None:
+        if self._queued.pop(call.id, None) is None:
+            return
         try:
             call.enter(self._performer)
-            if self._performer.is_cancelled() and (call.id,) not in self.turns.scripted:
-                self._performer.withdraw()
-                return self._forget(call)
             self.turns.take((call.id,))
             self._running.add(call.id)
             if len(self._running) > 1:
