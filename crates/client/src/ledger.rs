@@ -152,9 +152,9 @@ impl Ledger {
         Some(step)
     }
 
-    /// Whether the question with this number has been neither answered nor abandoned.
-    pub fn is_open(&self, number: u64) -> bool {
-        self.questions.contains_key(&number)
+    /// Whether the thread that asked the question with this number is still waiting for the answer.
+    pub fn is_awaited(&self, number: u64) -> bool {
+        self.questions.get(&number).is_some_and(|question| !question.is_detached)
     }
 
     pub fn is_answered(&self, ticket: Ticket) -> bool {

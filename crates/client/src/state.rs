@@ -424,7 +424,7 @@ impl State {
             Reply::Hotline { number, task, actor } => {
                 let offered = self.take_hotline().map(|end| Calling::new(task, actor, end));
                 self.calling.take_if(|calling| calling.task == task);
-                if self.calling.is_none() && self.ledger.is_open(number) && self.last_with_blobs < Some(number) {
+                if self.calling.is_none() && self.ledger.is_awaited(number) && self.last_with_blobs < Some(number) {
                     self.calling = offered.filter(|_| !crate::knob("NO_HOTLINE"));
                 }
             }

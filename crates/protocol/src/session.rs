@@ -241,8 +241,8 @@ pub enum Reply {
     /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
     Cancel(TaskId),
 
-    /// Offers a [`crate::hotline`] to the task whose get has this number. It is void if that get has been abandoned, or
-    /// if a blob has been sent since.
+    /// Offers a [`crate::hotline`] to the task whose get has this number. It is void unless the task is still waiting
+    /// for that, or if a blob has been sent since.
     Hotline {
         number: u64,
         task: TaskId,
