@@ -11,6 +11,7 @@ use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, 
 
 use crate::context::{Context, Contexts};
 use crate::exchange::{Exchange, Locked};
+use crate::hotline::calling;
 use crate::ledger::Answer;
 use crate::memory::Memory;
 use crate::state::{Role, Staged};
@@ -126,7 +127,7 @@ impl Author {
         let within = step.map(|step| step.id);
         let op = op(id, step.map_or(self.caller, |step| step.driver));
         let unhindered = within.filter(|_| !needs_save && replaying.is_none());
-        if let Some(number) = unhindered.and_then(|task| state.call_directly(task, &op)) {
+        if let Some(number) = unhindered.and_then(|task| calling::call(&mut state, task, &op)) {
             return Ok(Made { id, step: within, number, needs_save });
         }
         let number = state.send(within, confirm, op, blobs);

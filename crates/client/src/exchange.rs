@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use upwell_protocol::session::Op;
 
-use crate::hotline::Answering;
+use crate::hotline::answering;
 use crate::ledger::{Answer, Ticket};
 use crate::{Ending, Error, Host, alarm::Alarm, fork::Birthplace, state::State, waiters::Want};
 
@@ -112,7 +112,7 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
     let asked_at = matches!(want, Want::Saved(_) | Want::Answer(_)).then(Instant::now);
     let awake_until = state.work.expects_call_by().or_else(|| state.spinner.until(asked_at?));
-    let hotline = state.answering.as_ref().and_then(Answering::end);
+    let hotline = state.answering.as_ref().and_then(|answering| answering.end.clone());
     let hotline = hotline.as_ref().map(|end| end.as_fd());
     let woken = MutexGuard::unlocked(state, || bell.doze(interest, hotline, awake_until, timeout));
     if let Some(asked_at) = asked_at {
@@ -122,7 +122,7 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
         state.read();
     }
     if woken.by_hotline {
-        state.read_hotline();
+        answering::read(state);
     }
     if woken.writable {
         state.write();

@@ -22,7 +22,7 @@ use crate::payload::ARGS_ELSEWHERE;
 use crate::readiness::Readiness;
 use crate::state::{Role, State};
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
-use crate::{alarm::Bell, fork::Birthplace, hotline, keeper, lease::Lease, waiters::Want};
+use crate::{alarm::Bell, fork::Birthplace, hotline::calling, keeper, lease::Lease, waiters::Want};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -173,7 +173,7 @@ impl Session {
     }
 
     fn fetch(&self, host: &impl Host, objects: &[ObjectId]) -> Result<Vec<Delivery>, Error> {
-        if let Some(deliveries) = hotline::fetch(host, &self.author.exchange, self.author.contexts.get().step, objects)?
+        if let Some(deliveries) = calling::fetch(host, &self.author.exchange, self.author.contexts.get().step, objects)?
         {
             return Ok(deliveries);
         }

@@ -6,15 +6,14 @@ use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
 use upwell_link::Spinner;
-use upwell_protocol::hotline::Response;
-use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Op, Reply, Run};
+use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply, Run};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Digest, Map, NodeId, ObjectId, Spec, TaskId, Time};
 use upwell_scheduler::{News, Nursery};
 
 use crate::alarm::{Alarm, Bell};
 use crate::connection::{Connection, Heard, breach};
-use crate::hotline::{Answering, Calling, End};
+use crate::hotline::{Answering, Calling, answering, calling};
 use crate::ledger::{Answer, Ledger, Ticket};
 use crate::pacing::{BATCH_HINT, Streak, Stride};
 use crate::waiters::{Waiters, Want};
@@ -76,7 +75,7 @@ pub struct State {
     pub calling: Option<Calling>,
     pub answering: Option<Answering>,
     /// The last request that had blobs, and so may hold up later ones, until an actor has allowed for that.
-    last_with_blobs: Option<u64>,
+    pub last_with_blobs: Option<u64>,
     streak: Streak,
     /// When the last submission was made, and how many came just before it.
     burst: (Instant, u32),
@@ -133,82 +132,6 @@ impl State {
         let number = self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), within, confirm, op, kept);
         self.last_with_blobs = has_blobs.then_some(number).or(self.last_with_blobs);
         number
-    }
-
-    /// Sends a request that nobody is waiting for, so that it wakes nobody if it can. Also returns whether it is out of
-    /// this process, and so would outlive it.
-    fn leave(&mut self, within: TaskId, confirm: bool, op: Op) -> (u64, bool) {
-        let number = self.send(Some(within), confirm, op, Vec::new());
-        self.connection.iter_mut().for_each(Connection::leave_in_tray);
-        self.write();
-        (number, self.is_written())
-    }
-
-    /// Makes a call by the task's hotline, if that can carry the request, and returns its number.
-    pub fn call_directly(&mut self, task: TaskId, op: &Op) -> Option<u64> {
-        let Op::Submit { spec, digest, .. } = op else { return None };
-        let confirm = self.calling.as_ref().filter(|it| it.can_carry(task, spec))?.leash.must_confirm_next();
-        let (number, is_written) = self.leave(task, confirm, Op::Direct { spec: spec.clone(), digest: *digest });
-        self.calling.take_if(|_| !is_written);
-        let overdue = self.calling.as_mut().and_then(|calling| {
-            calling.call(spec);
-            calling.leash.note_call(number)
-        });
-        if let Some(overdue) = overdue {
-            self.read();
-            if !self.ledger.is_saved(overdue) {
-                self.send(None, true, Op::Flush, Vec::new());
-                self.write();
-            }
-        }
-        Some(number)
-    }
-
-    /// If the step is a call that came by the hotline, its results go back that way too.
-    pub fn send_finish(&mut self, call: TaskId, finish: Finish, blobs: Vec<Staged>) {
-        if !self.answering.as_ref().is_some_and(|answering| answering.has_taken(call)) {
-            self.send(Some(call), false, Op::Finish(finish), blobs);
-            return;
-        }
-        let mut response = Response::of(&finish);
-        let is_plain = response.results.is_some() && blobs.is_empty() && self.last_with_blobs.is_none();
-        let is_left = if is_plain {
-            self.leave(call, false, Op::Finish(finish)).1
-        } else {
-            self.send(Some(call), false, Op::Finish(finish), blobs);
-            self.write();
-            false
-        };
-        // The task makes no other call until the node has shown it these results, and so has got past those blobs.
-        self.last_with_blobs = None;
-        response.results.take_if(|_| !is_left);
-        self.answering.iter_mut().for_each(|answering| answering.answer(&response));
-        self.report_hang_up();
-    }
-
-    pub fn read_hotline(&mut self) {
-        if let Some(run) = self.answering.as_mut().and_then(Answering::take) {
-            self.work.push(Order::Run(run, Vec::new()));
-            self.wake_satisfied();
-        }
-        self.report_hang_up();
-    }
-
-    fn report_hang_up(&mut self) {
-        if self.answering.take_if(|answering| answering.is_over()).is_some() {
-            self.send(None, false, Op::HangUp, Vec::new());
-            self.write();
-        }
-    }
-
-    /// Has the node look in its workers' trays now.
-    pub fn knock(&mut self) {
-        self.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
-        self.write();
-    }
-
-    fn is_written(&self) -> bool {
-        self.connection.as_ref().is_some_and(|connection| !connection.has_unwritten())
     }
 
     pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
@@ -421,21 +344,9 @@ impl State {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
             }
             Reply::Checkpoint => self.work.push(Order::Checkpoint),
-            Reply::Hotline { number, task, actor } => {
-                let offered = self.take_hotline().map(|end| Calling::new(task, actor, end));
-                self.calling.take_if(|calling| calling.task == task);
-                if self.calling.is_none() && self.ledger.is_awaited(number) && self.last_with_blobs < Some(number) {
-                    self.calling = offered.filter(|_| !crate::knob("NO_HOTLINE"));
-                }
-            }
-            Reply::Listen => {
-                self.answering = Some(Answering::new(self.take_hotline()));
-                self.report_hang_up();
-            }
-            Reply::HangUp => {
-                self.answering.iter_mut().for_each(Answering::hang_up);
-                self.report_hang_up();
-            }
+            Reply::Hotline { number, task, actor } => calling::handle_offer(self, number, task, actor),
+            Reply::Listen => answering::listen(self),
+            Reply::HangUp => answering::hang_up(self),
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => {
@@ -447,10 +358,6 @@ impl State {
             }
         }
         Ok(())
-    }
-
-    fn take_hotline(&mut self) -> Option<End> {
-        self.connection.as_mut()?.hotline.take().map(End::new)
     }
 
     pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {

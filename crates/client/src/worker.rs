@@ -8,6 +8,7 @@ use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{Digest, Failure, Kind, Spec, codec};
 
 use crate::context::Context;
+use crate::hotline::answering;
 use crate::payload::ARGS_ELSEWHERE;
 use crate::{Delivery, Error, Host, Order, Outgoing, Session, dial, digest::Hash, waiters::Want};
 
@@ -126,7 +127,7 @@ impl Worker<'_> {
         // An error is sealed even for a kept child, since it may well not be the same another time.
         let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
         let unkept = if is_plain { state.nursery.finish(own, finish) } else { Some(finish) };
-        let is_kept = unkept.map(|finish| state.send_finish(own, finish, blobs)).is_none();
+        let is_kept = unkept.map(|finish| answering::finish(&mut state, own, finish, blobs)).is_none();
         match state.work.finish(own) || is_kept {
             // The bundle's last task writes for all, or else the keeper does.
             true => {}

@@ -3,54 +3,70 @@
 use std::sync::Arc;
 
 use upwell_protocol::hotline::Response;
-use upwell_protocol::session::Run;
+use upwell_protocol::session::{Finish, Op, Run};
 use upwell_protocol::{Spec, TaskId};
 
-use super::{End, HungUp};
+use super::{End, HungUp, leave};
+use crate::Order;
+use crate::state::{Staged, State};
 
 pub struct Answering {
     /// `None` once it has hung up.
-    end: Option<Arc<End>>,
+    pub end: Option<Arc<End>>,
     /// The call that it has taken, and not yet finished.
     taken: Option<TaskId>,
 }
 
-impl Answering {
-    pub fn new(end: Option<End>) -> Self {
-        Answering { end: end.map(Arc::new), taken: None }
-    }
+pub fn listen(state: &mut State) {
+    state.answering = Some(Answering { end: End::take(state), taken: None });
+    report_if_over(state);
+}
 
-    /// What to watch for the next call.
-    pub fn end(&self) -> Option<Arc<End>> {
-        self.end.clone()
+/// Queues the order for the next call, if one has come.
+pub fn read(state: &mut State) {
+    let Some(Answering { end: Some(end), taken }) = &mut state.answering else { return };
+    match end.receive::<Arc<Spec>>() {
+        Ok(Some(spec)) => {
+            *taken = Some(spec.id);
+            // Its place in the order is not saved, so what it submits does not follow from anything that is.
+            state.work.push(Order::Run(Run { implied: false, ..Run::implied(spec, Vec::new()) }, Vec::new()));
+            state.wake_satisfied();
+        }
+        Ok(None) => {}
+        Err(HungUp) => hang_up(state),
     }
+}
 
-    /// The order for the next call, if one has come.
-    pub fn take(&mut self) -> Option<Run> {
-        let spec: Arc<Spec> = self.end.as_ref()?.receive().unwrap_or_else(|HungUp| {
-            self.hang_up();
-            None
-        })?;
-        self.taken = Some(spec.id);
-        let (values, gpus) = Default::default();
-        Some(Run { spec, values, replaying: false, finished: false, implied: false, gpus, unhurried: false })
+/// Sends any step's results. If it is a call that came by the hotline, they go back that way too.
+pub fn finish(state: &mut State, step: TaskId, finish: Finish, blobs: Vec<Staged>) {
+    let is_taken = state.answering.as_mut().and_then(|it| it.taken.take_if(|call| *call == step)).is_some();
+    if !is_taken {
+        state.send(Some(step), false, Op::Finish(finish), blobs);
+        return;
     }
+    let mut response = Response::of(&finish);
+    let is_shown = if response.results.is_some() && blobs.is_empty() && state.last_with_blobs.is_none() {
+        leave(state, step, false, Op::Finish(finish)).1
+    } else {
+        state.send(Some(step), false, Op::Finish(finish), blobs);
+        state.write();
+        false
+    };
+    response.results.take_if(|_| !is_shown);
+    // The task makes no other call until the node has shown it these results, and so has got past those blobs.
+    state.last_with_blobs = None;
+    state.answering.iter().flat_map(|answering| &answering.end).for_each(|end| end.send(&response));
+    report_if_over(state);
+}
 
-    pub fn has_taken(&self, call: TaskId) -> bool {
-        self.taken == Some(call)
-    }
+pub fn hang_up(state: &mut State) {
+    state.answering.as_mut().and_then(|answering| answering.end.take()).inspect(|end| end.hang_up());
+    report_if_over(state);
+}
 
-    pub fn answer(&mut self, response: &Response) {
-        self.taken = None;
-        self.end.iter().for_each(|end| end.send(response));
-    }
-
-    pub fn hang_up(&mut self) {
-        self.end.take().inspect(|end| end.hang_up());
-    }
-
-    /// Whether it is time to tell the node that it has hung up.
-    pub fn is_over(&self) -> bool {
-        self.end.is_none() && self.taken.is_none()
+fn report_if_over(state: &mut State) {
+    if state.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
+        state.send(None, false, Op::HangUp, Vec::new());
+        state.write();
     }
 }

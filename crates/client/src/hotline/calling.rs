@@ -5,19 +5,19 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
-use upwell_protocol::session::Op;
-use upwell_protocol::{ActorId, Body, ObjectId, Spec, TaskId, Value};
+use upwell_protocol::{ActorId, Body, ObjectId, TaskId, Value};
+use upwell_protocol::{session::Op, wire::ClientFrame};
 
-use super::{End, HungUp};
+use super::{End, HungUp, leave};
 use crate::exchange::{Exchange, INTERRUPT_TICK};
-use crate::{Delivery, Error, Host, waiters::Want};
+use crate::{Delivery, Error, Host, state::State, waiters::Want};
 
 /// Dropping it hangs up.
 pub struct Calling {
     pub task: TaskId,
     actor: ActorId,
     end: Arc<End>,
-    pub leash: Leash,
+    leash: Leash,
     called_at: Instant,
     /// How long the last call that was answered took.
     took: Duration,
@@ -32,23 +32,6 @@ struct Call {
 }
 
 impl Calling {
-    pub fn new(task: TaskId, actor: ActorId, end: End) -> Self {
-        let (end, called_at) = (Arc::new(end), Instant::now());
-        Calling { task, actor, end, leash: Leash::default(), called_at, took: Duration::ZERO, latest: None }
-    }
-
-    pub fn can_carry(&self, task: TaskId, spec: &Spec) -> bool {
-        let is_in_step = self.latest.as_ref().is_none_or(|call| call.response.is_some());
-        task == self.task && is_in_step && can_carry(self.actor, spec) && self.called_at.elapsed() <= MAX_PAUSE
-    }
-
-    /// The node must have been told of the call already.
-    pub fn call(&mut self, spec: &Spec) {
-        self.end.send(spec);
-        self.called_at = Instant::now();
-        self.latest = Some(Call { id: spec.id, response: None, is_shared: false });
-    }
-
     /// About how long the task will wait for these objects, if they are to come by its hotline.
     pub fn expected_wait(&mut self, task: Option<TaskId>, objects: &[ObjectId]) -> Option<Duration> {
         self.source_of(task, objects).filter(|call| call.response.is_none())?;
@@ -93,6 +76,41 @@ impl Call {
     }
 }
 
+/// The node has offered `task` a hotline, in view of the get with this number. A process has one at a time.
+pub fn handle_offer(state: &mut State, number: u64, task: TaskId, actor: ActorId) {
+    let (leash, called_at, took) = (Leash::default(), Instant::now(), Duration::ZERO);
+    let offered = End::take(state).map(|end| Calling { task, actor, end, leash, called_at, took, latest: None });
+    state.calling.take_if(|calling| calling.task == task);
+    if state.calling.is_none() && state.ledger.is_awaited(number) && state.last_with_blobs < Some(number) {
+        state.calling = offered.filter(|_| !crate::knob("NO_HOTLINE"));
+    }
+}
+
+/// Makes a call by the task's hotline, if that can carry the request, and returns its number.
+pub fn call(state: &mut State, task: TaskId, op: &Op) -> Option<u64> {
+    let (Op::Submit { spec, digest, .. }, Some(calling)) = (op, &state.calling) else { return None };
+    let is_in_step = calling.latest.as_ref().is_none_or(|call| call.response.is_some());
+    if task != calling.task || !is_in_step || !can_carry(calling.actor, spec) || calling.called_at.elapsed() > MAX_PAUSE
+    {
+        return None;
+    }
+    let confirm = calling.leash.must_confirm_next();
+    let (number, is_written) = leave(state, task, confirm, Op::Direct { spec: spec.clone(), digest: *digest });
+    state.calling.take_if(|_| !is_written);
+    let Some(calling) = &mut state.calling else { return Some(number) };
+    calling.end.send(spec);
+    (calling.called_at, calling.latest) =
+        (Instant::now(), Some(Call { id: spec.id, response: None, is_shared: false }));
+    if let Some(due) = calling.leash.note_call(number) {
+        state.read();
+        if !state.ledger.is_saved(due) {
+            state.send(None, true, Op::Flush, Vec::new());
+            state.write();
+        }
+    }
+    Some(number)
+}
+
 /// Waits for results that come by the hotline of `task`. With `None`, the node must be asked for them.
 pub fn fetch(
     host: &impl Host,
@@ -122,7 +140,8 @@ pub fn fetch(
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
     if call.is_shared {
-        state.knock();
+        state.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
+        state.write();
     }
     Ok(deliveries)
 }

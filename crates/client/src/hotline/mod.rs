@@ -1,19 +1,21 @@
 //! The two ends of a [`upwell_protocol::hotline`].
 
-mod answering;
-mod calling;
+pub mod answering;
+pub mod calling;
 
-use std::io::Write;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::{io::Write, sync::Arc};
 
 pub use answering::Answering;
-pub use calling::{Calling, fetch};
+pub use calling::Calling;
 use parking_lot::Mutex;
 use rustix::net::Shutdown;
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::frame::{self, FrameReader};
+use upwell_protocol::{TaskId, session::Op};
 
-use crate::connection::{Socket, not_ended, unless_blocked};
+use crate::connection::{Connection, Socket, not_ended, unless_blocked};
+use crate::state::State;
 
 pub struct End {
     socket: OwnedFd,
@@ -23,9 +25,20 @@ pub struct End {
 /// One end or the other has hung up.
 pub struct HungUp;
 
+/// Sends a request that nobody is waiting for, by the tray if it can. Also returns whether it is out of this process,
+/// and so would outlive it.
+fn leave(state: &mut State, within: TaskId, confirm: bool, op: Op) -> (u64, bool) {
+    let number = state.send(Some(within), confirm, op, Vec::new());
+    state.connection.iter_mut().for_each(Connection::leave_in_tray);
+    state.write();
+    (number, state.connection.as_ref().is_some_and(|connection| !connection.has_unwritten()))
+}
+
 impl End {
-    pub fn new(socket: OwnedFd) -> Self {
-        End { socket, reader: Mutex::default() }
+    /// The end that has just come from the node, if one has.
+    fn take(state: &mut State) -> Option<Arc<Self>> {
+        let socket = state.connection.as_mut()?.hotline.take()?;
+        Some(Arc::new(End { socket, reader: Mutex::default() }))
     }
 
     /// Each side has one frame on its way at most. If the socket has no room for that, the node had better carry it.
