@@ -125,3 +125,9 @@ The class was pickled by value, but its methods could be found by name through t
 names. In the worker they then belonged to the module's own copy of the class. An actor class no longer gives out the
 functions themselves. Found when the audit gained an actor with a base class. Guarded by
 `test_a_method_of_an_imported_class_can_call_its_base_s`.
+
+## A lost shard kept a placement group's bundles for ever
+
+What is held for a lost shard stays held, and a group that a task had made ended only when nothing held it. Other groups then
+waited for its room. It now ends with its driver's estate, or at once if the driver's shard is the one lost. Found by seeds 124
+and 225 of the simulator's catastrophes.

@@ -104,8 +104,8 @@ def placement_group(
         strategy: "PACK" and "SPREAD" use as few or as many nodes as they can. "STRICT_PACK" insists on one node, and
             "STRICT_SPREAD" on one for each bundle.
         name: for `get_placement_group`.
-        lifetime: "detached" keeps it until it is removed. Otherwise it also ends once the program's driver has, and
-            no handle, task or actor refers to it.
+        lifetime: "detached" keeps it until it is removed. Otherwise it also ends with its program or, if a detached
+            actor made it, once no handle, task or actor refers to it.
         bundle_label_selector: a `label_selector` for each bundle.
     """
     strategy = "PACK" if strategy is None else strategy

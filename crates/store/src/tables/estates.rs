@@ -16,9 +16,9 @@ use super::{Effect, Tables};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Estates {
-    /// What each of this shard's drivers has made that is not detached. Some of it may have ended.
+    /// What ends with each of this shard's drivers. Some of it may have ended.
     made: BTreeMap<CallerId, BTreeSet<ActorId>>,
-    /// The placement groups that its tasks and actors have made, each of which is held until the driver goes.
+    /// The placement groups that its tasks and actors have made, which are held until the estate is closed.
     kept: BTreeMap<CallerId, Vec<GroupId>>,
     /// For a program of any shard: the poll since which none of its work has been here, or passed through.
     quiet: BTreeMap<CallerId, Poll>,
@@ -71,14 +71,19 @@ impl Estates {
 pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool) {
     let (actor, driver) = (spec.id.actor(), spec.driver);
     if matches!(by, By::Lease { driver: true, .. }) {
-        note_actor(d.tables, actor);
-    } else if is_group {
+        note_actor(d.tables, driver, actor);
+    } else if is_group && !is_detached(d.tables, by) {
         d.send(driver.shard, Letter::Estate(driver, Word::Keep(actor)));
     }
 }
 
-fn note_actor(tables: &mut Tables, actor: ActorId) {
-    let made = tables.estates.made.entry(actor.task.caller).or_default();
+fn is_detached(tables: &Tables, maker: By) -> bool {
+    let By::Step { step, .. } = maker else { return false };
+    tables.job(step.job).and_then(|job| job.actor.as_ref()).is_some_and(|actor| actor.options().detached)
+}
+
+fn note_actor(tables: &mut Tables, driver: CallerId, actor: ActorId) {
+    let made = tables.estates.made.entry(driver).or_default();
     if made.len().is_power_of_two() {
         made.retain(|earlier| tables.objects.contains(*earlier));
     }
@@ -86,7 +91,6 @@ fn note_actor(tables: &mut Tables, actor: ActorId) {
 }
 
 pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
-    d.tables.objects.release_all(d.tables.estates.kept.remove(&driver).unwrap_or_default());
     d.effects.extend(d.tables.estates.made.contains_key(&driver).then_some(Effect::Departed(driver)));
 }
 
@@ -126,7 +130,7 @@ pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
 }
 
 pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
-    let Estates { made, quiet, .. } = &mut d.tables.estates;
+    let Estates { made, kept, quiet } = &mut d.tables.estates;
     let (shards, word) = match ruling {
         Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
         Ruling::Answer { poll, is_busy } => {
@@ -135,11 +139,13 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             (vec![driver.shard], Word::Answer { poll, quiet_since })
         }
         Ruling::Close(shards) => {
+            let kept = kept.remove(&driver).unwrap_or_default();
             for actor in made.remove(&driver).unwrap_or_default() {
                 if d.tables.objects.contains(actor) {
                     d.send_to_actor(actor, Errand::Orphan);
                 }
             }
+            d.tables.objects.release_all(kept);
             (shards, Word::Closed)
         }
     };
@@ -153,9 +159,10 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word
             d.effects.push(Effect::Answered(Answer { driver, from, poll, quiet_since }))
         }
         Word::Keep(group) => {
-            if d.tables.leases.get(driver).is_some() {
+            if d.tables.leases.get(driver).is_some_and(|lease| lease.driver) {
                 d.tables.objects.hold(group);
                 d.tables.estates.kept.entry(driver).or_default().push(group);
+                note_actor(d.tables, driver, group);
             }
         }
         Word::Closed => _ = d.tables.estates.quiet.remove(&driver),

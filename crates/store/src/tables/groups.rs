@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{GroupId, GroupSpec, Layout, NodeId, Resources, ShardId, TaskId, Value, codec};
+use upwell_protocol::{Failure, GroupId, GroupSpec, Layout, NodeId, Resources, ShardId, TaskId, Value, codec};
 
 use super::delivery::Delivery;
+use super::job::Job;
 use super::record::Letter;
 use super::{Effect, Tables};
 
@@ -210,7 +211,8 @@ pub(super) fn lapse(d: &mut Delivery) {
     }
 }
 
-/// Bundles in a lost shard are made anew, and the groups that it owned end.
+/// Bundles in a lost shard are made anew, and the groups that it owned end. So do those of its drivers, which it
+/// would otherwise hold for ever.
 pub(super) fn mourn(d: &mut Delivery, lost: ShardId) {
     let Tables { groups, jobs, .. } = &*d.tables;
     let sites = groups.plans.iter().flat_map(|(group, plan)| plan.sites.values().map(move |site| (*group, site)));
@@ -219,6 +221,12 @@ pub(super) fn mourn(d: &mut Delivery, lost: ShardId) {
     let seated = jobs.open().filter_map(|(_, job)| job.spec().group());
     let known = groups.reservations.keys().map(|(group, _)| *group).chain(seated);
     let orphans: BTreeSet<_> = known.filter(|group| group.owner() == lost).collect();
+    let is_abandoned = |job: &Job| {
+        let options = job.actor.as_ref().map(|actor| actor.options());
+        job.spec().driver.shard == lost && options.is_some_and(|options| options.group.is_some() && !options.detached)
+    };
+    let abandoned: BTreeSet<_> = jobs.open().filter(|(_, job)| is_abandoned(job)).map(|(id, _)| *id).collect();
+    abandoned.into_iter().for_each(|group| d.bury(group, Failure::Lost, None));
     vacated.into_iter().for_each(|(group, round)| vacate(d, group, lost, round));
     orphans.into_iter().for_each(|group| ended(d, group));
 }
