@@ -4,6 +4,7 @@
 mod connection;
 mod door;
 mod peers;
+mod stripes;
 mod switchboard;
 mod transfers;
 

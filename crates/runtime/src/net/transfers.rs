@@ -1,13 +1,13 @@
 //! Blobs between nodes, on blocking connections with a thread at each end, straight from and to shared memory.
 //!
-//! Once [`Hello::Blobs`] has been said and echoed, each blob is its ID, its size as eight little-endian bytes, and
-//! its bytes.
+//! Once [`Hello::Blobs`] has been said and echoed, each blob or stripe is a [`Header`] and then its bytes.
 
 use std::collections::{VecDeque, hash_map::Entry};
 use std::io::{self, BufReader, Read, Write};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, Weak};
+use std::thread;
 
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{RecvFlags, Shutdown};
@@ -17,11 +17,12 @@ use upwell_link::{Error, rustls};
 use upwell_protocol::{BlobId, Duration, Map, Set, Time, wire::Hello};
 
 use super::connection::{self, Connection, Socket, TURN_BYTES};
+use super::stripes::{self, Assemblies, Header, Stripe};
 use crate::blobs::{Content, Store};
 use crate::log::log;
 use crate::mailbox::{Mailbox, News};
-use crate::os::clock;
 use crate::os::threads::{self, Priority};
+use crate::os::{self, clock};
 
 /// For a handshake, and then for each write.
 const SEND_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +41,7 @@ pub struct Transfers {
     mailbox: Mailbox,
     lanes: Map<(SocketAddr, Priority), Arc<Lane>>,
     receivers: Vec<Weak<Receiver>>,
+    assemblies: Arc<Assemblies>,
     sent: Arc<AtomicU64>,
 }
 
@@ -74,7 +76,8 @@ fn surplus<T>(lanes: Vec<T>, idle_since: impl Fn(&T) -> Option<Time>) -> impl It
 
 impl Transfers {
     pub fn new(tls: Tls, store: Arc<Store>, mailbox: Mailbox) -> Self {
-        Transfers { tls, store, mailbox, lanes: Map::default(), receivers: Vec::new(), sent: Arc::default() }
+        let (lanes, receivers, assemblies, sent) = Default::default();
+        Transfers { tls, store, mailbox, lanes, receivers, assemblies, sent }
     }
 
     pub fn blobs_sent(&self) -> u64 {
@@ -94,7 +97,7 @@ impl Transfers {
         let lane = Arc::<Lane>::default();
         lane.push(blob, &content);
         let (tls, store, sent) = (self.tls.clone(), self.store.clone(), self.sent.clone());
-        let sender = Sender { to, tls, store, sent, lane: lane.clone(), stream: None };
+        let sender = Sender { to, tls, store, sent, lane: lane.clone() };
         match threads::spawn("send", priority, move || sender.run()) {
             Ok(_) => drop(entry.insert(lane)),
             Err(error) => log!("cannot start sending blobs to {to}: {error}"),
@@ -109,11 +112,11 @@ impl Transfers {
             return;
         };
         let receiver = Arc::new(Receiver { socket, idle_since: Mutex::default() });
-        let (store, mailbox) = (self.store.clone(), self.mailbox.clone());
+        let (store, assemblies, mailbox) = (self.store.clone(), self.assemblies.clone(), self.mailbox.clone());
         self.receivers.push(Arc::downgrade(&receiver));
         // However a connection ends, the blob that was on its way is dropped and its room is freed.
         if let Err(error) =
-            threads::spawn("receive", Priority::Normal, move || drop(receiver.run(tls, &store, &mailbox)))
+            threads::spawn("receive", Priority::Normal, move || drop(receiver.run(tls, &store, &assemblies, &mailbox)))
         {
             log!("cannot start receiving blobs: {error}");
         }
@@ -166,38 +169,62 @@ struct Sender {
     store: Arc<Store>,
     sent: Arc<AtomicU64>,
     lane: Arc<Lane>,
-    stream: Option<tls::Stream>,
 }
 
 impl Sender {
-    fn run(mut self) {
+    fn run(self) {
+        let (cores, mut streams) = (thread::available_parallelism().map_or(1, usize::from), Vec::new());
         while let Some((blob, content)) = self.lane.pop() {
             let Some(buffer) = self.store.load(&content) else {
                 self.lane.queue.lock().unwrap().pending.remove(&blob);
                 continue;
             };
-            if self.send(blob, buffer.bytes()).is_err() {
+            let count = stripes::count_for(buffer.bytes().len(), cores);
+            streams.resize_with(count.max(streams.len()), || None);
+            if self.send(blob, buffer.bytes(), &mut streams[..count]).is_err() {
                 // The rest would only wait for timeouts of their own. Whoever still wants them will ask again.
                 return self.lane.close();
             }
         }
     }
 
-    fn send(&mut self, blob: BlobId, bytes: &[u8]) -> Result<(), Error> {
-        let mut stream = match self.stream.take().filter(is_open) {
-            Some(stream) => stream,
-            None => self.dial()?,
+    /// Sends one stripe on each stream.
+    fn send(&self, blob: BlobId, bytes: &[u8], streams: &mut [Option<tls::Stream>]) -> Result<(), Error> {
+        let (transfer, count) = (os::random()?, streams.len() as u8);
+        let header = |index| {
+            let stripe = (count > 1).then_some(Stripe { transfer, index, count });
+            Header { blob, size_bytes: bytes.len() as u64, stripe }
         };
-        stream.conn.writer().write_all(&[&blob.to_bytes()[..], &(bytes.len() as u64).to_le_bytes()].concat())?;
-        let (body, last) = bytes.split_at(bytes.len().saturating_sub(TURN_BYTES));
-        stream.write_all(body)?;
+        let (own, others) = streams.split_first_mut().expect("there is at least one stripe");
+        let own_bytes = &bytes[header(0).span()];
+        let (body, last) = own_bytes.split_at(own_bytes.len().saturating_sub(TURN_BYTES));
+        let stream = thread::scope(|scope| {
+            let mut helpers = Vec::new();
+            for (header, stream) in (1..count).map(header).zip(others) {
+                let send = move || Ok::<_, Error>(self.begin(stream, header, &bytes[header.span()])?.flush()?);
+                helpers.push(thread::Builder::new().spawn_scoped(scope, send)?);
+            }
+            let stream = self.begin(own, header(0), body);
+            helpers.into_iter().try_for_each(|helper| helper.join().expect("sending does not panic")).and(stream)
+        })?;
         // Once the last byte is out the blob may be removed there and wanted anew, which is no duplicate.
         self.lane.queue.lock().unwrap().pending.remove(&blob);
         self.sent.fetch_add(1, Ordering::Relaxed);
         stream.write_all(last)?;
-        stream.flush()?;
-        self.stream = Some(stream);
-        Ok(())
+        Ok(stream.flush()?)
+    }
+
+    fn begin<'a>(
+        &self,
+        place: &'a mut Option<tls::Stream>,
+        header: Header,
+        bytes: &[u8],
+    ) -> Result<&'a mut tls::Stream, Error> {
+        let stream = place.take().filter(is_open).map_or_else(|| self.dial(), Ok)?;
+        let stream = place.insert(stream);
+        stream.conn.writer().write_all(&header.encode())?;
+        stream.write_all(bytes)?;
+        Ok(stream)
     }
 
     fn dial(&self) -> Result<tls::Stream, Error> {
@@ -221,7 +248,13 @@ impl Receiver {
         let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
     }
 
-    fn run(&self, mut tls: rustls::Connection, store: &Store, mailbox: &Mailbox) -> io::Result<()> {
+    fn run(
+        &self,
+        mut tls: rustls::Connection,
+        store: &Store,
+        assemblies: &Assemblies,
+        mailbox: &Mailbox,
+    ) -> io::Result<()> {
         let socket = &self.socket;
         rustix::io::ioctl_fionbio(socket, false)?;
         set_socket_timeout(socket, Timeout::Recv, Some(RECEIVE_TIMEOUT))?;
@@ -229,13 +262,21 @@ impl Receiver {
         tls.write_tls(&mut &*socket)?;
         let mut stream = Decrypted { tls, records: BufReader::with_capacity(TURN_BYTES, socket) };
         while !store.is_closed() {
-            let (mut blob, mut size_bytes) = ([0; BlobId::BYTES], [0; 8]);
-            stream.read_exact(&mut blob)?;
+            let header = Header::read(&mut stream)?;
             *self.idle_since.lock().unwrap() = None;
-            stream.read_exact(&mut size_bytes)?;
-            let mut buffer = store.any_room(u64::from_le_bytes(size_bytes))?;
-            stream.read_exact(buffer.bytes_mut())?;
-            mailbox.tell(News::Stored(BlobId::from_bytes(blob), store.in_memory(buffer)));
+            let whole = match header.stripe {
+                Some(stripe) => {
+                    assemblies.receive(header, stripe, &mut stream, |size_bytes| store.any_room(size_bytes))?
+                }
+                None => {
+                    let mut buffer = store.any_room(header.size_bytes)?;
+                    stream.read_exact(buffer.bytes_mut())?;
+                    Some(buffer)
+                }
+            };
+            if let Some(buffer) = whole {
+                mailbox.tell(News::Stored(header.blob, store.in_memory(buffer)));
+            }
             *self.idle_since.lock().unwrap() = Some(clock::now());
         }
         Ok(())
