@@ -11,7 +11,7 @@ import pytest
 
 import upwell
 from support import PATIENCE_S, attempt, crash, echo, on_node, until
-from upwell.exceptions import WorkerCrashedError
+from upwell.exceptions import TaskCancelledError, WorkerCrashedError
 
 LITTER = 200
 
@@ -106,7 +106,7 @@ class TestKeptChildren:
     def test_they_may_raise_return_anything_and_use_the_engine(self):
         def surprises():
             with pytest.raises(ZeroDivisionError):
-                upwell.get(child.remote(0, divmod, 1, 0))
+                upwell.get([child.remote(0, divmod, 1, divisor) for divisor in (2, 1, 0, 1)])
             until(runs_here)
             assert upwell.get(child.remote(0, bytes, 1 << 20)) == bytes(1 << 20)
             until(runs_here)
@@ -119,10 +119,25 @@ class TestKeptChildren:
             context = upwell.get_runtime_context()
             return context.get_task_id(), context.get_task_name()
 
-        before, inner, after = in_parent(lambda: (whoami(), upwell.get(child.remote(0, whoami)), whoami()))
+        def ask():
+            return whoami(), upwell.get([child.remote(0, whoami) for _ in range(3)]), whoami()
+
+        before, inner, after = in_parent(ask)
         assert before == after
-        assert inner[0] != before[0]
-        assert inner[1] == "child"
+        assert len({task_id for task_id, _ in [before, *inner]}) == 4
+        assert {name for _, name in inner} == {"child"}
+
+    def test_a_parent_can_be_cancelled_while_it_runs_them(self, tmp_path):
+        def for_ever():
+            (tmp_path / "begun").touch()
+            while True:
+                runs_here()
+
+        ref = parent.remote(for_ever)
+        until((tmp_path / "begun").exists)
+        upwell.cancel(ref)
+        with pytest.raises(TaskCancelledError):
+            upwell.get(ref, timeout=PATIENCE_S)
 
     def test_a_thread_of_the_parent_can_run_them(self):
         def read_elsewhere():

@@ -18,7 +18,7 @@ stream with tag 0, no buffers and no refs.
 import asyncio
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future
-from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload
+from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload, type_check_only
 
 from typing_extensions import Buffer
 
@@ -47,6 +47,9 @@ def digest(payload: Outgoing) -> bytes:
 
 def pickle_simple(value: object) -> bytes | None:
     """The pickle of a number, a short string or the like, or of a short tuple of them. None for any other value."""
+
+def unpickle_all(payloads: list[Incoming]) -> list[Any] | None:
+    """None unless every one is as `pickle_simple` makes them."""
 
 def unpickle(stream: bytes) -> Any:
     """As `pickle.loads`, but quicker for what `pickle_simple` makes."""
@@ -215,6 +218,14 @@ class Run:
         The name claim of a named constructor comes after them.
         """
 
+@type_check_only
+class Children(Iterator[Run]):
+    """The kept children that a `get` asks for. Each becomes the thread's step as it is yielded."""
+
+    def __next__(self) -> Run: ...
+    def go_on(self, run: Run, result: bytes) -> Incoming | None:
+        """If the next child is like this one, finishes this, has `run` stand for that, and returns its arguments."""
+
 @final
 class Restore:
     """An order to become an actor from its checkpoint. It is not a step, and is not answered."""
@@ -290,7 +301,7 @@ class Session:
         """Connects, and from then on reconnects as needed. `ConnectionError` if nothing answers within seconds."""
 
     @staticmethod
-    def worker(socket: str, need_thread: Callable[[], None], run_children: Callable[[Iterator[Run]], None]) -> Session:
+    def worker(socket: str, need_thread: Callable[[], None], run_children: Callable[[Children], None]) -> Session:
         """Connects to the node's Unix socket.
 
         `need_thread` is called, with no lock held, by a blocked thread that has read a *task* for which no thread is

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from upwell._errors import exception_of, is_error
 from upwell._generators import ObjectRefGenerator
-from upwell._native import ObjectRef, unpickle
+from upwell._native import ObjectRef, unpickle, unpickle_all
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
 from upwell.exceptions import GetTimeoutError, RaySystemError
@@ -54,7 +54,7 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     payloads = attached().session.get([object_refs] if single else object_refs, timeout)
     if payloads is None:
         raise GetTimeoutError(f"Get timed out: some object(s) not ready after {timeout} s.")
-    return value_of(payloads[0]) if single else [value_of(payload) for payload in payloads]
+    return value_of(payloads[0]) if single else unpickle_all(payloads) or [value_of(payload) for payload in payloads]
 
 
 def wait(

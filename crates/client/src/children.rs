@@ -1,12 +1,12 @@
 //! Runs the children that a worker has kept, in the thread that asks for their values.
 
-use std::sync::Arc;
-
-use upwell_protocol::{Digest, ObjectId, Spec, TaskId};
+use bytes::Bytes;
+use upwell_protocol::{Digest, INLINE_LIMIT_BYTES, ObjectId, TaskId};
 
 use crate::context::Context;
+use crate::digest::Hash;
 use crate::exchange::Locked;
-use crate::{Delivery, Error, Order, Outgoing, Recipe, Ref, Session, work::Step};
+use crate::{Delivery, Error, Incoming, Order, Outgoing, Recipe, Ref, Session, work::Step};
 
 /// The side of a [`Session`] that deals with its [`upwell_scheduler::Nursery`].
 #[derive(Clone, Copy)]
@@ -17,17 +17,18 @@ pub struct Children<'a>(pub &'a Session);
 pub struct Interlude(Context);
 
 impl Children<'_> {
-    /// Returns the refs of a submission that need not be made.
-    pub(crate) fn keep(self, recipe: &Recipe, args: &Outgoing, digest: Digest) -> Result<Option<Vec<Ref>>, Error> {
+    /// Returns the ref of a submission that need not be made.
+    pub(crate) fn keep(self, recipe: &Recipe, args: &Outgoing) -> Result<Option<Ref>, Error> {
         let author = &self.0.author;
         let mut state = author.exchange.open()?;
-        let is_free = |step: &Step| (step.implied || !author.saves) && !step.replaying;
-        let Some(step) = author.step(&state).filter(|step| step.is_task && step.deterministic && is_free(step)) else {
+        let is_free = |step: &Step| step.is_task && (step.implied || !author.saves) && !step.replaying;
+        let Some(step) = author.step(&state).filter(|step| step.deterministic && is_free(step)) else {
             return Ok(None);
         };
-        let spec = Arc::new(Spec { args: args.to_bytes(), ..recipe.spec(author.next_id(), step.driver, &[]) });
-        let is_kept = state.keep(step.id, &spec, recipe.digest(digest, &[]));
-        Ok(is_kept.then(|| spec.results().map(|id| self.0.lease.of_kept(id, spec.clone())).collect()))
+        let (id, args) = (author.next_id(), args.to_vec());
+        let Some(child) = recipe.newborn(id, step.id, &args) else { return Ok(None) };
+        let shared = state.keep(child, || recipe.spec(id, step.driver, &[]));
+        Ok(shared.map(|spec| self.0.lease.of_kept(id.result(0), spec)))
     }
 
     /// On whose behalf this thread reads, if it may be shown kept children at all.
@@ -59,6 +60,16 @@ impl Children<'_> {
         Ok(Some(Order::Run(run, values)))
     }
 
+    /// If it can, ends the thread's step with this result, and makes `next` its step. Returns that child's arguments, which
+    /// are all that its order would differ in.
+    pub fn go_on(self, result: &Outgoing, next: TaskId) -> Result<Option<Incoming>, Error> {
+        let (author, context) = (&self.0.author, self.0.author.contexts.get());
+        let Some(step) = context.step.filter(|_| result.size_bytes() <= INLINE_LIMIT_BYTES) else { return Ok(None) };
+        let Some(args) = author.exchange.open()?.go_on(step, &result.to_vec(), next) else { return Ok(None) };
+        author.contexts.set(Context { step: Some(next), ..Context::default() });
+        Incoming::parse(args, Vec::new()).map(Some)
+    }
+
     pub fn leave(self, interlude: Interlude) {
         self.0.author.contexts.set(interlude.0);
     }
@@ -67,7 +78,8 @@ impl Children<'_> {
     pub(crate) fn values(self, objects: &[ObjectId]) -> Result<Vec<Option<Delivery>>, Error> {
         let state = self.0.author.exchange.open()?;
         let reader = self.reader(self.0.author.contexts.get().step, &state);
-        Ok(objects.iter().map(|id| state.nursery.value(reader?, *id).and_then(Delivery::inline)).collect())
+        let delivery = |bytes| Delivery { body: Ok(Bytes::copy_from_slice(bytes)), refs: Vec::new() };
+        Ok(objects.iter().map(|id| state.nursery.value(reader?, *id).map(delivery)).collect())
     }
 
     /// From now on no child of the thread's step runs in this process.
@@ -76,4 +88,11 @@ impl Children<'_> {
         self.0.author.contexts.get().step.into_iter().for_each(|step| state.nursery.keep_apart(step));
         Ok(())
     }
+}
+
+/// What [`Session::submit`] would have sent as the digest of a child with these arguments.
+pub(crate) fn digest_of(seed: Digest, args: &[u8]) -> Digest {
+    let args = Incoming::parse(args.to_vec().into(), Vec::new()).expect("it was laid out here");
+    let (stream, buffers) = (vec![&args.stream[..]], args.buffers.iter().map(|buffer| &buffer[..]).collect());
+    Hash::from(seed).then(Outgoing { tag: args.tag, stream, buffers, refs: Vec::new() }.digest()).into()
 }

@@ -68,9 +68,13 @@ impl<'a> Outgoing<'a> {
     }
 
     pub(crate) fn to_bytes(&self) -> Bytes {
+        self.to_vec().into()
+    }
+
+    pub(crate) fn to_vec(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.size_bytes());
         self.lay_out(&self.header(), |piece| bytes.extend_from_slice(piece));
-        bytes.into()
+        bytes
     }
 
     pub(crate) fn with_pieces<T>(&self, take: impl FnOnce(&[&[u8]]) -> T) -> T {

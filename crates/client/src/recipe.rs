@@ -1,4 +1,5 @@
 use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
+use upwell_scheduler::Newborn;
 
 use crate::{Ref, digest::Hash};
 
@@ -74,6 +75,10 @@ impl Recipe {
 
     pub(crate) fn is_declared_task(&self) -> bool {
         self.deterministic && matches!(self.kind, Kind::Task(_))
+    }
+
+    pub(crate) fn newborn<'a>(&'a self, id: TaskId, parent: TaskId, args: &'a [u8]) -> Option<Newborn<'a>> {
+        Some(Newborn { id, parent, seed: self.digest, code: self.target.as_ref()?.id(), kind: &self.kind, args })
     }
 
     pub(crate) fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {

@@ -89,12 +89,12 @@ impl Session {
         needs: &[ObjectId],
     ) -> Result<Vec<Ref>, Error> {
         recipe.target.as_ref().map(|target| self.id_of(target)).transpose()?;
-        let digest = self.author.digest(host, args);
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
         let may_be_kept = recipe.is_declared_task() && needs.is_empty() && args.refs.is_empty() && !is_large;
-        if may_be_kept && let Some(refs) = Children(self).keep(recipe, args, digest)? {
-            return Ok(refs);
+        if may_be_kept && let Some(kept) = Children(self).keep(recipe, args)? {
+            return Ok(vec![kept]);
         }
+        let digest = self.author.digest(host, args);
         let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
         let (args, refs) =
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };

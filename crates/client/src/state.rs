@@ -8,10 +8,11 @@ use bytes::Bytes;
 use upwell_link::Spinner;
 use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply, Run};
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{BlobId, Digest, Map, NodeId, ObjectId, Spec, TaskId, Time};
-use upwell_scheduler::{News, Nursery};
+use upwell_protocol::{BlobId, Map, NodeId, ObjectId, Spec, TaskId, Time};
+use upwell_scheduler::{Newborn, News, Nursery};
 
 use crate::alarm::{Alarm, Bell};
+use crate::children;
 use crate::connection::{Connection, Heard, breach};
 use crate::hotline::{Answering, Calling, answering, calling};
 use crate::ledger::{Answer, Ledger, Ticket};
@@ -92,7 +93,7 @@ impl State {
             ending: None,
             ledger: Ledger::new(role == Role::RoamingDriver),
             work: Work::default(),
-            nursery: Nursery::default(),
+            nursery: Nursery::new(children::digest_of),
             origin: Instant::now(),
             waiters: Waiters::new(bell),
             notices: VecDeque::new(),
@@ -159,12 +160,10 @@ impl State {
         Time(0) + (at - self.origin)
     }
 
-    /// Returns whether the child is kept, and so must not be submitted.
-    pub fn keep(&mut self, parent: TaskId, spec: &Arc<Spec>, digest: Digest) -> bool {
+    /// As [`Nursery::keep`].
+    pub fn keep(&mut self, child: Newborn, spec: impl FnOnce() -> Spec) -> Option<Arc<Spec>> {
         let (now, deadline) = (self.time(Instant::now()), self.nursery.deadline());
-        let is_kept = self.nursery.keep(now, parent, spec, digest);
-        self.watch_nursery(now, deadline);
-        is_kept
+        self.nursery.keep(now, child, spec).inspect(|_| self.watch_nursery(now, deadline))
     }
 
     pub fn start_child(&mut self, reader: Option<TaskId>, wanted: &mut impl Iterator<Item = ObjectId>) -> Option<Run> {
@@ -174,6 +173,14 @@ impl State {
         self.work.begin(&run, began);
         self.watch_nursery(now, deadline);
         Some(run)
+    }
+
+    /// As [`Nursery::go_on`], which brings no deadline nearer.
+    pub fn go_on(&mut self, child: TaskId, result: &[u8], next: TaskId) -> Option<Bytes> {
+        let began = Instant::now();
+        let args = self.nursery.go_on(self.time(began), child, result, next)?;
+        self.work.succeed(child, next, began);
+        Some(Bytes::copy_from_slice(args))
     }
 
     fn watch_nursery(&self, now: Time, earlier_deadline: Option<Time>) {

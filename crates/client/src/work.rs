@@ -194,6 +194,12 @@ impl Work {
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
     }
 
+    /// A kept child makes way for another like it.
+    pub fn succeed(&mut self, child: TaskId, id: TaskId, began: Instant) {
+        let step = self.steps.remove(&child).expect("it is running");
+        self.steps.insert(id, Step { id, began, ..step });
+    }
+
     /// Then so are the threads that these steps have started.
     pub fn is_all_declared(&self) -> bool {
         self.steps.values().all(|step| step.deterministic)

@@ -1,13 +1,15 @@
 //! `Children`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::vec;
 
-use pyo3::prelude::*;
-use upwell_client::{self as client, Interlude};
+use pyo3::{prelude::*, types::PyBytes};
+use upwell_client::{self as client, Interlude, Outgoing};
 use upwell_protocol::ObjectId;
 
-use crate::{host::OrRaise, order};
+use crate::order::{self, Run};
+use crate::{host::OrRaise, payload};
 
 /// The kept children that a `get` asks for. Each becomes the thread's step as it is yielded.
 #[pyclass(module = "upwell._native")]
@@ -28,6 +30,16 @@ pub fn run(run_children: &Bound<PyAny>, client: &Arc<client::Session>, objects: 
 
 #[pymethods]
 impl Children {
+    /// If the next child is like the one that `run` stands for, finishes that one and has `run` stand for the next.
+    fn go_on<'py>(&mut self, run: &Run, result: &Bound<'py, PyBytes>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let Some(next) = self.wanted.as_slice().first().map(|object| object.task) else { return Ok(None) };
+        let going_on = client::Children(&self.client).go_on(&Outgoing::plain(result.as_bytes()), next);
+        let Some(args) = going_on.or_raise()? else { return Ok(None) };
+        self.wanted.next();
+        run.position.store(next.position, Relaxed);
+        payload::to_python(result.py(), Ok(args)).map(Some)
+    }
+
     fn __iter__(this: Py<Self>) -> Py<Self> {
         this
     }

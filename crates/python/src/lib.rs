@@ -37,7 +37,7 @@ mod _native {
         recipe::Recipe,
         refs::{ObjectRef, adopt},
         session::Session,
-        simple::{pickle_simple, unpickle},
+        simple::{pickle_simple, unpickle, unpickle_all},
     };
 
     #[pyfunction]

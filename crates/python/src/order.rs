@@ -1,13 +1,14 @@
 //! What a worker is told to do.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::types::{PyBytes, PyString};
 use pyo3::{IntoPyObjectExt, intern, prelude::*};
 use upwell_client::{Delivery, Inputs, Order, Session};
-use upwell_protocol::{Kind, Spec, session};
+use upwell_protocol::{Kind, Spec, TaskId, session};
 
 use crate::text::{Amounts, amounts_of, caller_to_hex};
 use crate::{host::OrRaise, payload, refs::id_bytes};
@@ -16,7 +17,8 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
     match order {
         Order::Run(mut run, values) => {
             let Inputs { code, args, values } = Inputs::sort(Arc::make_mut(&mut run.spec), values).or_raise()?;
-            Run { client: client.clone(), run, code, unopened: Mutex::new(Some((args, values))) }.into_bound_py_any(py)
+            let (position, unopened) = (run.spec.id.position.into(), Mutex::new(Some((args, values))));
+            Run { client: client.clone(), run, position, code, unopened }.into_bound_py_any(py)
         }
         Order::Restore { spec, checkpoint, gpus } => {
             Restore { client: client.clone(), spec, gpus, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
@@ -35,6 +37,8 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
 pub struct Run {
     client: Arc<Session>,
     run: session::Run,
+    /// That of its ID. It moves on when one order serves for several kept children in turn.
+    pub position: AtomicU64,
     code: Option<Delivery>,
     unopened: Mutex<Option<(Delivery, Vec<Delivery>)>>,
 }
@@ -54,7 +58,7 @@ impl Run {
 
     #[getter]
     fn id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
-        id_bytes(py, self.run.spec.id.result(0))
+        id_bytes(py, TaskId { position: self.position.load(Relaxed), ..self.run.spec.id }.result(0))
     }
 
     #[getter]

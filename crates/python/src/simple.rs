@@ -5,7 +5,7 @@
 //! digests agree.
 
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyString, PyTuple};
+use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyList, PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::pickle_opcodes as op;
 
@@ -72,6 +72,11 @@ pub fn unpickle<'py>(stream: &Bound<'py, PyBytes>) -> PyResult<Bound<'py, PyAny>
     static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let py = stream.py();
     read_simple(py, stream.as_bytes()).map_or_else(|| LOADS.import(py, "pickle", "loads")?.call1((stream,)), Ok)
+}
+
+#[pyfunction]
+pub fn unpickle_all<'py>(payloads: &Bound<'py, PyList>) -> Option<Vec<Bound<'py, PyAny>>> {
+    payloads.iter().map(|payload| read_simple(payloads.py(), payload.cast::<PyBytes>().ok()?.as_bytes())).collect()
 }
 
 fn read_simple<'py>(py: Python<'py>, stream: &[u8]) -> Option<Bound<'py, PyAny>> {

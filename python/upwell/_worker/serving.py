@@ -12,7 +12,18 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell import _errors
 from upwell._interface import ActorExit
-from upwell._native import Checkpoint, ObjectRef, PastTurns, Performer, Restore, Run, Session, SessionLost, adopt
+from upwell._native import (
+    Checkpoint,
+    ObjectRef,
+    PastTurns,
+    Performer,
+    Restore,
+    Run,
+    Session,
+    SessionLost,
+    adopt,
+    pickle_simple,
+)
 from upwell._process import process, thread
 from upwell._submission import unpack
 from upwell._worker import checkpoints, gpus, interruptions
@@ -24,9 +35,7 @@ from upwell._worker.results import FAILED, results_of
 from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
-    from collections.abc import Iterator
-
-    from upwell._native import Failure, Incoming, Outgoing
+    from upwell._native import Children, Failure, Incoming, Outgoing
     from upwell._worker.performance import Outcome
 
 _SPARE_THREAD_IDLE_S = 10.0
@@ -76,7 +85,7 @@ class Worker:
                 os._exit(0)
             del order  # It may be keeping shared memory on loan.
 
-    def _run_children(self, children: Iterator[Run]) -> None:
+    def _run_children(self, children: Children) -> None:
         """Called inside a `get`, by a thread that is in the middle of their parent, or that their parent started."""
         parents = dict(vars(thread))
         vars(thread).clear()
@@ -84,7 +93,7 @@ class Worker:
             # A context of their own keeps what each sets, such as a precision or an error state, from the other.
             context = contextvars.Context()
             for run in children:
-                context.run(self._run, run)
+                context.run(self._run, run, children)
         except BaseException as error:
             self.die_of(error)
         vars(thread).update(parents)
@@ -111,7 +120,7 @@ class Worker:
     def _add_thread(self) -> None:
         threading.Thread(target=self.serve, args=(_SPARE_THREAD_IDLE_S,), name="upwell-task", daemon=True).start()
 
-    def _run(self, run: Run) -> None:
+    def _run(self, run: Run, siblings: Children | None = None) -> None:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
         kind, digest_of, checkpoint = run.kind, None, None
@@ -138,7 +147,13 @@ class Worker:
                     function = process.actor.method(label)
                 if run.manner is None:
                     positional, keywords = unpack(args, needed)
-                    results = results_of(label, returns, function(*positional, **keywords))
+                    returned = function(*positional, **keywords)
+                    # The next kept child may need nothing set up that this one has not.
+                    while siblings and (result := pickle_simple(returned)) and (call := siblings.go_on(run, result)):
+                        positional, keywords = unpack(call, needed)
+                        returned = function(*positional, **keywords)
+                    results = results_of(label, returns, returned)
+                    del returned
                 else:
                     performance = Performance(self._session, run, (label, returns, args, needed))
                     self._count_call(function, performance.manner.max_calls)

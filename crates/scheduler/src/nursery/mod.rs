@@ -4,19 +4,21 @@
 //! names it, nobody outside the worker can know of it. So it waits here, runs in whichever thread asks for its value,
 //! and costs the node nothing. The first request that names it makes it an ordinary task, at whatever stage it has reached.
 
+mod litters;
 mod pace;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Finish, Op, Run, Stage};
 use upwell_protocol::{
-    Conditions, Demand, Digest, Duration, Kind, Map, ObjectId, Placement, Resources, Spec, TaskId, Time, Value,
+    Body, Conditions, Demand, Digest, Duration, Kind, Map, ObjectId, Placement, Resources, Spec, TaskId, Time, Value,
     earliest,
 };
 
+pub use self::litters::Newborn;
+use self::litters::{Kept, Litter, Litters, State};
 pub use self::pace::MOST_KEPT_WORK;
 use self::pace::{Pace, TRIFLE};
 
@@ -27,28 +29,24 @@ const PATIENCE: Duration = Duration::from_millis(50);
 const STALL: Duration = Duration::from_millis(2);
 const FIRST_RESCUE: usize = 16;
 const MAX_WAITING_BYTES: usize = 32 << 20;
-/// About what a child takes up, beyond its arguments.
-const OVERHEAD_BYTES: usize = 512;
 /// Trifles count as no work, so only this keeps them from delaying a parent that runs them unasked.
 const MAX_PASTIME: usize = 16;
-const FIRST_SWEEP: usize = 4096;
 
 /// Requests that the node must be sent, in order, each with the step that it is made within.
 pub type News = Vec<(TaskId, Op)>;
 
-#[derive(Default)]
 pub struct Nursery {
     /// The declared tasks that the node knows to be running here.
     parents: Map<TaskId, Parent>,
     /// By the ID of each function's code.
     paces: Map<ObjectId, Pace>,
-    waiting: BTreeMap<TaskId, Kept>,
-    backlog: Backlog,
+    litters: Litters,
+    /// When the waiting children have waited too long.
+    due_at: Time,
     /// There is one at most, so children add at most one busy core to their parents'.
-    running: Option<(Kept, Watch)>,
-    finished: Map<TaskId, (Kept, Finish)>,
-    /// How many of `finished` still had refs at the last sweep.
-    survivors: usize,
+    running: Option<Running>,
+    /// A submission's digest, from [`Newborn::seed`] and its arguments. Only a child that is revealed needs one.
+    digest_of: fn(Digest, &[u8]) -> Digest,
     /// Threads that steps have started read values in this process, so a child may have one waiting for it.
     has_other_readers: bool,
 }
@@ -63,54 +61,29 @@ struct Parent {
     has_called: bool,
 }
 
-struct Kept {
-    /// Each ref to a result shares this.
-    spec: Arc<Spec>,
-    digest: Digest,
-    parent: TaskId,
-    place: u64,
-    /// How much it adds to the backlog.
-    work: Duration,
-}
-
-struct Watch {
+struct Running {
+    id: TaskId,
     began: Time,
     stalls_at: Time,
     next_rescue: usize,
 }
 
-#[derive(Default)]
-struct Backlog {
-    work: Duration,
-    size_bytes: usize,
-    due_at: Time,
-}
-
 /// Whether the task asks for nothing that running in its parent's stead could not give it.
 fn is_keepable(spec: &Spec, environment: u64) -> bool {
-    let Spec { kind, needs, refs, deterministic, extras, id: _, driver: _, label: _, args: _, returns: _ } = spec;
+    let Spec { kind, needs, refs, deterministic, extras, returns, id: _, driver: _, label: _, args: _ } = spec;
     let Kind::Task(Demand { resources, placement, max_retries, terms }) = kind else { return false };
     let is_usual = **terms == Conditions { environment, ..Conditions::default() };
     let is_plain = is_usual && *placement == Placement::Anywhere && Resources::cpus(1).covers(resources);
-    is_plain && *deterministic && *max_retries > 0 && needs.len() == 1 && refs.is_empty() && extras.is_none()
-}
-
-impl Kept {
-    fn code(&self) -> ObjectId {
-        self.spec.needs[0]
-    }
-
-    fn size_bytes(&self) -> usize {
-        self.spec.args.len() + OVERHEAD_BYTES
-    }
-
-    fn submission(self, stage: Stage) -> (TaskId, Op) {
-        let child = Some(Child { place: self.place, stage });
-        (self.parent, Op::Submit { spec: self.spec, digest: self.digest, child })
-    }
+    let stands_alone = needs.len() == 1 && refs.is_empty();
+    is_plain && stands_alone && *deterministic && *max_retries > 0 && *returns == 1 && extras.is_none()
 }
 
 impl Nursery {
+    pub fn new(digest_of: fn(Digest, &[u8]) -> Digest) -> Self {
+        let (parents, paces, litters, due_at, running, has_other_readers) = Default::default();
+        Nursery { parents, paces, litters, due_at, running, digest_of, has_other_readers }
+    }
+
     /// The worker begins a step that its node sent.
     pub fn handle_run(&mut self, run: &Run) {
         if run.spec.is_declared_task() {
@@ -130,71 +103,86 @@ impl Nursery {
         self.parents.entry(parent).and_modify(|parent| parent.may_keep = false);
     }
 
-    /// Keeps the child, unless it is better submitted. The parent must be implied, and not replaying.
-    pub fn keep(&mut self, now: Time, parent: TaskId, spec: &Arc<Spec>, digest: Digest) -> bool {
-        let Some(state) = self.parents.get_mut(&parent).filter(|it| it.may_keep && is_keepable(spec, it.environment))
-        else {
-            return false;
-        };
-        let Some(work) = self.paces.entry(spec.needs[0]).or_default().offer() else { return false };
-        let (backlog, child) =
-            (&mut self.backlog, Kept { spec: spec.clone(), digest, parent, place: state.children, work });
-        if backlog.work + work > MOST_KEPT_WORK || backlog.size_bytes + child.size_bytes() > MAX_WAITING_BYTES {
-            return false;
+    /// Keeps the child, unless it is better submitted, and returns what each ref to its result must share. The parent must
+    /// be implied, and not replaying. `spec` makes the child's, without its arguments.
+    pub fn keep(&mut self, now: Time, child: Newborn, spec: impl FnOnce() -> Spec) -> Option<Arc<Spec>> {
+        let parent = self.parents.get_mut(&child.parent).filter(|parent| parent.may_keep)?;
+        let open = self.litters.open_to(&child);
+        let spec = open.is_none().then(spec);
+        if spec.as_ref().is_some_and(|spec| !is_keepable(spec, parent.environment)) {
+            return None;
         }
-        state.children += 1;
-        backlog.due_at = if self.waiting.is_empty() { now + PATIENCE } else { backlog.due_at + 2 * TRIFLE };
-        (backlog.work, backlog.size_bytes) = (backlog.work + work, backlog.size_bytes + child.size_bytes());
-        self.waiting.insert(spec.id, child);
-        true
+        let work = self.paces.entry(child.code).or_default().offer()?;
+        let backlog = self.litters.backlog();
+        let has_room = backlog.work + work <= MOST_KEPT_WORK && backlog.size_bytes <= MAX_WAITING_BYTES;
+        if !has_room {
+            return None;
+        }
+        let spec = spec.or_else(|| {
+            let unlike = open.filter(|litter| litter.work != work)?;
+            Some(Spec { id: child.id, ..Spec::clone(&unlike.spec) })
+        });
+        let new = spec.map(|spec| Litter::new(&child, spec, parent.children, work));
+        parent.children += 1;
+        self.due_at = if self.litters.has_waiting() { self.due_at + 2 * TRIFLE } else { now + PATIENCE };
+        Some(self.litters.add(child.args, new))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.running.is_none() && self.finished.is_empty()
+        self.litters.is_empty()
     }
 
     pub fn is_waiting(&self, id: TaskId) -> bool {
-        self.waiting.contains_key(&id)
+        self.litters.get(id).is_some_and(|child| *child.state() == State::Waiting)
     }
 
     /// The children that a parent might as well run now, since it would otherwise be idle for this long.
     pub fn pastime(&self, parent: TaskId, idle: Duration) -> impl Iterator<Item = TaskId> {
-        let fits = !self.has_other_readers && self.backlog.work < idle;
-        let own = self.waiting.values().take(if fits { MAX_PASTIME } else { 0 }).filter(move |it| it.parent == parent);
-        own.map(|child| child.spec.id)
+        let fits = !self.has_other_readers && self.litters.backlog().work < idle;
+        let first = self.litters.waiting().take(if fits { MAX_PASTIME } else { 0 });
+        first.filter(move |child| child.litter.parent == parent).map(Kept::id)
     }
 
     /// The order to run a waiting child, for its parent or, with `None`, for a thread that declared code started.
     pub fn start(&mut self, now: Time, reader: Option<TaskId>, id: TaskId) -> Option<Run> {
-        let child = self.waiting.get(&id).filter(|_| self.running.is_none())?;
-        let is_welcome = reader.is_none_or(|reader| reader == child.parent) && self.parents[&child.parent].may_keep;
-        let code = self.paces.get_mut(&child.code()).filter(|_| is_welcome)?.start(child.work)?;
-        let child = self.take_waiting(id)?;
-        let run = Run::implied(child.spec.clone(), vec![code]);
-        self.running = Some((child, Watch { began: now, stalls_at: now + STALL, next_rescue: FIRST_RESCUE }));
-        Some(run)
+        let child = self.litters.get(id).filter(|child| self.running.is_none() && *child.state() == State::Waiting)?;
+        let Litter { parent, work, .. } = *child.litter;
+        let is_welcome = reader.is_none_or(|reader| reader == parent) && self.parents[&parent].may_keep;
+        let code = self.paces.get_mut(&child.litter.code()).filter(|_| is_welcome)?.start(work)?.clone();
+        self.running = Some(Running::new(now, id));
+        Some(Run::implied(self.litters.start(id).spec(), vec![code]))
     }
 
-    /// Keeps the results of the running child, if they are small and have no refs. Any others come back.
+    /// Keeps the result of the running child, if it is small and has no refs. Any other finish comes back.
     pub fn finish(&mut self, id: TaskId, finish: Finish) -> Option<Finish> {
-        let is_plain = || finish.results.iter().all(|value| value.holds().next().is_none());
-        let Some((child, _)) = self.running.take_if(|(child, _)| child.spec.id == id && is_plain()) else {
+        let [Value { body: Body::Inline(result), refs }] = &finish.results[..] else { return Some(finish) };
+        if self.running.take_if(|running| running.id == id && refs.is_empty()).is_none() {
             return Some(finish);
-        };
-        self.paces.entry(child.code()).and_modify(|pace| pace.note(Duration::from_micros(finish.took_us.into())));
-        if self.finished.len() >= FIRST_SWEEP.max(2 * self.survivors) {
-            self.finished.retain(|_, (child, _)| Arc::strong_count(&child.spec) > 1);
-            self.survivors = self.finished.len();
         }
-        self.finished.insert(id, (child, finish));
+        let code = self.litters.finish(id, result, finish.took_us).litter.code();
+        self.paces.entry(code).and_modify(|pace| pace.note(Duration::from_micros(finish.took_us.into())));
         None
     }
 
+    /// Finishes the running child and starts the one after it, whose order differs only in its ID and in the arguments
+    /// that this returns. Does nothing unless `next` is that child, and can start.
+    pub fn go_on(&mut self, now: Time, id: TaskId, result: &[u8], next: TaskId) -> Option<&[u8]> {
+        let took = now - self.running.as_ref().filter(|running| running.id == id)?.began;
+        let follows = next == TaskId { position: id.position + 1, ..id };
+        let child = self.litters.get(next).filter(|it| follows && it.index > 0 && *it.state() == State::Waiting)?;
+        let pace = self.paces.get_mut(&child.litter.code()).filter(|_| self.parents[&child.litter.parent].may_keep)?;
+        pace.start(child.litter.work)?;
+        pace.note(took);
+        self.litters.finish(id, result, took.as_micros().try_into().unwrap_or(u32::MAX));
+        self.running = Some(Running::new(now, next));
+        Some(self.litters.start(next).args())
+    }
+
     /// A result that the reader may be shown without asking the node.
-    pub fn value(&self, reader: Option<TaskId>, object: ObjectId) -> Option<&Value> {
-        let (child, finish) = self.finished.get(&object.task)?;
-        let may_read = reader.is_none_or(|reader| reader == child.parent && !self.parents[&reader].has_called);
-        finish.results.get(object.index as usize).filter(|_| may_read)
+    pub fn value(&self, reader: Option<TaskId>, object: ObjectId) -> Option<&[u8]> {
+        let child = self.litters.get(object.task).filter(|_| object.index == 0)?;
+        let may_read = |reader| reader == child.litter.parent && !self.parents[&reader].has_called;
+        child.result().filter(|_| reader.is_none_or(may_read))
     }
 
     /// Must see every request before it is sent. Returns those that must go first.
@@ -213,8 +201,8 @@ impl Nursery {
             }
             (Some((_, parent)), Op::Submit { spec, .. }) => parent.has_called |= matches!(spec.kind, Kind::Call(_)),
             (Some((step, _)), Op::Finish(_) | Op::Withdraw) => {
-                self.reveal_unfinished(|child| child.parent == step, &mut news);
-                self.finished.retain(|_, (child, _)| child.parent != step);
+                self.reveal_unfinished(|litter| litter.parent == step, &mut news);
+                self.litters.remove_all(|litter| litter.parent == step);
                 self.parents.remove(&step);
             }
             (_, Op::Get(_)) => self.has_other_readers |= within.is_none(),
@@ -226,22 +214,22 @@ impl Nursery {
 
     /// When [`Nursery::poll`] will have news, unless things move on.
     pub fn deadline(&self) -> Option<Time> {
-        let stalls_at = self.running.as_ref().filter(|_| !self.waiting.is_empty()).map(|(_, watch)| watch.stalls_at);
+        let stalls_at = self.running.as_ref().filter(|_| self.litters.has_waiting()).map(|running| running.stalls_at);
         earliest([stalls_at, self.patience_ends_at()])
     }
 
     fn patience_ends_at(&self) -> Option<Time> {
-        let for_running = self.running.as_ref().map(|(_, watch)| watch.began + PATIENCE);
-        earliest([for_running, (!self.waiting.is_empty()).then_some(self.backlog.due_at)])
+        let for_running = self.running.as_ref().map(|running| running.began + PATIENCE);
+        earliest([for_running, self.litters.has_waiting().then_some(self.due_at)])
     }
 
     pub fn poll(&mut self, now: Time) -> News {
         let mut news = News::new();
         if self.patience_ends_at().is_some_and(|at| at <= now) {
             self.reveal_unfinished(|_| true, &mut news);
-        } else if let Some((_, watch)) = self.running.as_mut().filter(|(_, watch)| watch.stalls_at <= now) {
-            let rescued: Vec<_> = self.waiting.keys().copied().take(watch.next_rescue).collect();
-            (watch.stalls_at, watch.next_rescue) = (now + STALL, watch.next_rescue.saturating_mul(4));
+        } else if let Some(running) = self.running.as_mut().filter(|running| running.stalls_at <= now) {
+            let rescued: Vec<_> = self.litters.waiting().take(running.next_rescue).map(Kept::id).collect();
+            (running.stalls_at, running.next_rescue) = (now + STALL, running.next_rescue.saturating_mul(4));
             rescued.into_iter().for_each(|id| self.reveal(id, &mut news));
         }
         news
@@ -250,39 +238,46 @@ impl Nursery {
     /// The code is about to be let go of, so only the node can hold it for these children.
     fn forget(&mut self, code: ObjectId, news: &mut News) {
         if self.paces.remove(&code).is_some() {
-            self.reveal_unfinished(|child| child.code() == code, news);
-            let wanted = |child: &Kept| child.code() == code && Arc::strong_count(&child.spec) > 1;
-            let mut finished: Vec<_> =
-                self.finished.iter().filter(|(_, it)| wanted(&it.0)).map(|(id, _)| *id).collect();
-            finished.sort_unstable();
-            finished.into_iter().for_each(|id| self.reveal(id, news));
+            self.reveal_unfinished(|litter| litter.code() == code, news);
+            let wanted = self.litters.iter().filter(|child| child.litter.code() == code && child.litter.is_wanted());
+            wanted.map(Kept::id).collect::<Vec<_>>().into_iter().for_each(|id| self.reveal(id, news));
         }
     }
 
-    fn reveal_unfinished(&mut self, is_chosen: impl Fn(&Kept) -> bool, news: &mut News) {
-        let unfinished = self.running.iter().map(|(child, _)| child).chain(self.waiting.values());
-        let chosen: Vec<_> = unfinished.filter(|child| is_chosen(child)).map(|child| child.spec.id).collect();
-        chosen.into_iter().for_each(|id| self.reveal(id, news));
+    fn reveal_unfinished(&mut self, is_chosen: impl Fn(&Litter) -> bool, news: &mut News) {
+        let running = self.running.as_ref().and_then(|running| self.litters.get(running.id));
+        let chosen = running.into_iter().chain(self.litters.waiting()).filter(|child| is_chosen(child.litter));
+        chosen.map(Kept::id).collect::<Vec<_>>().into_iter().for_each(|id| self.reveal(id, news));
     }
 
     /// Makes an ordinary task of the child, if it is kept.
     fn reveal(&mut self, id: TaskId, news: &mut News) {
-        if let Some(child) = self.take_waiting(id) {
-            let asks = self.paces.get_mut(&child.code()).is_some_and(Pace::note_unwanted);
-            news.push(child.submission(if asks { Stage::Asking } else { Stage::Waiting }));
-        } else if let Some((child, _)) = self.running.take_if(|(child, _)| child.spec.id == id) {
-            self.paces.entry(child.code()).and_modify(Pace::doubt);
-            self.parents.insert(id, Parent::default());
-            news.push(child.submission(Stage::Begun));
-        } else if let Some((child, finish)) = self.finished.remove(&id) {
-            news.extend([child.submission(Stage::Begun), (id, Op::Finish(finish))]);
+        let Some(child @ Kept { litter, index }) = self.litters.get(id) else { return };
+        let pace = self.paces.get_mut(&litter.code());
+        let stage = match child.state() {
+            State::Revealed => return,
+            State::Waiting if pace.is_some_and(Pace::note_unwanted) => Stage::Asking,
+            State::Waiting => Stage::Waiting,
+            State::Running => {
+                self.paces.entry(litter.code()).and_modify(Pace::doubt);
+                self.parents.insert(id, Parent::default());
+                self.running = None;
+                Stage::Begun
+            }
+            State::Finished { .. } => Stage::Begun,
+        };
+        let (digest, place) = ((self.digest_of)(litter.seed, child.args()), litter.first_place + index as u64);
+        news.push((litter.parent, Op::Submit { spec: child.spec(), digest, child: Some(Child { place, stage }) }));
+        if let (&State::Finished { took_us, .. }, Some(result)) = (child.state(), child.result()) {
+            let results = vec![Value::inline(result.to_vec())];
+            news.push((id, Op::Finish(Finish { results, digest: Digest::default(), checkpoint: None, took_us })));
         }
+        self.litters.reveal(id);
     }
+}
 
-    fn take_waiting(&mut self, id: TaskId) -> Option<Kept> {
-        let child = self.waiting.remove(&id)?;
-        self.backlog.work -= child.work;
-        self.backlog.size_bytes -= child.size_bytes();
-        Some(child)
+impl Running {
+    fn new(now: Time, id: TaskId) -> Self {
+        Running { id, began: now, stalls_at: now + STALL, next_rescue: FIRST_RESCUE }
     }
 }

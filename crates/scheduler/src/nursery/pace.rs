@@ -50,10 +50,10 @@ impl Pace {
     }
 
     /// The code for a child that was kept as this much work, unless it was kept as a trifle and no longer is one.
-    pub fn start(&mut self, kept_as: Duration) -> Option<Value> {
+    pub fn start(&mut self, kept_as: Duration) -> Option<&Value> {
         self.misses = 0;
         self.work().filter(|work| work.is_zero() || !kept_as.is_zero())?;
-        self.brief.as_ref().map(|(code, _)| code.clone())
+        self.brief.as_ref().map(|(code, _)| code)
     }
 
     pub fn note(&mut self, took: Duration) {

@@ -18,12 +18,14 @@ fn spec(id: TaskId) -> Arc<Spec> {
 }
 
 fn keep(nursery: &mut Nursery, position: u64) -> bool {
-    nursery.keep(Time(0), PARENT, &spec(id(position)), Digest::default())
+    let (spec, code) = (spec(id(position)), CODE.result(0));
+    let child = Newborn { id: spec.id, parent: PARENT, seed: Digest::default(), code, kind: &spec.kind, args: &[] };
+    nursery.keep(Time(0), child, || Spec::clone(&spec)).is_some()
 }
 
 /// A parent is running, and the node has said how long its children take.
 fn nursery(takes: Duration) -> Nursery {
-    let mut nursery = Nursery::default();
+    let mut nursery = Nursery::new(|seed, _| seed);
     nursery.handle_run(&Run { unhurried: true, ..Run::implied(spec(PARENT), Vec::new()) });
     assert!(!keep(&mut nursery, 2), "nothing is known of the function yet");
     nursery.handle_brief(CODE.result(0), Value::done(), takes);
@@ -75,9 +77,9 @@ fn a_child_that_runs_long_loses_ever_more_of_those_behind_it_and_is_revealed_in_
 #[test]
 fn results_whose_refs_are_gone_do_not_pile_up() {
     let mut nursery = nursery(Duration::ZERO);
-    for position in 10..10 * FIRST_SWEEP as u64 {
+    for position in 10..100_000 {
         assert!(keep(&mut nursery, position));
         run(&mut nursery, position);
     }
-    assert!(nursery.finished.len() <= FIRST_SWEEP);
+    assert!(nursery.litters.iter().count() < 20_000);
 }

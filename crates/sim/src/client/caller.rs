@@ -41,6 +41,10 @@ pub fn padded(meaning: &impl Serialize, cx: &Context) -> Bytes {
     bytes.into()
 }
 
+pub fn submission_digest(seed: Digest, args: &[u8]) -> Digest {
+    digest_of(&(seed, args))
+}
+
 impl Caller {
     pub fn new(id: CallerId, pipe: Pipe) -> Self {
         let (position, number, code, attachments, unsaved, confirmed) = Default::default();
@@ -48,7 +52,7 @@ impl Caller {
         Caller {
             id,
             pipe,
-            nursery: Nursery::default(),
+            nursery: Nursery::new(submission_digest),
             position,
             number,
             code,

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Cancel, Conditions, Demand, Duration, Extras, Flow, Kind, Name, ObjectId, Placement,
-    Resources, Seat, Spec, StreamPart, TaskId, UNIT, Value, Yield,
+    ActorOptions, CallerId, Cancel, Conditions, Demand, Digest, Duration, Extras, Flow, Kind, Name, ObjectId,
+    Placement, Resources, Seat, Spec, StreamPart, TaskId, UNIT, Value, Yield,
 };
+use upwell_scheduler::Newborn;
 
-use super::caller::{Caller, padded};
+use super::caller::{Caller, padded, submission_digest};
 use super::hotline::Outlook;
 use super::memory::Memory;
 use super::pipe::Delivery;
@@ -235,7 +236,10 @@ impl Thread {
             (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
             return Some(Pause::Minding(child.into()));
         }
-        self.getting = objects.iter().map(|id| (*id, caller.nursery.value(self.step, *id).cloned())).collect();
+        self.getting = objects
+            .iter()
+            .map(|id| (*id, caller.nursery.value(self.step, *id).map(|it| Value::inline(it.to_vec()))))
+            .collect();
         let lacking: Vec<_> = self.getting.iter().filter(|(_, kept)| kept.is_none()).map(|(id, _)| *id).collect();
         if lacking.is_empty() {
             self.end_get(&[], &Delivery::bare(), cx);
@@ -301,7 +305,7 @@ impl Thread {
         let follows = if let Kind::Call(actor) = kind { self.memory.last_calls.insert(actor, token) } else { None };
         let arguments = Arguments { function, token, follows: follows.filter(|_| !extras.is_concurrent) };
         let mut needs = self.memory.objects(&call.needs);
-        let digest = digest_of(&(&kind, arguments, &needs, &refs));
+        let seed = digest_of(&(&kind, function, &needs, &refs, &extras));
 
         // A method's code comes with its actor.
         if kind_has_code(&kind) {
@@ -314,8 +318,23 @@ impl Thread {
         let (label, args, deterministic) =
             (format!("f{}", function.0), padded(&arguments, cx), cx.library[function].declared);
         let extras = (extras != Extras::default()).then(|| extras.into());
+        let origin =
+            Origin { step: self.step, digest: submission_digest(seed, &args), token, function: Some(function) };
         let spec = Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras };
-        self.submit(spec, Origin { step: self.step, digest, token, function: Some(function) }, caller, cx);
+        match self.keep(&spec, seed, caller, cx) {
+            Some(shared) => {
+                self.memory.slots.extend(spec.results().map(Some));
+                self.kept.push(shared);
+                cx.oracle.submitted(spec, origin);
+            }
+            None => self.submit(spec, origin, caller, cx),
+        }
+    }
+
+    fn keep(&self, spec: &Spec, seed: Digest, caller: &mut Caller, cx: &Context) -> Option<Arc<Spec>> {
+        let parent = self.step.filter(|_| self.implied && !self.replaying)?;
+        let child = Newborn { id: spec.id, parent, seed, code: spec.code()?, kind: &spec.kind, args: &spec.args };
+        caller.nursery.keep(cx.agenda.now(), child, || Spec { args: Bytes::new(), ..spec.clone() })
     }
 
     /// Submits something that the engine carries out by itself.
@@ -334,12 +353,7 @@ impl Thread {
         let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
         let (id, digest) = (spec.id, origin.digest);
         cx.oracle.submitted(spec.clone(), origin);
-        let (spec, parent) = (Arc::new(spec), self.step.filter(|_| self.implied && !self.replaying));
-        if parent.is_some_and(|parent| caller.nursery.keep(cx.agenda.now(), parent, &spec, digest)) {
-            self.memory.slots.extend(spec.results().map(Some));
-            return self.kept.push(spec);
-        }
-        self.propose(Op::Submit { spec, digest, child: None }, id, creates, caller, cx);
+        self.propose(Op::Submit { spec: spec.into(), digest, child: None }, id, creates, caller, cx);
     }
 
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
