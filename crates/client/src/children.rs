@@ -70,8 +70,14 @@ impl Children<'_> {
         Incoming::parse(args, Vec::new()).map(Some)
     }
 
-    pub fn leave(self, interlude: Interlude) {
-        self.0.author.contexts.set(interlude.0);
+    /// Fails if the thread's own step has been cancelled, since nothing could interrupt that while its children ran.
+    pub fn leave(self, Interlude(context): Interlude) -> Result<(), Error> {
+        let cut_short = self.0.author.contexts.get().step.filter(|step| Some(*step) != context.step);
+        self.0.author.contexts.set(context);
+        let mut state = self.0.author.exchange.open()?;
+        cut_short.into_iter().for_each(|child| state.withdraw(child));
+        let is_cancelled = context.step.is_some_and(|step| state.work.cancellations.contains(step));
+        if is_cancelled { Err(Error::Cancelled) } else { Ok(()) }
     }
 
     /// For each object, its value if that is kept here.

@@ -24,7 +24,7 @@ pub fn run(run_children: &Bound<PyAny>, client: &Arc<client::Session>, objects: 
     let Some((interlude, wanted)) = client::Children(client).enter(objects).or_raise()? else { return Ok(()) };
     let children = Children { client: client.clone(), interlude, wanted: wanted.into_iter() };
     let outcome = run_children.call1((children,));
-    client::Children(client).leave(interlude);
+    client::Children(client).leave(interlude).or_raise()?;
     outcome.map(drop)
 }
 

@@ -94,9 +94,12 @@ class Worker:
             context = contextvars.Context()
             for run in children:
                 context.run(self._run, run, children)
+        except KeyboardInterrupt:  # The parent was cancelled just before or after a child's own code.
+            raise
         except BaseException as error:
             self.die_of(error)
-        vars(thread).update(parents)
+        finally:
+            vars(thread).update(parents)
 
     def die_of(self, error: BaseException) -> NoReturn:
         if isinstance(error, ActorExit):
