@@ -92,6 +92,7 @@ BUGS = {
         "",
     ),
     "hide-a-read-from-a-streak": ("scheduler/src/nursery/mod.rs", " && !self.parents[&reader].has_called", ""),
+    "preview-an-unsaved-result": ("node/src/shard/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
     "forget-revealed-children": ("store/src/tables/job.rs", "self.children.insert(slot.position, event);", ""),
     "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),
     "let-others-past-a-hotline": (

@@ -1,10 +1,12 @@
-//! What a driver's last wait found to be ready beyond what it asked for.
+//! What a driver's last wait found to be ready beyond what it asked for, and the small values that came with that.
 //!
 //! A loop that waits for one of thousands of refs at a time would otherwise send its whole list for each of them.
 
 use std::time::{Duration, Instant};
 
-use upwell_protocol::{ObjectId, Set};
+use upwell_protocol::{Map, ObjectId, Set, Value};
+
+use crate::Delivery;
 
 /// A wait returns the first objects that are ready, so for only this long may one be taken to be still pending.
 const FRESH_FOR: Duration = Duration::from_millis(5);
@@ -16,12 +18,21 @@ pub struct Readiness {
     ready: Set<ObjectId>,
     /// `None` once the driver may have learnt of something else that is ready.
     heard_at: Option<Instant>,
+    previews: Map<ObjectId, Value>,
 }
 
 impl Readiness {
     pub fn learn(&mut self, now: Instant, objects: &[ObjectId], ready: &[u32]) {
         let ready = if objects.len() < LEAST_OBJECTS { &[] } else { ready };
-        *self = Readiness { ready: ready.iter().map(|index| objects[*index as usize]).collect(), heard_at: Some(now) };
+        (self.ready, self.heard_at) = (ready.iter().map(|index| objects[*index as usize]).collect(), Some(now));
+    }
+
+    pub fn handle_previews(&mut self, previews: Vec<(ObjectId, Value)>) {
+        self.previews = previews.into_iter().collect();
+    }
+
+    pub fn preview(&self, object: ObjectId) -> Option<Delivery> {
+        self.previews.get(&object).and_then(Delivery::inline)
     }
 
     pub fn note_read(&mut self, objects: &[ObjectId]) {

@@ -19,7 +19,6 @@ use crate::dial::{self, Dialled};
 use crate::exchange::Exchange;
 use crate::ledger::Answer;
 use crate::payload::ARGS_ELSEWHERE;
-use crate::readiness::Readiness;
 use crate::state::{Role, State};
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
 use crate::{alarm::Bell, fork::Birthplace, hotline::calling, keeper, lease::Lease, waiters::Want};
@@ -42,8 +41,6 @@ pub struct Session {
     pub(crate) lease: Arc<Lease>,
     /// Shards that are known to be this cluster's.
     shards: Mutex<BTreeSet<ShardId>>,
-    /// `None` in a worker, whose steps' waits are choices in their histories.
-    readiness: Option<Mutex<Readiness>>,
 }
 
 impl Session {
@@ -59,12 +56,7 @@ impl Session {
         let exchange = Arc::new(Exchange { state, alarm, birthplace });
         keeper::spawn(exchange.clone(), roaming)?;
         let author = Author { exchange, contexts: Contexts::new(), caller, role, saves, positions: AtomicU64::new(1) };
-        Ok(Session {
-            author,
-            lease,
-            shards: Mutex::new([caller.shard].into()),
-            readiness: (role != Role::Worker).then(Mutex::default),
-        })
+        Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()) })
     }
 
     pub fn caller(&self) -> CallerId {
@@ -162,14 +154,23 @@ impl Session {
                 return Ok(None);
             }
         }
-        let mut deliveries = Children(self).values(objects)?;
-        self.readiness.iter().for_each(|known| known.lock().note_read(objects));
+        let mut deliveries = self.at_hand(objects)?;
         let lacking: Vec<_> = (0..objects.len()).filter(|index| deliveries[*index].is_none()).collect();
         for part in lacking.chunks(OBJECTS_PER_GET) {
             let fetched = self.fetch(host, &part.iter().map(|index| objects[*index]).collect::<Vec<_>>())?;
             part.iter().zip(fetched).for_each(|(index, delivery)| deliveries[*index] = Some(delivery));
         }
         deliveries.into_iter().flatten().map(|delivery| self.open(delivery)).collect::<Result<_, _>>().map(Some)
+    }
+
+    /// For each object, its value if the node need not be asked for that.
+    fn at_hand(&self, objects: &[ObjectId]) -> Result<Vec<Option<Delivery>>, Error> {
+        if self.author.role == Role::Worker {
+            return Children(self).values(objects);
+        }
+        let known = &mut self.author.exchange.open()?.readiness;
+        known.note_read(objects);
+        Ok(objects.iter().map(|id| known.preview(*id)).collect())
     }
 
     fn fetch(&self, host: &impl Host, objects: &[ObjectId]) -> Result<Vec<Delivery>, Error> {
@@ -191,14 +192,18 @@ impl Session {
         count: usize,
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
-        let (count, known) = (count.min(objects.len()), self.readiness.as_ref());
-        drop(self.author.exchange.open()?);
-        if let Some(indices) = known.and_then(|known| known.lock().answer(Instant::now(), objects, count)) {
+        // A step's waits are choices in its history, so a worker leaves them all to its node.
+        let (count, is_driver) = (count.min(objects.len()), self.author.role != Role::Worker);
+        if is_driver
+            && let Some(indices) = self.author.exchange.open()?.readiness.answer(Instant::now(), objects, count)
+        {
             return Ok(indices);
         }
         match self.ask(host, Op::Wait { objects: objects.to_vec(), count: count as u32, timeout }, timeout)? {
             Some(Answer::Ready(mut indices)) => {
-                known.inspect(|known| known.lock().learn(Instant::now(), objects, &indices));
+                if is_driver {
+                    self.author.exchange.lock()?.readiness.learn(Instant::now(), objects, &indices);
+                }
                 indices.truncate(count);
                 Ok(indices)
             }

@@ -17,6 +17,7 @@ use crate::connection::{Connection, Heard, breach};
 use crate::hotline::{Answering, Calling, answering, calling};
 use crate::ledger::{Answer, Ledger, Ticket};
 use crate::pacing::{BATCH_HINT, Streak, Stride};
+use crate::readiness::Readiness;
 use crate::waiters::{Waiters, Want};
 use crate::work::{Order, Work};
 use crate::{Delivery, Ending, lease::Lease, memory::Memory};
@@ -62,6 +63,7 @@ pub struct State {
     pub ending: Option<Ending>,
     pub ledger: Ledger,
     pub work: Work,
+    pub readiness: Readiness,
     pub nursery: Nursery,
     /// The nursery's time counts from this.
     origin: Instant,
@@ -93,6 +95,7 @@ impl State {
             ending: None,
             ledger: Ledger::new(role == Role::RoamingDriver),
             work: Work::default(),
+            readiness: Readiness::default(),
             nursery: Nursery::new(children::digest_of),
             origin: Instant::now(),
             waiters: Waiters::new(bell),
@@ -341,6 +344,7 @@ impl State {
                 }
                 self.notices.push_back(notice);
             }
+            Reply::Previews(previews) => self.readiness.handle_previews(previews),
             Reply::Brief { code, value, takes } => self.nursery.handle_brief(code, value, takes),
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
             Reply::Bundle(runs) => {

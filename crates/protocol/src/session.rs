@@ -204,6 +204,8 @@ pub enum Reply {
         number: u64,
         indices: Vec<u32>,
     },
+    /// Goes just before such an answer to a reader that is no step: the small values that it may be about to get.
+    Previews(Vec<(ObjectId, Value)>),
     Cluster {
         number: u64,
         nodes: Vec<NodeReport>,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, codec};
+use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec};
 use upwell_store::tables::{Answer, Record};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,6 +15,9 @@ use crate::context::Context;
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
+/// A wait is mostly followed by a get, but not always, so it brings only values that cost little to send in vain.
+const MAX_PREVIEW_BYTES: usize = 1 << 10;
+const ALL_PREVIEWS_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ReadId {
@@ -221,6 +224,17 @@ fn ask_for(cx: &mut Context, ledger: &mut Ledger, objects: &[ObjectId]) {
     }
 }
 
+fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(ObjectId, Value)> {
+    let values = ready.filter_map(|id| Some((id, ledger.tables().objects().value(id)?.0)));
+    let small =
+        values.filter(|(_, value)| (1..=MAX_PREVIEW_BYTES).contains(&value.inline_bytes()) && value.refs.is_empty());
+    let within_limit = small.scan(ALL_PREVIEWS_BYTES, |room, (id, value)| {
+        *room = room.checked_sub(ObjectId::BYTES + value.inline_bytes())?;
+        Some((id, value.clone()))
+    });
+    within_limit.collect()
+}
+
 fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId, read: &Read) {
     let Kind::Wait { outcome, .. } = &read.kind else { unreachable!("only a wait is answered so") };
     let attempt = executor.attempt(id.session, read.reader.task);
@@ -248,5 +262,11 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
             indices
         }
     };
+    if read.reader.task.is_none() {
+        let previews = previews_of(ledger, indices.iter().map(|index| read.objects[*index as usize]));
+        if !previews.is_empty() {
+            ledger.after(lsn, Deferred::Reply(id.session, Reply::Previews(previews).into()));
+        }
+    }
     ledger.after(lsn, Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }.into()));
 }

@@ -9,7 +9,7 @@ use super::pipe::{Delivery, Pipe, Upload};
 use super::thread::{Pause, Thread};
 use crate::cluster::host_at;
 use crate::context::{Context, DriverId, Event, HostId};
-use crate::oracle::Promise;
+use crate::oracle::{Promise, Reading};
 use crate::trace::Detail;
 use crate::workload::FunctionId;
 
@@ -129,6 +129,12 @@ impl Driver {
 
     fn hear(&mut self, delivery: &Delivery, cx: &mut Context) {
         let Some((caller, thread)) = &mut self.running else { return };
+        if let Reply::Previews(previews) = &delivery.reply {
+            for (object, value) in previews {
+                let outcome = delivery.outcome(*object, value, &mut cx.oracle);
+                cx.oracle.shown(&Reading { object: *object, outcome });
+            }
+        }
         if let Reply::Saved(number) = delivery.reply {
             caller.saved(number, cx);
         }
