@@ -9,10 +9,10 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use upwell_protocol::{Duration, NodeId, Time, View};
 
-use crate::client::Datum;
+use crate::client::{Datum, Port};
 use crate::machine::{Machine, Packet};
 use crate::meter::{Meter, Period, Spread};
-use crate::programs::Function;
+use crate::programs::Script;
 use crate::shape::{Shape, node_on};
 
 /// How often a scenario that is waiting for something looks whether it has happened.
@@ -121,7 +121,11 @@ impl Cluster {
     }
 
     /// Starts a driver. It stays connected after its script has ended, so it goes on holding what it made.
-    pub fn launch(&mut self, machine: usize, script: Function) {
+    pub fn launch<F>(&mut self, machine: usize, script: impl FnOnce(Port) -> F + Send + 'static)
+    where
+        F: Future<Output = Datum> + Send + 'static,
+    {
+        let script: Script = Box::new(|port| Box::pin(script(port)));
         self.open_scripts += 1;
         self.machines[machine].launch(script);
     }

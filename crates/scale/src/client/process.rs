@@ -9,15 +9,15 @@ use upwell_protocol::{BlobId, Kind, SessionId, TaskId, Value, codec};
 use super::caller::{Caller, digest_of};
 use super::hotline::{Answering, Calling};
 use super::thread::Thread;
-use super::{Content, Datum, Delivery, End, Signal, unpack};
+use super::{Content, Datum, Delivery, End, Port, Signal, unpack};
 use crate::machine::Context;
 use crate::meter::Count;
-use crate::programs::{Function, Inputs};
+use crate::programs::{Function, Inputs, Program, Script};
 
 pub struct Process {
     caller: Caller,
     /// A driver's, until it is welcomed.
-    script: Option<Function>,
+    script: Option<Script>,
     threads: Vec<Thread>,
     threads_started: u32,
     /// An actor's state is the word that its last step returned.
@@ -38,7 +38,7 @@ struct Bundle {
 }
 
 impl Process {
-    pub fn new(session: SessionId, script: Option<Function>) -> Self {
+    pub fn new(session: SessionId, script: Option<Script>) -> Self {
         let (threads, threads_started, state, orders, bundle, offered, answering) = Default::default();
         let caller = Caller::new(session);
         Process { caller, script, threads, threads_started, state, orders, bundle, offered, answering }
@@ -79,7 +79,7 @@ impl Process {
         match delivery.reply {
             Reply::Welcome { caller, .. } => {
                 self.caller.id = caller;
-                self.script.take().into_iter().for_each(|script| self.start(script, Inputs::new(cx.shape.work), None));
+                self.script.take().into_iter().for_each(|script| self.start(script, None));
             }
             Reply::Run(run) if matches!(run.spec.kind, Kind::Task(_)) => self.begin(run, &delivery.loans, cx),
             Reply::Bundle(runs) => self.begin_next(runs.into(), delivery.loans, cx),
@@ -160,12 +160,13 @@ impl Process {
         // The code comes first, if it comes at all, and no function needs more than one value besides.
         let last = run.values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong).word).fold(0, |_, it| it);
         let handle = run.spec.refs.first().copied();
-        self.start(function, Inputs { value: last, handle, state: self.state, work: cx.shape.work }, Some(run));
+        let inputs = Inputs { value: last, handle, state: self.state, work: cx.shape.work };
+        self.start(|port| Function::start(function, port, inputs), Some(run));
     }
 
-    fn start(&mut self, function: Function, inputs: Inputs, run: Option<Run>) {
+    fn start(&mut self, program: impl FnOnce(Port) -> Program, run: Option<Run>) {
         self.threads_started += 1;
-        self.threads.push(Thread::new(self.threads_started, function, inputs, run, &self.caller));
+        self.threads.push(Thread::new(self.threads_started, program, run, &self.caller));
     }
 
     fn finish(&mut self, thread: Thread, result: Datum, cx: &mut Context) {

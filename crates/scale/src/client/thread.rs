@@ -11,7 +11,7 @@ use super::hotline::Outlook;
 use super::port::{Made, Port, Want, Watch};
 use super::{Datum, Delivery, unpack};
 use crate::machine::{Context, Event};
-use crate::programs::{Function, Inputs, Program};
+use crate::programs::Program;
 
 /// A pause this short only moves the process's clock on. Tasks that are brief enough to be bundled never take longer.
 const MOMENT: Duration = Duration::from_micros(200);
@@ -42,14 +42,14 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn new(number: u32, function: Function, inputs: Inputs, run: Option<Run>, caller: &Caller) -> Self {
+    pub fn new(number: u32, program: impl FnOnce(Port) -> Program, run: Option<Run>, caller: &Caller) -> Self {
         let port = Port::default();
         Thread {
             number,
             began: caller.clock,
             driver: run.as_ref().map_or(caller.id, |run| run.spec.driver),
             run,
-            program: function.start(port.clone(), inputs),
+            program: program(port.clone()),
             port,
             awaited: Awaited::Nothing,
             watches: Map::default(),

@@ -3,6 +3,7 @@
 mod disk;
 mod network;
 mod runtime;
+mod sessions;
 mod transfers;
 
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::client::{Content, Delivery, Signal, Upload};
 use crate::cluster::Mailboxes;
 use crate::heap;
 use crate::meter::{Count, Meter};
-use crate::programs::Function;
+use crate::programs::Script;
 use crate::shape::{Shape, node_on};
 
 /// Every node is told the addresses of the first few.
@@ -112,7 +113,7 @@ impl Machine {
         self.runtime.as_ref().map_or(0, |runtime| runtime.link.peers_since(time))
     }
 
-    pub fn launch(&mut self, script: Function) {
+    pub fn launch(&mut self, script: Script) {
         let cx = &mut Context { shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
         self.runtime.as_mut().expect("a driver is started on a living machine").admit_driver(script, cx);
     }

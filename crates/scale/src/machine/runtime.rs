@@ -12,18 +12,17 @@ use upwell_sim::host_at;
 
 use super::disk::Disk;
 use super::network::{self, Cargo, Link, Packet};
+use super::sessions::Sessions;
 use super::transfers::Transfers;
 use super::{Context, Event};
-use crate::client::{Content, Delivery, End, Process, Upload};
+use crate::client::{Content, Delivery, Upload};
 use crate::costs::micros;
 use crate::meter::Count;
-use crate::programs::Function;
+use crate::programs::Script;
 
 const NEVER: Time = Time(u64::MAX);
 /// A node that nothing wakes looks in its workers' trays this often.
 const TRAY_GAP: Duration = Duration::from_millis(8);
-/// This many workers can be at different stages of starting.
-const FORKS_AT_ONCE: f64 = 8.0;
 
 pub struct Runtime {
     node: Node,
@@ -33,24 +32,19 @@ pub struct Runtime {
     transfers: Transfers,
     disk: Disk,
     blobs: Map<BlobId, Content>,
-    clients: Map<SessionId, Process>,
-    sessions: u64,
-    hotlines: u64,
-    forked_at: Time,
+    sessions: Sessions,
 
     inbox: Vec<Input>,
     /// What reading the inbox will cost.
     owed_us: f64,
     outputs: Vec<Output>,
-    replies: Vec<(SessionId, Vec<Delivery>)>,
     busy_until: Time,
     next_turn: Time,
 }
 
 impl Runtime {
     pub fn new(config: Config, starts_at: Time) -> Self {
-        let (link, has_ended, transfers, disk, blobs, clients, sessions, hotlines, forked_at) = Default::default();
-        let (inbox, owed_us, outputs, replies) = Default::default();
+        let (link, has_ended, transfers, disk, blobs, sessions, inbox, owed_us, outputs) = Default::default();
         Runtime {
             me: config.info.peer,
             node: Node::new(config, DiskImage::default(), starts_at),
@@ -59,14 +53,10 @@ impl Runtime {
             transfers,
             disk,
             blobs,
-            clients,
             sessions,
-            hotlines,
-            forked_at,
             inbox,
             owed_us,
             outputs,
-            replies,
             busy_until: starts_at,
             next_turn: starts_at,
         }
@@ -84,16 +74,9 @@ impl Runtime {
         self.next_turn
     }
 
-    pub fn admit_driver(&mut self, script: Function, cx: &mut Context) {
-        let session = self.connect(Some(script));
+    pub fn admit_driver(&mut self, script: Script, cx: &mut Context) {
+        let session = self.sessions.open(Some(script));
         self.input(Input::DriverArrived { session, resume: None }, cx);
-    }
-
-    fn connect(&mut self, script: Option<Function>) -> SessionId {
-        self.sessions += 1;
-        let session = SessionId(self.sessions);
-        self.clients.insert(session, Process::new(session, script));
-        session
     }
 
     pub fn handle(&mut self, event: Event, cx: &mut Context) {
@@ -105,7 +88,7 @@ impl Runtime {
             Event::BlobWritten(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobPersisted(blob), cx),
             Event::LinkFree => self.send_piece(cx),
             Event::WorkerUp => {
-                let session = self.connect(None);
+                let session = self.sessions.open(None);
                 self.input(Input::WorkerStarted(session), cx);
             }
             Event::FromClient(session, uploads) => {
@@ -117,19 +100,12 @@ impl Runtime {
                 self.accept(session, uploads, cx);
                 self.next_turn = self.next_turn.max(due);
             }
-            Event::ToClient(to, deliveries) => self.with_client(to, |client| client.handle_replies(deliveries, cx)),
-            Event::Wake(to, thread) => self.with_client(to, |client| client.handle_alarm(thread, cx)),
+            Event::ToClient(to, deliveries) => self.sessions.with(to, |client| client.handle_replies(deliveries, cx)),
+            Event::Wake(to, thread) => self.sessions.with(to, |client| client.handle_alarm(thread, cx)),
             Event::Signal { to, hotline, signal } => {
-                self.with_client(to, |client| client.handle_signal(hotline, signal, cx))
+                self.sessions.with(to, |client| client.handle_signal(hotline, signal, cx))
             }
             Event::BlobWritten(_) => {}
-        }
-    }
-
-    /// Does nothing if the session is over.
-    fn with_client(&mut self, session: SessionId, act: impl FnOnce(&mut Process)) {
-        if let Some(client) = self.clients.get_mut(&session) {
-            act(client);
         }
     }
 
@@ -219,9 +195,7 @@ impl Runtime {
 
         self.link.flush(self.busy_until, self.me, costs);
         lasting.into_iter().for_each(|output| self.perform(self.busy_until, output, cx));
-        for (session, deliveries) in self.replies.drain(..) {
-            cx.agenda.add(self.busy_until, Event::ToClient(session, deliveries));
-        }
+        self.sessions.flush(self.busy_until, cx);
         self.next_turn = self.node.deadline().unwrap_or(NEVER).max(self.busy_until);
     }
 
@@ -244,13 +218,7 @@ impl Runtime {
     fn queue_reply(&mut self, session: SessionId, reply: Reply, cx: &mut Context) -> f64 {
         let blobs = reply.values().filter_map(Value::blob);
         let loans = blobs.filter_map(|blob| Some((blob.id, self.content(blob.id, cx)?))).collect();
-        let delivery = Delivery { reply, loans };
-        if let Some((_, deliveries)) = self.replies.iter_mut().rev().find(|(other, _)| *other == session) {
-            deliveries.push(delivery);
-            return 0.0;
-        }
-        self.replies.push((session, vec![delivery]));
-        cx.shape.costs.syscall_us
+        if self.sessions.queue(session, Delivery { reply, loans }) { cx.shape.costs.syscall_us } else { 0.0 }
     }
 
     fn content(&self, blob: BlobId, cx: &mut Context) -> Option<Content> {
@@ -281,17 +249,9 @@ impl Runtime {
                 cx.agenda.add(now, Event::BlobArrived(to, content));
             }
             Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
-            Output::StartWorker => {
-                self.forked_at = self.forked_at.max(now) + micros(costs.worker_start_us / FORKS_AT_ONCE);
-                cx.agenda.add(self.forked_at + micros(costs.worker_start_us), Event::WorkerUp);
-            }
-            Output::Close(session) | Output::Dismiss(session) => _ = self.clients.remove(&session),
-            Output::Hotline([one, other]) => {
-                self.hotlines += 1;
-                let hotline = self.hotlines;
-                self.with_client(one, |client| client.offered = Some(End { hotline, peer: other }));
-                self.with_client(other, |client| client.offered = Some(End { hotline, peer: one }));
-            }
+            Output::StartWorker => self.sessions.fork(now, cx),
+            Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
+            Output::Hotline(workers) => self.sessions.join(workers),
             Output::Restart { .. } => self.has_ended = true,
             Output::Replay(replay) => {
                 let done_at = now + micros(costs.applying_us(replay.size_bytes() as u64));

@@ -4,18 +4,18 @@
 //! remember anything. An actor mixes each call into its state, so a call that is lost, repeated or out of order spoils
 //! every later reply.
 
-mod aging;
-mod chains;
-mod sharing;
-mod training;
+pub mod aging;
+pub mod chains;
+pub mod sharing;
+pub mod training;
 
 use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Duration, ObjectId};
+use upwell_protocol::{Duration, ObjectId};
 use upwell_sim::mix;
 
-pub use self::chains::Chain;
+use self::chains::Chain;
 use self::sharing::Branch;
 use self::training::{Episode, Round};
 use crate::client::{Datum, Port};
@@ -25,78 +25,22 @@ const CODE_BYTES: u64 = 500;
 const LARGE_CODE_BYTES: u64 = 1_000_000;
 
 pub type Program = Pin<Box<dyn Future<Output = Datum> + Send>>;
+/// What a driver runs.
+pub type Script = Box<dyn FnOnce(Port) -> Program + Send>;
 
-/// A function with its arguments.
+/// What a worker runs: a function with its arguments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Function {
-    Simulator {
-        seed: u64,
-    },
+    Simulator { seed: u64 },
     Registered,
-    Step {
-        action: u64,
-        length_us: u32,
-    },
-    Chore {
-        token: u64,
-    },
-    /// A chore whose code is large.
-    Bulky {
-        token: u64,
-    },
+    Step { action: u64, length_us: u32 },
+    Chore { token: u64 },
+    ChoreWithLargeCode { token: u64 },
     Rollout(Episode),
     HandDown(Branch),
     Source(Round),
     Forge(Chain),
-    Link {
-        chain: Chain,
-        depth: u32,
-    },
-
-    // Drivers' scripts.
-    Train {
-        machine: usize,
-    },
-    StartActors {
-        count: u32,
-    },
-    MakeChain(Chain),
-    Publish {
-        word: u64,
-        size_bytes: u64,
-    },
-    Read {
-        object: ObjectId,
-        expected: u64,
-    },
-    Broadcast {
-        word: u64,
-        size_bytes: u64,
-        machines: usize,
-    },
-    Hoard {
-        size_bytes: u64,
-    },
-    KeepPublishing {
-        machine: usize,
-    },
-    Register,
-    LookUp {
-        actor: ActorId,
-    },
-    RunEverywhere {
-        machines: usize,
-    },
-    Age {
-        machine: usize,
-        seed: u64,
-        calls: u64,
-        length_us: u32,
-    },
-    Visit {
-        actor: ActorId,
-        state: u64,
-    },
+    Link { chain: Chain, depth: u32 },
 }
 
 pub enum Role {
@@ -115,25 +59,18 @@ pub struct Inputs {
     pub work: Work,
 }
 
-impl Inputs {
-    pub fn new(work: Work) -> Self {
-        Inputs { value: 0, handle: None, state: 0, work }
-    }
-}
-
 impl Function {
     pub fn label(&self) -> &'static str {
         match self {
             Function::Simulator { .. } | Function::Registered => "Simulator",
             Function::Step { .. } => "step",
             Function::Chore { .. } => "chore",
-            Function::Bulky { .. } => "bulky",
+            Function::ChoreWithLargeCode { .. } => "bulky",
             Function::Rollout(_) => "rollout",
             Function::Source(_) => "source",
             Function::HandDown(_) => "hand_down",
             Function::Forge(_) => "forge",
             Function::Link { .. } => "link",
-            _ => "script",
         }
     }
 
@@ -147,7 +84,7 @@ impl Function {
     }
 
     pub fn code_bytes(&self) -> u64 {
-        if matches!(self, Function::Bulky { .. }) { LARGE_CODE_BYTES } else { CODE_BYTES }
+        if matches!(self, Function::ChoreWithLargeCode { .. }) { LARGE_CODE_BYTES } else { CODE_BYTES }
     }
 
     pub fn is_declared(&self, work: &Work) -> bool {
@@ -159,7 +96,7 @@ impl Function {
             Function::Simulator { seed } => Box::pin(compute(port, 0, seed)),
             Function::Registered => Box::pin(compute(port, 0, 0)),
             Function::Step { action, length_us } => Box::pin(compute(port, length_us, mix(state, action))),
-            Function::Chore { token } | Function::Bulky { token } => {
+            Function::Chore { token } | Function::ChoreWithLargeCode { token } => {
                 Box::pin(compute(port, work.task_us, chore(token)))
             }
             Function::Rollout(episode) => Box::pin(episode.play(port, handle.expect("it is given one"), value)),
@@ -167,24 +104,6 @@ impl Function {
             Function::HandDown(branch) => Box::pin(branch.visit(port, handle.expect("it is given one"))),
             Function::Forge(chain) => Box::pin(chain.forge(port)),
             Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value)),
-
-            Function::Train { machine } => Box::pin(training::train(port, machine, work)),
-            Function::StartActors { count } => Box::pin(training::start_actors(port, count)),
-            Function::MakeChain(chain) => Box::pin(chain.make(port)),
-            Function::Publish { word, size_bytes } => Box::pin(sharing::publish(port, word, size_bytes)),
-            Function::Read { object, expected } => Box::pin(sharing::read(port, object, expected)),
-            Function::Broadcast { word, size_bytes, machines } => {
-                Box::pin(sharing::broadcast(port, word, size_bytes, machines))
-            }
-            Function::Hoard { size_bytes } => Box::pin(sharing::hoard(port, size_bytes)),
-            Function::KeepPublishing { machine } => Box::pin(sharing::keep_publishing(port, machine)),
-            Function::Register => Box::pin(sharing::register(port)),
-            Function::LookUp { actor } => Box::pin(sharing::look_up(port, actor)),
-            Function::RunEverywhere { machines } => Box::pin(sharing::run_everywhere(port, machines)),
-            Function::Age { machine, seed, calls, length_us } => {
-                Box::pin(aging::age(port, machine, seed, calls, length_us))
-            }
-            Function::Visit { actor, state } => Box::pin(aging::visit(port, actor, state)),
         }
     }
 }

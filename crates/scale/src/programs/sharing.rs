@@ -44,8 +44,8 @@ pub async fn read(port: Port, object: ObjectId, expected: u64) -> Datum {
 }
 
 /// Has a tree of tasks hand a value's ref down to every machine, and read it there.
-pub async fn broadcast(port: Port, word: u64, size_bytes: u64, machines: usize) -> Datum {
-    let object = port.put(Datum { size_bytes, ..word.into() }).await;
+pub async fn broadcast(port: Port, word: u64, machines: usize) -> Datum {
+    let object = port.put(word.into()).await;
     let root = Branch { place: 0, machines, expected: word };
     let readers = port.get(port.submit(root.order(object)).await.result(0)).await;
     port.check("the number of readers", readers.word, machines as u64).await;
@@ -92,7 +92,7 @@ pub async fn run_everywhere(port: Port, machines: usize) -> Datum {
     let submit_all = async {
         let mut results = Vec::new();
         for machine in 0..machines {
-            let task = Order::new(Function::Bulky { token: machine as u64 }).on(machine);
+            let task = Order::new(Function::ChoreWithLargeCode { token: machine as u64 }).on(machine);
             results.push(port.submit(task).await.result(0));
         }
         results

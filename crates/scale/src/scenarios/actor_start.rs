@@ -3,7 +3,7 @@ use serde::Serialize;
 
 use crate::cluster::{Cluster, Failure};
 use crate::meter::{Period, Spread};
-use crate::programs::Function;
+use crate::programs::training::start_actors;
 use crate::shape::Shape;
 
 /// One driver makes all of the cluster's actors, and calls each once.
@@ -25,7 +25,7 @@ impl ActorStart {
         let Shape { nodes, work, .. } = self.shape;
         let mut cluster = Cluster::start(self.shape)?;
         cluster.read();
-        cluster.launch(nodes - 1, Function::StartActors { count: nodes as u32 * work.actors });
+        cluster.launch(nodes - 1, move |port| start_actors(port, nodes as u32 * work.actors));
         cluster.finish_scripts()?;
         Ok(Report { start: cluster.read(), actors: cluster.spread(|machine| machine.counts().jobs as usize) })
     }

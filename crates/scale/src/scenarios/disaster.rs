@@ -2,13 +2,14 @@ use std::collections::BTreeMap;
 
 use clap::{Parser, ValueEnum};
 use serde::Serialize;
-use upwell_protocol::{Duration, Time};
+use upwell_protocol::{Duration, ObjectId, Time};
 use upwell_sim::Rng;
 
 use super::bring_to_full_load;
 use crate::cluster::{Cluster, Failure};
 use crate::meter::{Count, Period, Spread, Stint};
-use crate::programs::{Chain, Function};
+use crate::programs::chains::Chain;
+use crate::programs::sharing::{hoard, keep_publishing, read};
 use crate::shape::{Shape, node_on};
 
 const BASELINE: Duration = Duration::from_secs(1);
@@ -89,18 +90,20 @@ impl Disaster {
         let cluster = &mut Cluster::start(self.shape)?;
         let victims = self.choose_victims(cluster);
         let survivors: Vec<_> = (0..self.shape.nodes).filter(|machine| !victims.contains(machine)).collect();
-        (0..self.shape.nodes)
-            .for_each(|it| cluster.launch(it, Function::Hoard { size_bytes: self.stored_mb * 1_000_000 }));
+        let stored_bytes = self.stored_mb * 1_000_000;
+        (0..self.shape.nodes).for_each(|machine| cluster.launch(machine, move |port| hoard(port, stored_bytes)));
         cluster.finish_scripts()?;
         let reads = self.make_chains(cluster, &victims, &survivors)?;
-        bring_to_full_load(cluster, self.shape.nodes)?;
-        survivors.iter().for_each(|&machine| cluster.launch(machine, Function::KeepPublishing { machine }));
+        bring_to_full_load(cluster, self.shape)?;
+        survivors.iter().for_each(|&machine| cluster.launch(machine, move |port| keep_publishing(port, machine)));
         let before = cluster.observe(BASELINE)?;
 
         let (died_at, chains_read) = (cluster.now(), reads.len());
         cluster.meters().for_each(|meter| meter.links.clear());
         victims.iter().for_each(|victim| cluster.kill(*victim));
-        survivors.iter().rev().cycle().zip(reads).for_each(|(machine, read)| cluster.launch(*machine, read));
+        for (machine, (end, answer)) in survivors.iter().rev().cycle().zip(reads) {
+            cluster.launch(*machine, move |port| read(port, end, answer));
+        }
         let (mut timeline, mut detected_s, mut restored_s) = (Vec::new(), None, None);
         while cluster.now() - died_at < Duration::from_secs(self.seconds) {
             timeline.push(cluster.observe(Duration::from_millis(self.sample_ms))?);
@@ -153,21 +156,19 @@ impl Disaster {
         victims
     }
 
-    /// Survivors hold the ends of all chains. Returns the scripts that read those with even numbers.
+    /// Survivors hold the ends of all chains. Returns those of the even ones, with what each must be.
     fn make_chains(
         &self,
         cluster: &mut Cluster,
         victims: &[usize],
         holders: &[usize],
-    ) -> Result<Vec<Function>, Failure> {
+    ) -> Result<Vec<(ObjectId, u64)>, Failure> {
         let homes = victims.iter().flat_map(|victim| std::iter::repeat_n(*victim, self.chains));
         let chain = |(number, machine)| Chain { number, machine, depth: self.depth + number / 2 % DEPTH_VARIETY };
         let chains: Vec<_> = (0..).zip(homes).map(chain).collect();
-        chains.iter().zip(holders.iter().cycle()).for_each(|(it, by)| cluster.launch(*by, Function::MakeChain(*it)));
+        chains.iter().zip(holders.iter().cycle()).for_each(|(&it, by)| cluster.launch(*by, move |port| it.make(port)));
         let ends = cluster.finish_scripts()?.into_iter().filter(|(_, end)| end.word % 2 == 0);
-        Ok(ends
-            .map(|(_, end)| Function::Read { object: end.refs[0], expected: chains[end.word as usize].answer() })
-            .collect())
+        Ok(ends.map(|(_, end)| (end.refs[0], chains[end.word as usize].answer())).collect())
     }
 }
 

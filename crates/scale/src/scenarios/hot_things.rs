@@ -1,11 +1,13 @@
+use std::ops::Range;
+
 use clap::Parser;
 use serde::Serialize;
-use upwell_protocol::Duration;
+use upwell_protocol::{Duration, ObjectId};
 
-use crate::client::Datum;
+use crate::client::{Datum, Port};
 use crate::cluster::{Cluster, Failure};
 use crate::meter::Period;
-use crate::programs::Function;
+use crate::programs::sharing::{broadcast, look_up, publish, read, register, run_everywhere};
 use crate::shape::Shape;
 
 const WEIGHTS_BYTES: u64 = 10_000_000;
@@ -37,41 +39,40 @@ pub struct Report {
 
 impl HotThings {
     pub fn run(&self) -> Result<Report, Failure> {
-        let cluster = &mut Cluster::start(self.shape)?;
-        let read = |made: &Datum| Function::Read { object: made.refs[0], expected: WORD };
-        let weights = self.share(cluster, Function::Publish { word: WORD, size_bytes: WEIGHTS_BYTES }, read)?;
-        let reference = self.share(cluster, Function::Publish { word: WORD, size_bytes: 0 }, read)?;
-        let name = self.share(cluster, Function::Register, |made| Function::LookUp { actor: made.refs[0] })?;
-        let machines = self.shape.nodes;
-        let handed_down = self.send(cluster, Function::Broadcast { word: WORD, size_bytes: 0, machines })?;
-        let code = self.send(cluster, Function::RunEverywhere { machines })?;
-        Ok(Report { weights, reference, handed_down, name, code })
+        let (cluster, machines) = (&mut Cluster::start(self.shape)?, self.shape.nodes);
+        let (source, everyone) = (machines - 1..machines, 0..machines);
+        let weights = make(cluster, source.start, |port| publish(port, WORD, WEIGHTS_BYTES))?;
+        let small = make(cluster, source.start, |port| publish(port, WORD, 0))?;
+        let actor = make(cluster, source.start, register)?;
+        Ok(Report {
+            weights: observe(cluster, everyone.clone(), move |port| read(port, weights, WORD))?,
+            reference: observe(cluster, everyone.clone(), move |port| read(port, small, WORD))?,
+            name: observe(cluster, everyone, move |port| look_up(port, actor))?,
+            handed_down: observe(cluster, source.clone(), move |port| broadcast(port, WORD, machines))?,
+            code: observe(cluster, source, move |port| run_everywhere(port, machines))?,
+        })
     }
+}
 
-    fn send(&self, cluster: &mut Cluster, script: Function) -> Result<Period, Failure> {
-        cluster.run_for(REST)?;
-        cluster.read();
-        cluster.launch(self.source(), script);
-        cluster.finish_scripts()?;
-        Ok(cluster.read())
-    }
+fn make<F>(cluster: &mut Cluster, machine: usize, script: fn(Port) -> F) -> Result<ObjectId, Failure>
+where
+    F: Future<Output = Datum> + Send + 'static,
+{
+    cluster.launch(machine, script);
+    Ok(cluster.finish_scripts()?[0].1.refs[0])
+}
 
-    fn source(&self) -> usize {
-        self.shape.nodes - 1
-    }
-
-    fn share(
-        &self,
-        cluster: &mut Cluster,
-        make: Function,
-        want: impl Fn(&Datum) -> Function,
-    ) -> Result<Period, Failure> {
-        cluster.launch(self.source(), make);
-        let (_, made) = cluster.finish_scripts()?.remove(0);
-        cluster.run_for(REST)?;
-        cluster.read();
-        (0..self.shape.nodes).for_each(|machine| cluster.launch(machine, want(&made)));
-        cluster.finish_scripts()?;
-        Ok(cluster.read())
-    }
+fn observe<F>(
+    cluster: &mut Cluster,
+    machines: Range<usize>,
+    script: impl Fn(Port) -> F + Copy + Send + 'static,
+) -> Result<Period, Failure>
+where
+    F: Future<Output = Datum> + Send + 'static,
+{
+    cluster.run_for(REST)?;
+    cluster.read();
+    machines.for_each(|machine| cluster.launch(machine, script));
+    cluster.finish_scripts()?;
+    Ok(cluster.read())
 }

@@ -16,13 +16,14 @@ pub use self::membership::Membership;
 pub use self::old_actors::OldActors;
 pub use self::steady::Steady;
 use crate::cluster::{Cluster, Failure};
-use crate::programs::Function;
+use crate::programs::training::train;
+use crate::shape::Shape;
 
 /// Long enough for every actor to be stepping, and every source to have begun.
 const WARM_UP: Duration = Duration::from_millis(750);
 
-fn bring_to_full_load(cluster: &mut Cluster, machines: usize) -> Result<(), Failure> {
-    (0..machines).for_each(|machine| cluster.launch(machine, Function::Train { machine }));
+fn bring_to_full_load(cluster: &mut Cluster, Shape { nodes, work, .. }: Shape) -> Result<(), Failure> {
+    (0..nodes).for_each(|machine| cluster.launch(machine, move |port| train(port, machine, work)));
     cluster.finish_scripts()?;
     cluster.run_for(WARM_UP)
 }

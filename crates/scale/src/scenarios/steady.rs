@@ -35,7 +35,7 @@ impl Steady {
     pub fn run(&self) -> Result<Report, Failure> {
         let mut cluster = Cluster::start(self.shape)?;
         let start_s = cluster.read().seconds;
-        bring_to_full_load(&mut cluster, self.shape.nodes)?;
+        bring_to_full_load(&mut cluster, self.shape)?;
         let began = cluster.now();
         let load = cluster.observe(Duration::from_secs_f64(self.seconds))?;
         let view = cluster.view().expect("the cluster has started");
