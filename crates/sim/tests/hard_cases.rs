@@ -119,6 +119,24 @@ fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice(
 }
 
 #[test]
+fn an_old_checkpoint_is_deleted_only_once_no_heir_could_need_it() {
+    let write = |library: &mut Library| {
+        let (class, star) =
+            (library.add(Function { large: true, ..Function::default() }), library.add(Function::default()));
+        let call = |reply| [Call(0, star.with(&[], &[])), Get(vec![reply]), Compute(PAUSE)];
+        let body = [Actor(class.with(&[], &[]), GO_AWAY, None)].into_iter().chain(call(1)).chain(call(2));
+        Scene { script: library.add(Function::of(body)), star }
+    };
+    stage(write, |sim, _| {
+        let most_blobs = |sim: &Simulation| sim.statuses().map(|status| status.counts.blobs).max();
+        assert!(sim.run_until(PATIENCE, |sim| most_blobs(sim) == Some(2))?, "no second checkpoint was taken");
+        assert!(sim.run_until(PATIENCE, |sim| most_blobs(sim) == Some(1))?, "the first was never deleted");
+        sim.strike(destroy(AWAY));
+        finish_work(sim)
+    });
+}
+
+#[test]
 fn an_actor_that_cannot_be_pickled_comes_back_exactly() {
     stage(rollout(false, true, Checkpoints::Never), |sim, step| {
         assert_eq!(kill_half_way(sim, step)?, STEPS + 1);
