@@ -105,7 +105,8 @@ simulator's check of collection.
 
 A client asks for room after every 4 MiB that its process submits, and that was taken as a sign that a re-run had caught
 up. But the re-run is in another process, and asks at another step. Asking for room no longer ends anything. Found by the
-audit, with kills aimed at that step; it has no test of its own.
+audit, with kills aimed at that step. Guarded by
+`a_rerun_that_asks_for_room_where_the_first_run_did_not_keeps_its_booking`, which fails if the bug is put back.
 
 ## A submission could still run after its ID had been read as expired
 
@@ -131,3 +132,14 @@ functions themselves. Found when the audit gained an actor with a base class. Gu
 What is held for a lost shard stays held, and a group that a task had made ended only when nothing held it. Other groups then
 waited for its room. It now ends with its driver's estate, or at once if the driver's shard is the one lost. Found by seeds 124
 and 225 of the simulator's catastrophes.
+
+## A million queued tasks took their shard down for good
+
+Each copy that took the shard over was silent for so long that it was taken for dead. Found by the first measurement of
+a long queue; see [large-tables](large-tables.md). `test_a_queue_too_long_to_replay_on_the_loop_outlives_its_node` and
+most of the simulator's seeds take the new path, but only `python -m benchmarks.endurance queue --kill` has the full size.
+
+## An actor with a very long log never came back
+
+Its letter was larger than a connection will queue, so it was dropped on every try. Found by reading the code, and then
+seen on a real cluster with 300 MB of calls. Long letters now go in parts, which in most seeds are of 256 or 1,024 bytes.

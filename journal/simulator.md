@@ -29,8 +29,12 @@ than a timer's would. A fault that destroys data waits until the cluster is whol
 caught, 13 within 100 seeds and the last at seed 1,382. Saving on one copy was missed until a fault was added that kills a
 shard's backups and then wipes its primary.
 
-**Not simulated.** Drivers are never partitioned from nodes, a disk never fills (it only fails a sync), blobs have no real
-size, and a node pays no CPU. `Costs` is where a cost model goes.
+**Not simulated.** Blobs have no real size, and a node pays no CPU. `Costs` is where a cost model goes.
 
 **The long sweep.** Seeds 0 to 99,999 all passed on `f6da955`, and again on `50d9d07`. On `4de9522`, `crates/sim/plant_bugs.py` caught all 19 of its bugs, the
 last at seed 1,784.
+
+**Collection, both ways.** Seven planted bugs keep blobs, segments, checkpoints or dead actors for ever, or delete blobs,
+segments or log entries too soon. Six were caught within 100 seeds. Deleting a blob before the record that frees it is
+saved passed seeds 0 to 399 and failed at 615, so it now has a staged case of its own. Disks now also fill, cutting a write
+short and stopping their node at every start, and drivers are cut off from some or all nodes. Neither found a bug.
