@@ -11,7 +11,8 @@ order in which they take turns does. Only the last option below was built; the o
 | **Record the turns** | Chosen |
 
 Every coroutine on the actor's loop is wrapped, and is named by its call and its place among that call's tasks. Each
-resumption is a turn. The worker sends the turns so far before any reply, so whatever a reply shows is in the log. The
+resumption is a turn. The turns so far go ahead of whatever the worker sends, so all that it shows is in the log. (At
+first they went only ahead of replies, which forgot that an outgoing call or a yielded item shows the state too.) The
 core keeps them as opaque bytes, and a checkpoint cuts them.
 
 Each turn carries the loop's time. In a replay the loop's clock is always the time of the next turn, so sleeps cost

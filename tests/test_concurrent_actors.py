@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import upwell
-from support import Counter, echo, is_running, once_exists, until
+from support import Counter, attempt, crash, echo, is_running, once_exists, until
 from upwell import get, method, remote
 from upwell.actor import exit_actor
 from upwell.exceptions import ActorDiedError, PendingCallsLimitExceeded, RayTaskError
@@ -164,6 +164,31 @@ def test_a_restored_async_actor_has_taken_its_turns_in_the_same_order(tmp_path):
     crash_process_of(racer, tmp_path)
     assert get(racer.read.remote()) == before
     assert get(counter.add.remote(0)) == 60
+
+
+def test_an_order_that_only_outgoing_calls_have_shown_is_kept_too(tmp_path):
+    @remote
+    class Dispenser:
+        def __init__(self, counter):
+            self.counter, self.tickets = counter, 0
+
+        async def take(self, name):
+            # Left to itself, the second run would serve them the other way round.
+            await asyncio.sleep(0.05 if name == "slow" and attempt(tmp_path / "tally") == 1 else 0.01)
+            self.tickets += 1
+            ticket = self.tickets
+            await self.counter.add.remote(ticket)
+            if ticket == 2 and attempt(tmp_path / "crashes") == 1:
+                crash()
+            await once_exists.remote(tmp_path / "go")
+
+    counter = Counter.remote()
+    dispenser = Dispenser.remote(counter)
+    calls = dispenser.take.remote_many(["slow", "quick"])
+    until(lambda: (tmp_path / "crashes").exists() and (tmp_path / "crashes").read_text() == "..")
+    (tmp_path / "go").touch()
+    get(calls)
+    assert get(counter.add.remote(0)) == 1 + 2
 
 
 def test_calls_that_were_waiting_go_on_waiting_in_the_restored_actor(tmp_path):

@@ -104,3 +104,20 @@ def test_a_node_with_nobody_to_hand_over_to_refuses_the_command_and_obeys_the_si
     assert done.returncode == 1 and "too few other machines" in done.stderr
     os.kill(node["pid"], signal.SIGTERM)
     until(lambda: not is_running(node["pid"]))
+
+
+def test_a_drain_lets_overlapping_calls_finish_and_then_checkpoints_their_actor(own_cluster, tmp_path):
+    own_cluster.up(4, 1)
+    upwell.init(own_cluster.address)
+    here = upwell.get_runtime_context().get_node_id()
+    victim = next(node for node in own_cluster.nodes() if node["id"] != here)
+    tally = Tally.options(max_concurrency=2, **on_node(victim["id"], soft=True)).remote(tmp_path / "calls")
+    marker = Tally.options(**on_node(victim["id"], soft=True)).remote(tmp_path / "unused")
+    held = tally.__ray_call__.remote(lambda _self: until((tmp_path / "gate").exists))
+    assert get([tally.add.remote(), marker.node.remote()]) == [1, victim["id"]]
+
+    os.kill(victim["pid"], signal.SIGTERM)
+    until(lambda: get(marker.node.remote()) != victim["id"])
+    (tmp_path / "gate").touch()
+    assert get([held, tally.add.remote()]) == [True, 2]
+    assert (tmp_path / "calls").read_text() == ".."

@@ -15,6 +15,7 @@ import contextlib
 import functools
 import inspect
 import pickle
+import types
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn, TypeVar, overload
 
@@ -102,7 +103,7 @@ class ActorClass:
         found = getattr(self._code.target, name)
         # Were a method to be found by its name, it would be pickled as that name. A worker would then import it, and
         # its `super()` and its globals would be those of another copy of the class.
-        return functools.wraps(found)(functools.partial(found)) if inspect.isfunction(found) else found
+        return _copy_of(found) if inspect.isfunction(found) else found
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__
@@ -116,6 +117,14 @@ class ActorClass:
 
     def __repr__(self) -> str:
         return f"ActorClass({self.__name__})"
+
+
+def _copy_of(function: types.FunctionType) -> Callable[..., Any]:
+    copy = types.FunctionType(
+        function.__code__, function.__globals__, None, function.__defaults__, function.__closure__
+    )
+    copy.__kwdefaults__ = function.__kwdefaults__
+    return functools.update_wrapper(copy, function)
 
 
 class ActorHandle:

@@ -2,13 +2,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Digest, TaskId, Yield};
 
 use crate::context::Context;
 use crate::digest::Hash;
 use crate::{Error, Host, Outgoing, Session, nudge, waiters::Want};
+
+const TURNS_PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Performer<'a>(pub &'a Session);
@@ -85,8 +86,13 @@ impl Performer<'_> {
         Ok(())
     }
 
-    pub fn report_turns(self, piece: Bytes) -> Result<(), Error> {
-        self.say(Op::Turns(piece))
+    /// The entry goes ahead of the next request, unless it `is_urgent` or many have gathered.
+    pub fn note_turn(self, entry: &[u8], is_urgent: bool) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        state.work.turns.extend_from_slice(entry);
+        let is_due = is_urgent || state.work.turns.len() >= TURNS_PIECE_BYTES;
+        drop(state);
+        if is_due { self.say(Op::Flush) } else { Ok(()) }
     }
 
     pub fn report_unsure(self) -> Result<(), Error> {

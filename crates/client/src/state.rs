@@ -119,6 +119,11 @@ impl State {
 
     /// Queues a request, after the blobs that it names, and returns its number.
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
+        if !self.work.turns.is_empty() {
+            // Whatever is sent may show what these have done.
+            let turns = Op::Turns(std::mem::take(&mut self.work.turns).into());
+            self.send(None, false, turns, Vec::new());
+        }
         self.begin_write();
         self.precede(within, &mut op);
         self.calling.take_if(|calling| !blobs.is_empty() || !calling.outlasts(within, &op));

@@ -61,6 +61,8 @@ pub struct Work {
     /// The actor's thread hands its calls to others, and comes back for more at once.
     is_concurrent: bool,
     pub cancellations: Cancellations,
+    /// A concurrent actor's account of the turns that the node has yet to hear of.
+    pub turns: Vec<u8>,
     vigil: Vigil,
     idle_threads: usize,
     /// At least this many threads have been started, and have yet to ask for an order.

@@ -91,7 +91,7 @@ pub enum Op {
     Yield(Yield),
     /// The step `within` is cancelled or void, and has not begun. It never will.
     Withdraw,
-    /// How a concurrent actor's calls have taken turns since it last said. It says so before each finish and checkpoint.
+    /// How a concurrent actor's calls have taken turns since it last said. It says so before anything else.
     Turns(Bytes),
     /// This concurrent actor cannot repeat the order in which its calls took effect, so a reply that differs ends it.
     Unsure,

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, thread};
 
-use bytes::Bytes;
 use pyo3::types::PyBytes;
 use pyo3::{ffi, prelude::*};
 use upwell_client as client;
@@ -94,8 +93,8 @@ impl Performer {
         self.client().withdraw().or_raise()
     }
 
-    fn report_turns(&self, piece: &[u8]) -> PyResult<()> {
-        self.client().report_turns(Bytes::copy_from_slice(piece)).or_raise()
+    fn note_turn(&self, entry: &[u8], is_urgent: bool) -> PyResult<()> {
+        self.client().note_turn(entry, is_urgent).or_raise()
     }
 
     fn report_unsure(&self) -> PyResult<()> {

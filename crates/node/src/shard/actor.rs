@@ -40,6 +40,9 @@ pub(super) struct Host {
     checkpoint: Checkpoint,
     /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
     covered: u64,
+    /// Overlapping calls were still running when a checkpoint of the steps before this was tried. Unless others follow,
+    /// it is tried again once they have finished.
+    interrupted: Option<u64>,
     /// The next checkpoint is due at the second time, or from the first if the log is long.
     window: (Time, Time),
     pub warned: bool,
@@ -91,6 +94,7 @@ impl Host {
             stalled: false,
             checkpoint,
             covered: 0,
+            interrupted: None,
             window: (now, now),
             warned: false,
             is_unsure: false,
@@ -203,7 +207,8 @@ impl Host {
         let uncovered = self.next?.saturating_sub(self.covered);
         let due = if uncovered >= MAX_STEPS_BETWEEN_CHECKPOINTS { self.window.0 } else { self.window.1 };
         let due = if self.is_leaving { Time(0) } else { due };
-        (uncovered > 0 && matches!(self.checkpoint, Checkpoint::None)).then_some(due)
+        let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
+        (uncovered > 0 && !is_futile && matches!(self.checkpoint, Checkpoint::None)).then_some(due)
     }
 
     /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.
@@ -222,7 +227,10 @@ impl Host {
     pub fn handle_checkpoint(&mut self, now: Time, state: Option<Value>) {
         let Checkpoint::Ordered { index, since } = self.checkpoint else { return };
         let size_bytes = state.as_ref().and_then(Value::blob).map_or(0, |blob| blob.size_bytes);
-        self.covered = self.covered.max(index);
+        self.interrupted = self.in_flight.front().filter(|running| running.index < index).map(|_| index);
+        if self.interrupted.is_none() {
+            self.covered = self.covered.max(index);
+        }
         self.plan_checkpoint(now, now - since + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }

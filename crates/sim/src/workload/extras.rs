@@ -122,6 +122,7 @@ fn overlapping_calls(library: &mut Library, rng: &mut Rng, placement: Placement)
     let bodies = [
         vec![Compute(Duration::from_millis(400))],
         vec![pause(rng)],
+        Vec::new(),
         vec![Task(helper.with(&[], &[]), Placement::Spread), Get(vec![1])],
     ];
     let methods = bodies.map(|body| {
@@ -132,17 +133,19 @@ fn overlapping_calls(library: &mut Library, rng: &mut Rng, placement: Placement)
             ..Function::of(body)
         })
     });
-    let make = Actor(library.add(class(rng, extras)).with(&[], &[]), placement, None);
+    // A large checkpoint is slow to cut the log, and what is said meanwhile must outlast it.
+    let make =
+        Actor(library.add(Function { large: rng.percent(70), ..class(rng, extras) }).with(&[], &[]), placement, None);
     let (mut body, mut end): (_, Slot) = (Vec::new(), 1);
-    for _ in 0..rng.within(2..=5) {
-        let wave = end..end + rng.within(2..=8);
+    for _ in 0..rng.within(2..=14) {
+        let wave = end..end + rng.within(2..=5);
         for slot in wave.clone() {
-            let method = if slot == wave.start { methods[0] } else { rng.pick(&methods) };
+            let method = if slot == wave.end - 1 { methods[0] } else { rng.pick(&methods) };
             body.push(Call(0, method.with(&Vec::from_iter((slot > 1 && rng.percent(20)).then(|| slot - 1)), &[])));
             body.extend(rng.percent(10).then_some(Cancel { slot, force: false, recursive: false }));
         }
         end = wave.end;
-        body.extend([Get(wave.collect()), Compute(rng.span_ms(1..=3_000))]);
+        body.extend([Get(wave.collect())].into_iter().chain(rng.percent(20).then(|| Compute(rng.span_ms(1..=3_000)))));
     }
     Scene { script: host(library, rng, Some(make), body), star: methods[0] }
 }

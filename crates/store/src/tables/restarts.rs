@@ -54,7 +54,7 @@ fn is_open(job: &Job, index: u64) -> bool {
 
 /// The open calls that may have begun, given the first step that the worker had not finished.
 fn running_calls(job: &Job, first: Option<u64>) -> Vec<u64> {
-    let Some(first) = first.filter(|first| *first > 0 && is_open(job, *first)) else { return Vec::new() };
+    let Some(first) = first.filter(|first| *first > 0) else { return Vec::new() };
     let end = if job.spec().is_concurrent() { job.indices().end } else { first + 1 };
     (first..end).filter(|index| is_open(job, *index)).collect()
 }

@@ -72,7 +72,6 @@ class Overlap(abc.ABC):
             self.cancel(run.id)
 
     def _end(self, call: Call, outcome: Outcome) -> None:
-        self.turns.report()
         self._stage.finish_call(outcome)
         self._forget(call)
 
@@ -87,9 +86,7 @@ class Overlap(abc.ABC):
         with self._changed:
             while self._open and self._changed.wait(_LULL_S):
                 pass
-        is_still = not self._open and not self._has_background_work()
-        self.turns.report()
-        return is_still
+        return not self._open and not self._has_background_work()
 
     @abc.abstractmethod
     def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:

@@ -60,6 +60,8 @@ class Loops(Overlap):
 
         loop = self.loops[DEFAULT_GROUP]
         loop.call_soon_threadsafe(loop.begin, serve(), call, (call.id,) if call else None)
+        if error := done.exception():
+            raise error  # Here, so that the future's own frames stay out of the traceback.
         return done.result()
 
     def cancel(self, step: bytes) -> None:

@@ -7,11 +7,12 @@ A thread's only turns are its call's start and end, and what overlapping threads
 from __future__ import annotations
 
 import collections
+import io
 import pickle
 import threading
 import time
-from collections.abc import Callable
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer
 
@@ -21,8 +22,8 @@ if TYPE_CHECKING:
 Key = tuple[bytes | int | str, ...]
 """Whose turn: a step's ID, and then the path to one of the coroutines that it started."""
 
-# Between two replies, no more than this is kept: some 100 MB.
-_MAX_UNREPORTED_TURNS = 1 << 20
+# Some four million turns.
+_MAX_RECORD_BYTES = 256 << 20
 # A replay is given up once a turn is later than this, plus twice the time that it took to come in the first run.
 _PATIENCE_S = 120.0
 _WATCH_TICK_S = 1.0
@@ -36,9 +37,9 @@ class Turns:
         self._script: collections.deque[tuple[Key, float]] = collections.deque()
         """The turns of earlier runs that are still to be repeated, each with its time."""
         self._waiting: dict[Key, Callable[[], object]] = {}
-        self._unreported: list[tuple[Key, float]] = []
-        self._is_exact = True
-        self._obstacle: str | None = None
+        self._recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
+        self._is_doubted = self._is_ruled_out = False
+        """Both hold until the next checkpoint."""
         self._clock_offset_s = 0.0
         self.on_skip: Callable[[], None] = lambda: None
         """Called when the clock jumps."""
@@ -49,14 +50,15 @@ class Turns:
 
     def _load(self, past: list[PastTurns]) -> None:
         skipped = {step for order in past for step in order.skipped}
-        was_exact = True
-        for turns, is_exact, obstacle in (pickle.loads(piece) for order in past for piece in order.pieces):
-            if obstacle:
-                self._session.exit(f"it cannot be recovered, because since its last checkpoint {obstacle}")
-            kept = [turn for turn in turns if turn[0][0] not in skipped]
-            was_exact &= is_exact and len(kept) == len(turns)
-            self._script += kept
-        if not was_exact:
+        is_exact = True
+        for entry in _entries(past):
+            if isinstance(entry, str):
+                self._session.exit(f"it cannot be recovered, because since its last checkpoint {entry}")
+            if entry is None or entry[0][0] in skipped:
+                is_exact = False
+            else:
+                self._script.append(entry)
+        if not is_exact:
             self._performer.report_unsure()
 
     @property
@@ -73,7 +75,7 @@ class Turns:
         with self._lock:
             now = self.now()
             if not self._script:
-                self._record(key, now)
+                self._record((key, now))
                 return now
             if self._script[0][0] != key:
                 self._waiting[key] = wake
@@ -92,34 +94,31 @@ class Turns:
             is_due.wait()
             is_due.clear()
 
-    def _record(self, key: Key, now: float) -> None:
-        if len(self._unreported) == _MAX_UNREPORTED_TURNS:
-            self.rule_out_replay("its coroutines have taken too many turns to record")
-        if self._obstacle is None:
-            self._unreported.append((key, now))
+    def _record(self, entry: tuple[Key, float] | str | None) -> None:
+        """An entry is a turn, a reason why there can be no replay, or None for a doubt."""
+        if not self._is_ruled_out:
+            pickled = pickle.dumps(entry)
+            self._is_ruled_out = isinstance(entry, str)
+            self._performer.note_turn(pickled, self._is_ruled_out)
+            self._recorded_bytes += len(pickled)
+            if self._recorded_bytes > _MAX_RECORD_BYTES:
+                self._record("its calls have taken too many turns to record")
 
     def doubt(self) -> None:
         """Something is going on whose order a replay cannot repeat."""
         with self._lock:
-            self._is_exact &= bool(self._script)
+            if not self._is_doubted:
+                self._is_doubted = True
+                self._record(None)
 
     def rule_out_replay(self, obstacle: str) -> None:
         with self._lock:
-            if self._obstacle is None:
-                self._obstacle, self._unreported = obstacle, []
-                self._performer.report_turns(pickle.dumps(([], False, obstacle)))
-
-    def report(self) -> None:
-        """Call this before a reply or a checkpoint, either of which may show what any turn so far has done."""
-        with self._lock:
-            if self._unreported:
-                self._performer.report_turns(pickle.dumps((self._unreported, self._is_exact, None)))
-                self._unreported, self._is_exact = [], True
+            self._record(obstacle)
 
     def start_afresh(self) -> None:
         """A checkpoint has been taken, so nothing before it needs replaying."""
         with self._lock:
-            self._obstacle = None
+            self._recorded_bytes, self._is_doubted, self._is_ruled_out = 0, False, False
 
     def _watch(self, script: list[tuple[Key, float]]) -> None:
         began: dict[object, float] = {}
@@ -132,3 +131,10 @@ class Turns:
                 left, since = len(self._script), time.monotonic()
             elif time.monotonic() - since > allowed_s[-left]:
                 self._session.exit("it cannot be recovered, because its calls would not take turns as they did before")
+
+
+def _entries(past: list[PastTurns]) -> Iterator[Any]:
+    for piece in (piece for order in past for piece in order.pieces):
+        stream = io.BytesIO(piece)
+        while stream.tell() < len(piece):
+            yield pickle.load(stream)
