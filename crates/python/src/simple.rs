@@ -1,12 +1,12 @@
 //! Pickles and unpickles the simplest values, for which setting up Python's own pickler is most of the cost.
 //!
-//! A simple value is `None`, a `bool`, an `int` of 64 bits, a `float`, a short `str` or `bytes`, or a tuple of up to
+//! A simple value is `None`, a `bool`, an `int` of 64 bits with or without a sign, a `float`, a short `str` or `bytes`, or a tuple of up to
 //! three of those. The opcodes are those that `pickle` would choose, so either side can read the other's work, and
 //! digests agree.
 
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyList, PyString, PyTuple};
-use pyo3::{IntoPyObjectExt, prelude::*};
+use pyo3::{IntoPyObjectExt, ffi, prelude::*};
 use upwell_client::pickle_opcodes as op;
 
 const HEADER: [u8; 2] = [op::PROTO, 5];
@@ -30,7 +30,11 @@ pub fn pickle_simple<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyByte
 
 fn write_scalar(value: &Bound<PyAny>, stream: &mut Vec<u8>) -> Option<()> {
     if value.is_exact_instance_of::<PyInt>() {
-        write_int(value.extract().ok()?, stream);
+        // Hashes and seeds are unsigned. Extracting one as signed would raise an error, which costs more than all this.
+        let mut overflow = 0;
+        // SAFETY: `value` is an `int`, for which this raises nothing.
+        let signed = unsafe { ffi::PyLong_AsLongLongAndOverflow(value.as_ptr(), &raw mut overflow) };
+        write_int(if overflow == 0 { signed.into() } else { value.extract::<u64>().ok()?.into() }, stream);
     } else if value.is_none() {
         stream.push(op::NONE);
     } else if let Ok(truth) = value.cast_exact::<PyBool>() {
@@ -48,12 +52,12 @@ fn write_scalar(value: &Bound<PyAny>, stream: &mut Vec<u8>) -> Option<()> {
     Some(())
 }
 
-fn write_int(number: i64, stream: &mut Vec<u8>) {
+fn write_int(number: i128, stream: &mut Vec<u8>) {
     let (opcode, size_bytes) = match number {
         0..=0xff => (op::BININT1, 1),
         0x100..=0xffff => (op::BININT2, 2),
         _ if i32::try_from(number).is_ok() => (op::BININT, 4),
-        _ => (op::LONG1, (65 - (number ^ (number >> 63)).leading_zeros()).div_ceil(8) as u8),
+        _ => (op::LONG1, (129 - (number ^ (number >> 127)).leading_zeros()).div_ceil(8) as u8),
     };
     stream.push(opcode);
     stream.extend((opcode == op::LONG1).then_some(size_bytes));
@@ -113,6 +117,7 @@ fn read_scalar<'py>(py: Python<'py>, rest: &mut &[u8]) -> Option<Bound<'py, PyAn
         op::NEWTRUE | op::NEWFALSE => (opcode == op::NEWTRUE).into_bound_py_any(py),
         op::BININT1 | op::BININT2 => number(0).into_bound_py_any(py),
         op::BININT | op::LONG1 if size_bytes <= 8 => number(-i64::from(bytes.last()? >> 7)).into_bound_py_any(py),
+        op::LONG1 if let [low @ .., 0] = bytes => u64::from_le_bytes(low.try_into().ok()?).into_bound_py_any(py),
         op::BINFLOAT => f64::from_be_bytes(bytes.try_into().ok()?).into_bound_py_any(py),
         op::SHORT_BINBYTES => Ok(PyBytes::new(py, bytes).into_any()),
         op::SHORT_BINUNICODE => str::from_utf8(bytes).ok()?.into_bound_py_any(py),
