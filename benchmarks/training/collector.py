@@ -39,7 +39,7 @@ class Machine:
 class Collector:
     def __init__(self, engine: Engine):
         # The same path on every machine, whatever its nodes' environments say.
-        self.folder = f"/tmp/upwell-training-{secrets.token_hex(8)}"
+        self.folder = f"/dev/shm/upwell-training-{secrets.token_hex(8)}"
         self._engine = engine
         self._read = engine.task(trace.read, num_cpus=0)
         self._remove = engine.task(trace.remove, num_cpus=0)

@@ -66,8 +66,9 @@ def _node_id(engine: str) -> str:
 
 
 class Writer:
-    def __init__(self, engine: str, folder: str | None):
-        """Without a folder, samples are thrown away."""
+    def __init__(self, name: str):
+        """`name` is the engine and a folder, with a colon between. Without a folder, samples are thrown away."""
+        engine, _, folder = name.partition(":")
         if folder:
             Path(folder).mkdir(mode=0o700, exist_ok=True)
         path = Path(folder, "samples") if folder else os.devnull
@@ -82,8 +83,8 @@ class Writer:
         return now
 
     def ran(self, call: int) -> None:
-        _, _, episode, step = split_call_id(call)
-        if (episode + step) % PLACEMENT_SAMPLED_EVERY == 0:
+        # The lowest bits of these are the episode's and the step's.
+        if ((call >> _EPISODE_SHIFT) + call) % PLACEMENT_SAMPLED_EVERY == 0:
             os.write(self._file, _PACK(call, time.monotonic(), 0, 0, self._node, True))
 
 

@@ -27,8 +27,12 @@ class Setup(NamedTuple):
     trace_folder: str | None
 
     @property
+    def trace_name(self) -> str:
+        return f"{self.engine}:{self.trace_folder or ''}"
+
+    @property
     def trace(self) -> trace.Writer:
-        return trace.writer(self.engine, self.trace_folder)
+        return trace.writer(self.trace_name)
 
 
 class Services(NamedTuple):
@@ -63,8 +67,8 @@ def spin(ms: float) -> None:
         sum(range(100))
 
 
-def shape_reward(setup: Setup, call: int, observation: int) -> int:
-    setup.trace.ran(call)
+def shape_reward(trace_name: str, call: int, observation: int) -> int:
+    trace.writer(trace_name).ran(call)
     spin(model.REWARD_MS)
     return model.reward(observation)
 
@@ -86,11 +90,11 @@ def draw_exploration(setup: Setup, call: int) -> int:
 
 class Simulator:
     def __init__(self, setup: Setup, index: int):
-        self._setup = setup
+        self._trace_name = setup.trace_name
         self._model = model.Simulator(setup.seed, index)
 
     def step(self, call: int, action: int, ms: float) -> int:
-        self._setup.trace.ran(call)
+        trace.writer(self._trace_name).ran(call)
         spin(ms)
         return self._model.step(action)
 
@@ -135,9 +139,12 @@ class Caller:
     """Makes one rollout's calls, and times each from when it was due until its own `get` returns."""
 
     def __init__(self, setup: Setup, simulator: int, episode: int):
-        self.id = functools.partial(trace.call_id, simulator=simulator, episode=episode)
+        self._first_ids = [trace.call_id(kind, simulator, episode) for kind in Kind]
         self._get = remotes(setup.engine, setup.declared).api.get
         self._trace = setup.trace
+
+    def id(self, kind: Kind, step: int = 0) -> int:
+        return self._first_ids[kind] + step
 
     def call(self, call: int, nominal_ms: float, remote, *args) -> Watched:
         """Another thread does the `get`, so that the rollout neither waits for the call nor notices its result late."""
@@ -172,14 +179,14 @@ def rollout(
     observations, rewards = [observation], []
     next_weights, took_offer, stop, successor, prefetch = weights, False, False, None, None
 
-    caller = Caller(setup, index, episode)
+    caller, trace_name, returned = Caller(setup, index, episode), setup.trace_name, setup.trace.returned
     for step, ms in enumerate(steps_ms):
         call = caller.id(Kind.STEP, step=step)
         stepping = simulator.step.remote(call, int(policy[observation % len(policy)]) ^ draw, ms)
 
         # All else happens while the simulator is busy, and no more than one chore in a step.
         reward = caller.id(Kind.REWARD, step=step)
-        rewards.append(caller.call(reward, model.REWARD_MS, tasks.reward, setup, reward, observation))
+        rewards.append(caller.call(reward, model.REWARD_MS, tasks.reward, trace_name, reward, observation))
         if step == 0:
             offering = caller.call(caller.id(Kind.OFFER), 0, services.learner.offer, index, episode)
         elif step == 1:
@@ -194,7 +201,7 @@ def rollout(
             successor = tasks.rollout.remote(simulator, setup, services, index, episode + 1, *handover)
 
         observation = api.get(stepping)
-        due_s = setup.trace.returned(call, due_s, ms)
+        due_s = returned(call, due_s, ms)
         observations.append(observation)
 
     rewards_digest = model.mix(*(reward.value.result() for reward in rewards))
