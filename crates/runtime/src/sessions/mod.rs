@@ -55,7 +55,8 @@ pub struct Sessions {
 /// The time slice that this reply calls for. Tasks are mostly brief and awaited, so they should cut in ahead of an
 /// actor that is in the middle of a long step, rather than wait for the kernel's next tick.
 fn slice_ns(role: Role, reply: &Reply) -> Option<u64> {
-    const TASK_SLICE_NS: u64 = 100_000;
+    // Long enough for a step's worth of a rollout's work, or it would lose its core half way, and wait for a tick.
+    const TASK_SLICE_NS: u64 = 700_000;
     const ACTOR_SLICE_NS: u64 = 3_000_000;
     match reply {
         Reply::Welcome { .. } if role == Role::Worker => Some(TASK_SLICE_NS),
