@@ -46,7 +46,13 @@ impl Children<'_> {
         let idle = state.calling.as_mut().and_then(|calling| calling.expected_wait(context.step, objects));
         let pastime = context.step.zip(idle).into_iter().flat_map(|(task, idle)| state.nursery.pastime(task, idle));
         let children: Vec<_> = pastime.map(|child| child.result(0)).collect();
-        Ok((!children.is_empty() && !crate::knob("NO_PASTIME")).then_some((Interlude(context), children)))
+        drop(state);
+        if children.is_empty() || crate::knob("NO_PASTIME") {
+            return Ok(None);
+        }
+        // The actor may be waiting for this very core. If it has it first, one that falls idle can take these over.
+        std::thread::yield_now();
+        Ok(Some((Interlude(context), children)))
     }
 
     /// Takes objects from `wanted` until one is of a child that can run now, and makes that the thread's step.
