@@ -78,9 +78,10 @@ impl VolumeWriter {
     /// Starts on the batch, if it is worth starting on and the last one is done.
     pub fn flush(&mut self) {
         if matches!(self.state, State::Idle) && (self.due || self.held_bytes >= HELD_LIMIT_BYTES) {
-            if self.write_itself().is_none() {
+            if upwell_protocol::switch(0) > 0 || self.write_itself().is_none() {
                 self.hand_to_thread();
             }
+            upwell_protocol::mark(13, matches!(self.state, State::WithThread) as u64);
             (self.due, self.held_bytes) = (false, 0);
         }
     }
@@ -129,6 +130,7 @@ impl VolumeWriter {
         }
         outcome.at(&file.path)?;
         file.finish_write();
+        upwell_protocol::mark(14, 0);
         inbox.push(Input::Synced { volume: self.volume, ticket });
         Ok(())
     }
@@ -136,6 +138,7 @@ impl VolumeWriter {
     /// Follows [`Event::Written`].
     pub fn handle_thread_done(&mut self, ticket: Option<u64>, inbox: &mut Inbox) {
         self.state = State::Idle;
+        upwell_protocol::mark(14, 1);
         if let Some(ticket) = ticket {
             inbox.push(Input::Synced { volume: self.volume, ticket });
         }
