@@ -124,7 +124,6 @@ impl Author {
         let confirm = needs_save && replaying.is_none() && context.open_batches == 0;
 
         let id = self.next_id();
-        upwell_protocol::mark_task(1, id);
         let within = step.map(|step| step.id);
         let op = op(id, step.map_or(self.caller, |step| step.driver));
         let unhindered = within.filter(|_| !needs_save && replaying.is_none());

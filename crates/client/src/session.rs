@@ -179,12 +179,7 @@ impl Session {
             return Ok(deliveries);
         }
         match self.ask(host, Op::Get(objects.to_vec()), None)? {
-            Some(Answer::Values(deliveries)) if deliveries.len() == objects.len() => {
-                if let [o] = objects {
-                    upwell_protocol::mark_task(7, o.task)
-                }
-                Ok(deliveries)
-            }
+            Some(Answer::Values(deliveries)) if deliveries.len() == objects.len() => Ok(deliveries),
             _ => Err(breach("gave a get the wrong answer").into()),
         }
     }

@@ -81,7 +81,6 @@ impl Worker<'_> {
                 state.write();
             }
             state.nursery.handle_run(run);
-            upwell_protocol::mark_task(3, run.spec.id);
             author.contexts.set(Context { step: Some(run.spec.id), ..Context::default() });
         }
         Ok(ControlFlow::Break(order))
@@ -97,7 +96,6 @@ impl Worker<'_> {
     ) -> Result<(), Error> {
         let author = &self.0.author;
         let own = author.contexts.get().step.ok_or(Error::NoStep)?;
-        upwell_protocol::mark_task(4, own);
         let step = author.exchange.open()?.work.acting_for(Some(own)).ok_or(Error::NoStep)?;
         let digests_results = !step.is_task && digest_of.is_none();
 

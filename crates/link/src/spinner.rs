@@ -65,11 +65,7 @@ impl Load {
     fn is_light(&mut self, now: Instant) -> bool {
         if now >= self.look_at {
             self.look_at = now + LOOK_GAP;
-            let eighths = match upwell_protocol::switch(11) {
-                0 => 4,
-                eighths => eighths as usize,
-            };
-            self.is_light = self.runnable().is_some_and(|runnable| 8 * runnable <= eighths * self.cores);
+            self.is_light = self.runnable().is_some_and(|runnable| 2 * runnable <= self.cores);
         }
         self.is_light
     }

@@ -70,7 +70,6 @@ pub struct Life<C> {
     volumes: Option<[VolumeWriter; 2]>,
     poll: Poll,
     alarm: Alarm,
-    late: std::collections::VecDeque<(Time, std::net::SocketAddr, upwell_protocol::Message)>,
     heap: HeapTrimmer,
     spinner: Spinner,
     mailbox: Mailbox,
@@ -130,7 +129,6 @@ impl<C: Core> Life<C> {
             heap: HeapTrimmer::default(),
             spinner: Spinner::new(SPIN_WINDOW),
             blobs,
-            late: Default::default(),
             volumes,
             poll,
             mailbox,
@@ -149,24 +147,15 @@ impl<C: Core> Life<C> {
             if let Some(ending) = self.ending.take() {
                 return Ok(ending);
             }
-            upwell_protocol::mark(11, 0);
             self.write(clock::now());
-            upwell_protocol::mark(12, 0);
             self.wait(&mut events)?;
-            upwell_protocol::mark(9, 0);
             self.read(clock::now(), &events)?;
-            upwell_protocol::mark(10, 0);
         }
     }
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
-        let deadline = earliest([
-            self.core.deadline(),
-            self.late.front().map(|it| it.0),
-            self.peers.deadline(),
-            self.sessions.deadline(),
-            self.blobs.deadline(),
-        ]);
+        let deadline =
+            earliest([self.core.deadline(), self.peers.deadline(), self.sessions.deadline(), self.blobs.deadline()]);
         let busy = !self.inbox.is_empty()
             || self.peers.is_busy()
             || self.sessions.is_busy()
@@ -178,7 +167,7 @@ impl<C: Core> Life<C> {
             self.alarm.ring_by(deadline)?;
         }
         let began = Instant::now();
-        let awake_until = self.spinner.until(began).filter(|_| upwell_protocol::switch(1) == 0);
+        let awake_until = self.spinner.until(began);
         loop {
             let is_spinning = awake_until.is_some_and(|until| Instant::now() < until);
             self.listen(events, is_spinning.then_some(Duration::ZERO))?;
@@ -187,9 +176,7 @@ impl<C: Core> Life<C> {
                 return Ok(());
             }
             // What the loop is waiting for may need this very core, as the end of a write does.
-            if upwell_protocol::switch(10) == 0 {
-                thread::yield_now();
-            }
+            thread::yield_now();
         }
     }
 
@@ -306,9 +293,6 @@ impl<C: Core> Life<C> {
     fn carry_out(&mut self, now: Time, output: Output) {
         let inbox = &mut self.inbox;
         match output {
-            Output::Send { to, message } if upwell_protocol::switch(15) > 0 || !self.late.is_empty() => {
-                self.late.push_back((now + Duration::from_micros(upwell_protocol::switch(15)), to, message))
-            }
             Output::Send { to, message } => self.peers.send(now, to, &message, inbox),
             Output::Disk(volume, op) if self.volumes.is_some() => writer(&mut self.volumes, volume).push(op),
             Output::Disk(volume, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
@@ -353,12 +337,6 @@ impl<C: Core> Life<C> {
 
     /// What is furthest from being done goes first.
     fn write(&mut self, now: Time) {
-        while let Some((_, to, message)) = self.late.pop_front_if(|it| it.0 <= now) {
-            self.peers.send(now, to, &message, &mut self.inbox);
-        }
-        if upwell_protocol::switch(4) == 1 {
-            self.sessions.flush(now, &self.blobs, &mut self.inbox);
-        }
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
         self.sessions.flush(now, &self.blobs, &mut self.inbox);

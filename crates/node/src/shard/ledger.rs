@@ -146,10 +146,6 @@ impl Ledger {
         self.awaited = self.awaited.max(lsn);
     }
 
-    pub fn flush_by(&mut self, at: Time) {
-        self.flush_at = earliest([self.flush_at, Some(at)]);
-    }
-
     pub fn after(&mut self, lsn: Lsn, deferred: Deferred) {
         self.hasten(lsn);
         self.eventually_after(lsn, deferred);
@@ -164,7 +160,6 @@ impl Ledger {
     }
 
     pub fn handle_saved(&mut self, through: Lsn) {
-        upwell_protocol::mark(18, through.0);
         self.saved = self.saved.max(Some(through));
         while let Some(entry) = self.gate.first_entry().filter(|entry| entry.key().0 <= through) {
             self.agenda.push_back(entry.remove());
@@ -241,11 +236,8 @@ impl Ledger {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.stopwatch.poll(cx.now, self.saved);
-        if (self.awaited > self.flushed && (upwell_protocol::switch(6) == 0 || self.is_saved(self.flushed)))
-            || self.flush_at.is_some_and(|at| at <= cx.now)
-        {
+        if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
-            upwell_protocol::mark(17, self.flushed.0);
             cx.copies.flush(cx.now, self.shard);
             self.stopwatch.handle_flushed(cx.now, self.flushed);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);

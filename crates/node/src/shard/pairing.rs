@@ -66,9 +66,7 @@ impl Pairing {
         }
         unread.push_back(Unread { callee, result, confirmed_at: None, is_latest: true });
         let Some(&prompt_reads) = read_soon.get(&callee) else { return false };
-        if prompt_reads >= HABIT_READS || upwell_protocol::switch(9) == 0 {
-            self.expected.insert(result);
-        }
+        self.expected.insert(result);
         if prompt_reads >= HABIT_READS {
             self.held_until.get_or_insert(now + HOLD_LIMIT);
         }

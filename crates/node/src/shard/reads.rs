@@ -146,9 +146,6 @@ impl Reads {
                     Ok(values) => {
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
-                            if let [o] = read.objects[..] {
-                                upwell_protocol::mark_task(6, o.task)
-                            }
                             cx.reply(id.session, Reply::Values { number: id.number, values });
                         }
                         return self.close(cx.now, ledger, executor, id);

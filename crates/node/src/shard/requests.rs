@@ -65,23 +65,8 @@ impl Desk<'_> {
         };
         let is_repeat =
             driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
-        match &op {
-            Op::Submit { spec, .. } => {
-                upwell_protocol::mark_task(if spec.callee().is_some() { 2 } else { 22 }, spec.id)
-            }
-            Op::Finish(_) => within.into_iter().for_each(|t| upwell_protocol::mark_task(5, t)),
-            Op::Get(o) if o.len() == 1 => upwell_protocol::mark_task(8, o[0].task),
-            _ => {}
-        }
         let is_hurried = match &op {
-            Op::Submit { spec, .. } if confirm && upwell_protocol::switch(5) > 0 => {
-                self.ledger.flush_by(cx.now + upwell_protocol::Duration::from_micros(upwell_protocol::switch(5)));
-                self.pairing.handle_submission(cx.now, session, spec);
-                false
-            }
-            Op::Submit { spec, .. } if confirm && upwell_protocol::switch(2) == 0 => {
-                !self.pairing.handle_submission(cx.now, session, spec)
-            }
+            Op::Submit { spec, .. } if confirm => !self.pairing.handle_submission(cx.now, session, spec),
             Op::Direct { .. } => false,
             _ => true,
         };

@@ -144,9 +144,6 @@ impl BlobFile {
 impl Drop for BlobFile {
     fn drop(&mut self) {
         let path = std::mem::take(&mut self.path);
-        if upwell_protocol::switch(13) > 0 {
-            return;
-        }
         self.janitor.add(move || drop(fs::remove_file(path)));
     }
 }

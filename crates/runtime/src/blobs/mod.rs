@@ -128,9 +128,6 @@ impl Blobs {
 
     pub fn persist(&mut self, blob: BlobId, inbox: &mut Inbox) {
         let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
-        if upwell_protocol::switch(8) > 0 {
-            return inbox.push(Input::BlobPersisted(blob));
-        }
         let persistence = match (&stored.file, &self.persistence) {
             (FileState::Writing, _) => return,
             (FileState::Written(_), _) | (_, None) => return inbox.push(Input::BlobPersisted(blob)),

@@ -27,9 +27,8 @@ pub fn open(path: &Path) -> io::Result<File> {
 pub fn write(file: &File, start: u64, end: u64, mut parts: [&[u8]; 2]) -> io::Result<()> {
     STAGE.with_borrow_mut(|stage| {
         let aligned = stage.as_ptr().align_offset(BLOCK_BYTES);
-        let size = PIECE_BYTES >> upwell_protocol::switch(14);
-        for offset in (start..end).step_by(size) {
-            let piece = &mut stage[aligned..][..size.min((end - offset) as usize)];
+        for offset in (start..end).step_by(PIECE_BYTES) {
+            let piece = &mut stage[aligned..][..PIECE_BYTES.min((end - offset) as usize)];
             let mut filled = 0;
             for part in &mut parts {
                 filled += part.read(&mut piece[filled..])?;

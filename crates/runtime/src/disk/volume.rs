@@ -78,10 +78,9 @@ impl VolumeWriter {
     /// Starts on the batch, if it is worth starting on and the last one is done.
     pub fn flush(&mut self) {
         if matches!(self.state, State::Idle) && (self.due || self.held_bytes >= HELD_LIMIT_BYTES) {
-            if upwell_protocol::switch(0) > 0 || self.write_itself().is_none() {
+            if self.write_itself().is_none() {
                 self.hand_to_thread();
             }
-            upwell_protocol::mark(13, matches!(self.state, State::WithThread) as u64);
             (self.due, self.held_bytes) = (false, 0);
         }
     }
@@ -130,7 +129,6 @@ impl VolumeWriter {
         }
         outcome.at(&file.path)?;
         file.finish_write();
-        upwell_protocol::mark(14, 0);
         inbox.push(Input::Synced { volume: self.volume, ticket });
         Ok(())
     }
@@ -138,7 +136,6 @@ impl VolumeWriter {
     /// Follows [`Event::Written`].
     pub fn handle_thread_done(&mut self, ticket: Option<u64>, inbox: &mut Inbox) {
         self.state = State::Idle;
-        upwell_protocol::mark(14, 1);
         if let Some(ticket) = ticket {
             inbox.push(Input::Synced { volume: self.volume, ticket });
         }
