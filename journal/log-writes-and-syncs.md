@@ -16,7 +16,8 @@ run each, p50 / p99 in µs:
 The guess was that zeroing would be the big win. Alone it was no win at all here, where there is no journal commit to
 save. With `O_DIRECT` it had the best median, and it should matter more on a journalled disk (not measured). So a log
 is written directly, and grows by 128 KB of zeros at a time. `O_DSYNC` was no quicker, and would charge for writes
-that need no sync. Files are never recycled, so old bytes cannot show.
+that need no sync. Files are never recycled, so old bytes cannot show. Since then the usual write has moved from the
+thread to the loop, and does carry its own sync: see [cost-of-a-save.md](cost-of-a-save.md).
 
 What mattered more was the neighbour. With four log writers and one process writing and syncing 10 MB files, the
 logs' p99 was 4.4 ms if those files went through the page cache, 7.6 ms if each was one direct write, and 1.9 ms if
