@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
 import random
 import signal
@@ -258,6 +259,28 @@ def test_an_actor_that_ends_in_good_order_runs_its_shutdown_hook(tmp_path, endin
         with pytest.raises(ActorDiedError):
             get((tidy.leave if ending == "exit_actor" else tidy.__ray_terminate__).remote())
     until((tmp_path / "tidied").exists)
+
+
+def test_an_actor_that_ends_itself_lets_the_calls_that_overlap_finish():
+    @remote
+    class Leaver:
+        def __init__(self):
+            self.leaving = asyncio.Event()
+
+        async def work(self):
+            await self.leaving.wait()
+            return await echo.remote("done")
+
+        async def leave(self):
+            self.leaving.set()
+            with contextlib.suppress(BaseException):
+                exit_actor()
+
+    leaver = Leaver.remote()
+    work, leave = leaver.work.remote(), leaver.leave.remote()
+    assert get(work) == "done"
+    with pytest.raises(ActorDiedError, match="exit_actor"):
+        get(leave)
 
 
 def test_a_handle_refuses_calls_beyond_max_pending_calls():

@@ -142,6 +142,31 @@ def test_a_cancelled_generator_ends_in_that_error():
         get(last)
 
 
+def test_a_cancelled_generator_method_stops_and_is_never_replayed():
+    @remote
+    class Source:
+        def __init__(self):
+            self.made = 0
+
+        def endless(self):
+            while True:
+                self.made += 1
+                yield self.made
+
+        def read(self):
+            return self.made
+
+    source = Source.remote()
+    stream = source.endless.options(_generator_backpressure_num_objects=1).remote()
+    next(stream)
+    upwell.cancel(stream)
+    with pytest.raises(TaskCancelledError):
+        get(stream.completed())
+    made = get(source.read.remote())
+    upwell.kill(source, no_restart=False)
+    assert get(source.read.remote()) == made
+
+
 def test_a_dynamic_generator_gives_one_ref_to_all_of_its_refs():
     dynamic = count.options(num_returns="dynamic")
     refs = get(dynamic.remote(3))

@@ -22,6 +22,7 @@ from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, o
 
 from typing_extensions import Buffer
 
+from upwell._ids import TaskID
 from upwell._labels import Constraint
 from upwell._placement import Wishes
 
@@ -88,6 +89,10 @@ class ObjectRef(Generic[_T_co]):
     def __reduce__(self) -> tuple[Any, ...]:
         """`(ObjectRef.from_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
 
+    def task_id(self) -> TaskID:
+        """What `get_task_id()` says in the task or call that makes this."""
+
+    def is_nil(self) -> bool: ...
     def future(self) -> Future[_T_co]:
         """Done when the value is here. Cancelling the future does not cancel the work."""
 

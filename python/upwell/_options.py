@@ -30,7 +30,8 @@ def _at_least(least: int) -> _Check:
     def check(name: str, value: Any) -> None:
         _instance(int)(name, value)
         if value < least:
-            raise ValueError(f"The keyword '{name}' must be at least {least}, not {value}.")
+            accepted = {-1: "None, 0, -1 or ", 0: "None, 0 or "}.get(least, "")
+            raise ValueError(f"The keyword '{name}' only accepts {accepted}a positive integer, not {value}.")
 
     return check
 

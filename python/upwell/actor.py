@@ -208,7 +208,7 @@ def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
     With `no_restart=False` only its process is ended, and it recovers as from a crash.
     """
     if not isinstance(actor, ActorHandle):
-        raise ValueError(f"kill() only supports actors. Got: {type(actor)}.")
+        raise ValueError(f"kill() only supported for actors. For tasks, try cancel(). Got: {type(actor)}.")
     session = attached().session
     session.get([session.kill(actor._upwell_actor, not no_restart)], None)
 
@@ -216,10 +216,12 @@ def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
 def exit_actor() -> NoReturn:
     """Ends the calling actor for good. This call and all later ones raise `RayActorError`.
 
-    Its `__ray_shutdown__` method runs first, as it does when the actor's last handle is dropped.
+    First any calls that overlap this one get ten seconds to finish, and then its `__ray_shutdown__` method runs, as it
+    does when the actor's last handle is dropped.
     """
     if process.actor is None:
         raise TypeError("exit_actor API is called on a non-actor worker. Call it inside a method of an actor.")
+    process.actor.begin_exit()
     raise ActorExit
 
 

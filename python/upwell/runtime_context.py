@@ -48,7 +48,11 @@ class RuntimeContext:
 
     def is_canceled(self) -> bool:
         """Whether the calling task or method has been cancelled. Like a clock, it may say otherwise on a replay."""
-        return process.is_worker and Performer(attached().session).is_cancelled()
+        if not process.is_worker:
+            raise RuntimeError("This method is only available when the process is a worker.")
+        if process.actor and process.actor.settings.concurrency and process.actor.settings.concurrency.is_async:
+            raise RuntimeError("This method is not supported in an async actor, whose calls get CancelledError.")
+        return Performer(attached().session).is_cancelled()
 
     def get_node_labels(self) -> dict[str, str]:
         return dict(_cluster.this_node()["Labels"])

@@ -54,6 +54,14 @@ impl ObjectRef {
         Ok((PyType::new::<Self>(py).getattr("from_hex")?, (self.hex(py)?,)))
     }
 
+    fn task_id<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        py.import("upwell._ids")?.call_method1("TaskID", (id_bytes(py, self.0.id().task.result(0)),))
+    }
+
+    fn is_nil(&self) -> bool {
+        false
+    }
+
     fn future<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
         this.py().import("upwell._futures")?.call_method1("future_of", (this,))
     }

@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import functools
+import threading
 import traceback
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
@@ -25,6 +26,7 @@ class HostedActor:
     settings: ActorSettings
     overlap: Overlap | None = None
     """Runs its calls, if they may overlap."""
+    is_exiting = False
     _instance: Any = None
 
     def __init__(
@@ -41,6 +43,7 @@ class HostedActor:
         self._stage = stage
         self._past = past
         self._warned = False
+        self._cleaning = threading.Lock()
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
         self.settle_in(settings)
@@ -64,16 +67,18 @@ class HostedActor:
             self.overlap = kind(self._loaded.attachment.session, self._stage, concurrency, self._past)
             self._past.clear()
 
-    def clean_up(self, *, is_in_method: bool) -> None:
+    def begin_exit(self) -> None:
+        """From now on the actor ends, even if its method catches the exception."""
+        self.is_exiting = True
+        if self.overlap:
+            self.overlap.leave(thread.run.id if thread.run else None)
+
+    def clean_up(self) -> None:
         """Runs the hooks of an actor that ends in good order."""
+        self._cleaning.acquire()  # For good: any other thread that comes here waits for the process to end.
         try:
             hook = getattr(self._instance, "__ray_shutdown__", lambda: None)
-            if not is_async(hook):
-                hook()
-            elif self.overlap and not is_in_method:
-                self.overlap.run_alone(None, hook)
-            else:
-                _await_on_another_thread(hook())
+            self.overlap.run_alone(None, hook) if self.overlap else hook()
         except Exception:
             traceback.print_exc()
         with contextlib.suppress(Exception):  # Frames and cycles may still refer to the instance.
@@ -132,11 +137,3 @@ class _Settings:
 def _settle_in(settings: ActorSettings) -> None:
     assert process.actor is not None
     process.actor.settle_in(settings)
-
-
-def _await_on_another_thread(coroutine: Any) -> None:
-    """The actor's own loop is in the middle of the call that ends it."""
-    import asyncio
-    from concurrent.futures import ThreadPoolExecutor
-
-    ThreadPoolExecutor(1).submit(asyncio.run, coroutine).result()

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import inspect
 import pickle
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell import _errors
@@ -44,6 +44,10 @@ class Performance:
         self.label, self._returns, self._args, self._needed = opened
         self.is_cancelled = False
         """Set for a call of a concurrent actor. However it then ends, its results say that it was cancelled."""
+        self.save_actor: Callable[[], Outgoing | None] | None = None
+        """Set for a call of a plain actor."""
+        self.checkpoint: Outgoing | None = None
+        """To be sent with the results."""
         self._id = run.id
         self._session = session
         self._performer = Performer(session)
@@ -109,19 +113,32 @@ class Performance:
         """What was yielded before the error stands."""
         if self.manner.yields == "streaming":
             return [_errors.hidden(error)]
-        if self.manner.yields == "dynamic" and self._yielded:
+        if self.manner.yields == "dynamic":
             return [dumps(DynamicObjectRefGenerator([*self._yielded, self._session.put(error)]))]
         return self._yielded + [error] * (self._returns - len(self._yielded))
 
-    async def _stream(self, items: AsyncIterator[Outgoing]) -> list[Outgoing | Failure]:
+    async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
         count, so_far, backpressure = 0, None, self.manner.backpressure
         async for item in items:
             so_far = self._performer.yield_item(count, item, so_far)
             count += 1
+            if self._stops_here(items):
+                return [dumps(None)]
             if backpressure and count >= backpressure:
                 await self._await_reader(count - backpressure)
         self._performer.yield_item(count, None, so_far)
         return [dumps(None)]
+
+    def _stops_here(self, items: _Items) -> bool:
+        """A replay would not know where a cancelled method stopped, so it stops only if it need never be replayed."""
+        if self.save_actor is None or not self._performer.is_cancelled():
+            return False
+        save, self.save_actor = self.save_actor, None
+        if save() is None:
+            return False
+        items.close()
+        self.checkpoint = save()
+        return True
 
     async def _await_reader(self, index: int) -> None:
         receipt = self._performer.receipt(self._id, index)
@@ -134,7 +151,7 @@ class Performance:
 
         await asyncio.wrap_future(payload_future_of(receipt))
 
-    def _items(self, generator: Any) -> AsyncIterator[Outgoing]:
+    def _items(self, generator: Any) -> _Items:
         return _Items(self.label, generator, self._is_async)
 
 
@@ -145,6 +162,9 @@ class _Items:
         self._label = label
         self._generator = generator
         self._is_async = is_async
+
+    def close(self) -> None:
+        self._generator.close()
 
     def __aiter__(self) -> _Items:
         return self

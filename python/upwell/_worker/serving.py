@@ -81,7 +81,7 @@ class Worker:
                 assert actor is not None
                 self._session.checkpoint(actor.save())
             else:
-                self._clean_up(is_in_method=False)
+                self._clean_up()
                 os._exit(0)
             del order  # It may be keeping shared memory on loan.
 
@@ -103,16 +103,16 @@ class Worker:
 
     def die_of(self, error: BaseException) -> NoReturn:
         if isinstance(error, ActorExit):
-            self._clean_up(is_in_method=True)
+            self._clean_up()
             self._session.exit("it ended itself, by exit_actor() or __ray_terminate__")
         if not isinstance(error, SessionLost | SystemExit):
             traceback.print_exception(error, file=sys.__stderr__)
             os._exit(1)
         os._exit(0)
 
-    def _clean_up(self, *, is_in_method: bool) -> None:
+    def _clean_up(self) -> None:
         if process.actor:
-            process.actor.clean_up(is_in_method=is_in_method)
+            process.actor.clean_up()
         self._output.finish_lines()
 
     def finish_call(self, outcome: Outcome) -> None:
@@ -160,7 +160,10 @@ class Worker:
                 else:
                     performance = Performance(self._session, run, (label, returns, args, needed))
                     self._count_call(function, performance.manner.max_calls)
+                    if process.actor:
+                        performance.save_actor = process.actor.save
                     results, digest_of = complete(performance.perform(lambda: function))
+                    checkpoint = performance.checkpoint
         except SystemExit:
             self._output.finish_lines()
             raise
@@ -173,8 +176,11 @@ class Worker:
             results, digest_of = [report(label, error)] * returns, FAILED
 
         actor = process.actor
-        if actor and (kind == "constructor" or actor.settings.checkpoint_every_call) and not run.finished:
-            checkpoint = actor.save()
+        if actor:
+            if actor.is_exiting:
+                raise ActorExit
+            if (kind == "constructor" or actor.settings.checkpoint_every_call) and not run.finished:
+                checkpoint = actor.save()
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Protocol
 
+from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
 from upwell._worker.overlap.turns import Turns
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
 
 # A checkpoint that is due holds new calls back for as long as the running ones keep finishing this soon.
 _LULL_S = 0.02
+# How long an actor that ends itself gives its other calls to finish.
+_EXIT_GRACE_S = 10.0
 
 
 class Stage(Protocol):
@@ -59,9 +62,13 @@ class Overlap(abc.ABC):
         self._stage = stage
         self._is_async = concurrency.is_async
         self._open: dict[bytes, Performance] = {}
+        self._leaving: set[bytes | None] = set()
+        """The calls that have asked to end the actor. Its death is their answer."""
         self._changed = threading.Condition()
 
     def start(self, run: Run, find_method: Callable[[str], Callable[..., Any]]) -> None:
+        if self._leaving:
+            return self._performer.act_for(None)
         performance = Performance(self._session, run, run.open(), is_async=self._is_async)
         if self._performer.is_cancelled(run.id) and (run.id,) not in self.turns.scripted:
             return self._performer.withdraw()
@@ -72,21 +79,35 @@ class Overlap(abc.ABC):
             self.cancel(run.id)
 
     def _end(self, call: Call, outcome: Outcome) -> None:
-        self._stage.finish_call(outcome)
-        self._forget(call)
+        if call.id not in self._leaving:
+            self._stage.finish_call(outcome)
+            self._forget(call)
+
+    def leave(self, step: bytes | None) -> None:
+        """Begins no more calls, and ends the actor once the others have finished."""
+        with self._changed:
+            if not self._leaving:
+                threading.Thread(target=self._exit_when_still, name="upwell-exit", daemon=True).start()
+            self._leaving.add(step)
+            self._changed.notify_all()
+
+    def _exit_when_still(self) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._open.keys() <= self._leaving, _EXIT_GRACE_S)
+        self._stage.die_of(ActorExit())
 
     def _forget(self, call: Call) -> None:
         call.is_over = True
         with self._changed:
             del self._open[call.id]
-            self._changed.notify()
+            self._changed.notify_all()
 
     def await_lull(self) -> bool:
         """Whether nothing is running. Only then is the instance all of the actor's state."""
         with self._changed:
             while self._open and self._changed.wait(_LULL_S):
                 pass
-        return not self._open and not self._has_background_work()
+        return not self._open and not self._leaving and not self._has_background_work()
 
     @abc.abstractmethod
     def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:

@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any
 
 from upwell._extras import DEFAULT_GROUP
+from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import process
 from upwell._worker.overlap.calls import Call, Overlap, Stage
@@ -35,11 +36,14 @@ class Loops(Overlap):
         asyncio.set_event_loop(self.loops[DEFAULT_GROUP])
 
     def _spin(self, loop: _Loop) -> None:
-        try:
-            asyncio.set_event_loop(loop)
-            loop.run_forever()
-        except BaseException as error:
-            self._stage.die_of(error)
+        asyncio.set_event_loop(loop)
+        while True:
+            try:
+                loop.run_forever()
+            except ActorExit:  # From a task that a method started.
+                self.leave(None)
+            except BaseException as error:
+                self._stage.die_of(error)
 
     def _wake_all(self) -> None:
         for loop in self.loops.values():
@@ -92,6 +96,8 @@ class Loops(Overlap):
                     outcome = await performance.perform(find_method)
             except asyncio.CancelledError:
                 outcome = performance.cancelled()
+            except ActorExit:
+                return self.leave(call.id)
             del self._tasks[call.id]
             self._cancelling.discard(call.id)
             self._end(call, outcome)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any
 
+from upwell._interface import ActorExit
 from upwell._worker.overlap.calls import Call, Overlap, Stage
 from upwell._worker.performance import Performance, complete
 
@@ -48,6 +49,8 @@ class Threads(Overlap):
             self.turns.take((call.id, "end"))
             self._running.remove(call.id)
             self._end(call, outcome)
+        except ActorExit:
+            self.leave(call.id)
         except BaseException as error:
             self._stage.die_of(error)
         finally:
