@@ -280,7 +280,7 @@ impl Node {
                 let Some(view) = self.coordinator.view().cloned() else { return false };
                 let before = self.view.replace(view.clone());
                 self.copies.handle_view(now, &view);
-                self.global.handle_pool(&view.schedulers);
+                self.global.handle_view(&view, self.outbox.me.node);
                 let has_moved = |shard| before.as_ref().and_then(|before| before.primary(shard)) != view.primary(shard);
                 self.blobs.hurry(now, |blob| has_moved(blob.owner()) || view.is_lost(blob.owner()));
                 self.each_shard(now, Shard::handle_view);

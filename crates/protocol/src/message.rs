@@ -109,6 +109,8 @@ impl Load {
 pub struct Want {
     pub shape: Shape,
     pub count: u32,
+    /// Otherwise they have been passed on before, and go again only to where they can start at once.
+    pub may_queue: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

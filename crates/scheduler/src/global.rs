@@ -3,14 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Shape, Time, UNIT, Want};
+use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Shape, Time, UNIT, View, Want};
 
-use crate::uplink::districts;
+use crate::uplink::{Schedulers, districts};
 
 /// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report...
 const CREDIT_LIFE: Duration = Duration::from_millis(20);
 /// ...or, for tasks, until a short one would be over: it comes and goes without ever showing.
 const TASK_CREDIT_LIFE: Duration = Duration::from_millis(4);
+/// A task's last move must find its core idle, so that credit outlasts even a calm node's gap between reports.
+const LAST_MOVE_CREDIT_LIFE: Duration = Duration::from_millis(50);
 /// A node that has not reported for this long has died, or reports elsewhere now.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
 /// The longest queue that credit builds on another node, in jobs for each that can run there at once.
@@ -34,8 +36,11 @@ struct Account {
 }
 
 impl Global {
-    pub fn handle_pool(&mut self, pool: &[NodeId]) {
-        self.pool_size = pool.len();
+    /// When the pool changes size, nodes report elsewhere, and what they last said here would be granted twice.
+    pub fn handle_view(&mut self, view: &View, me: NodeId) {
+        if std::mem::replace(&mut self.pool_size, view.schedulers.len()) != view.schedulers.len() {
+            self.nodes.retain(|node, _| Schedulers::of(view, *node).reports_to(me));
+        }
     }
 
     pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load) {
@@ -97,13 +102,17 @@ impl Global {
         let is_dealt = want.shape.class != Class::Task && districts > 1;
         let count = if is_dealt { want.count.min(district_size) } else { want.count };
         let left = fill(&mut candidates, &want.shape, count, is_dealt);
-        if want.shape.class == Class::Task {
+        if want.shape.class == Class::Task && want.may_queue {
             level(&mut candidates, needs, left, districts, asker_slots);
         }
         candidates.retain(|candidate| candidate.granted > 0);
-        let ends_at = now + if want.shape.class == Class::Task { TASK_CREDIT_LIFE } else { CREDIT_LIFE };
+        let life = match want.shape.class {
+            Class::Task if want.may_queue => TASK_CREDIT_LIFE,
+            Class::Task => LAST_MOVE_CREDIT_LIFE,
+            Class::Actor | Class::DisplacedActor => CREDIT_LIFE,
+        };
         for Candidate { account, .. } in &mut candidates {
-            account.credit_ends_at = account.credit_ends_at.max(Some(ends_at));
+            account.credit_ends_at = account.credit_ends_at.max(Some(now + life));
             account.granted_at = now;
         }
         candidates.iter().map(|candidate| (candidate.node, candidate.granted)).collect()
@@ -158,9 +167,8 @@ fn level(candidates: &mut [Candidate], needs: &Resources, mut left: u32, distric
     let loads = || candidates.iter().map(|candidate| &candidate.account.expected);
     let all_slots = asker_slots + loads().map(|load| slots(&load.capacity, needs)).sum::<u64>();
     let queued = loads().map(|load| u64::from(load.queued)).sum::<u64>();
-    let Some(even_here) = (u64::from(left) + queued).checked_div(all_slots) else { return };
     // The other districts will be asked too. If this one took their shares, it would have to pass them on.
-    let even = ((u64::from(left) / districts + queued) / all_slots).max(even_here.min(1));
+    let Some(even) = (u64::from(left) / districts + queued).checked_div(all_slots) else { return };
     let backlog = even.clamp(u64::from(asker_slots == 0), MAX_BACKLOG_PER_SLOT);
     for Candidate { account, granted, .. } in candidates {
         let share = (backlog * slots(&account.expected.capacity, needs)) as u32;
@@ -187,7 +195,11 @@ mod tests {
     fn grant(global: &mut Global, now: Time, class: Class, count: u32) -> Vec<(u32, u32)> {
         let (total, want) = (
             Resources::cpus(4),
-            Want { shape: Shape { class, terms: Default::default(), resources: Resources::cpus(1) }, count },
+            Want {
+                shape: Shape { class, terms: Default::default(), resources: Resources::cpus(1) },
+                count,
+                may_queue: true,
+            },
         );
         global
             .grant(now, NodeId(1), &want, |_| Some(&total), |_| true)
@@ -226,9 +238,10 @@ mod tests {
     #[test]
     fn one_district_of_many_takes_only_its_share() {
         let mut global = cluster(&[4, 4, 4]);
-        global.handle_pool(&[NodeId(0); 20]);
+        global.pool_size = 20;
         assert_eq!(grant(&mut global, Time(0), Class::Actor, 1000), [(1, 1), (2, 1), (3, 1)]);
-        assert_eq!(grant(&mut global, Time(0), Class::Task, 126), [(2, 3 + 4), (3, 3 + 4)]);
+        assert_eq!(grant(&mut global, Time(0), Class::Task, 100), [(2, 3), (3, 3)]);
+        assert_eq!(grant(&mut global, Time(0), Class::Task, 120), [(2, 4), (3, 4)]);
     }
 
     #[test]

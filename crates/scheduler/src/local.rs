@@ -12,7 +12,9 @@ const PATIENCE: Duration = Duration::from_micros(1000);
 const SAVES_PER_MOVE: u32 = 3;
 /// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
 const BRIEF: Duration = Duration::from_micros(900);
-/// How long a job waits here if it should not be moved lightly. It must not wait for ever beside an idle node.
+/// Jobs that have been passed on twice stay, unless none has started for this long. They must not starve beside idle cores.
+const RELUCTANCE: Duration = Duration::from_secs(1);
+/// The longest that a trifle waits here.
 const LONG_PATIENCE: Duration = Duration::from_millis(200);
 /// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
 const TRIFLE: Duration = Duration::from_micros(100);
@@ -54,6 +56,8 @@ struct Queue {
     /// About how long each of the latest jobs will run.
     run_time: Duration,
     served_at: Time,
+    /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
+    has_visitors: bool,
 }
 
 impl Queue {
@@ -123,10 +127,16 @@ impl Local {
 
     pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility, run_time: Duration) {
         let queue = self.queues.entry((shape, mobility)).or_insert_with(|| Queue { run_time, ..Queue::default() });
+        queue.has_visitors = false;
         queue.run_time = (queue.run_time * 15 + run_time) / 16;
         queue.levels.entry(depth).or_default().push_back((job, now));
         queue.len += 1;
         self.load.queued += 1;
+    }
+
+    /// Says that the job just pushed was passed on by another node.
+    pub fn note_visitor(&mut self, shape: Shape) {
+        self.queues.entry((shape, Mobility::Free)).and_modify(|queue| queue.has_visitors = true);
     }
 
     /// The next job that can start, and what has been taken for it.
@@ -260,7 +270,7 @@ impl Local {
                 Mobility::Guest => Some((key, queue, since + PATIENCE)),
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
-                Mobility::Reluctant => Some((key, queue, since + LONG_PATIENCE)),
+                Mobility::Reluctant => Some((key, queue, since.max(queue.served_at) + RELUCTANCE)),
                 Mobility::Free => Some((key, queue, queue.overflows_at(self.move_time, self.task_cores()))),
             }
         })
@@ -273,17 +283,27 @@ impl Local {
 
     pub fn surplus(&self, now: Time) -> impl Iterator<Item = Want> {
         let due = self.movable().filter(move |(_, _, at)| *at <= now);
-        due.map(|((shape, _), queue, _)| Want { shape: shape.clone(), count: queue.len })
+        due.map(|(key, queue, _)| Want {
+            shape: key.0.clone(),
+            count: queue.len,
+            may_queue: self.may_queue(key, queue),
+        })
     }
 
-    /// Gives up a job of this shape, if one is still waiting.
-    pub fn surrender(&mut self, now: Time, shape: &Shape) -> Option<TaskId> {
+    fn may_queue(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
+        (*mobility != Mobility::Reluctant && !queue.has_visitors) || !self.load.capacity.covers(&shape.resources)
+    }
+
+    /// Gives up a job of the kind that credit was asked for, if one is still waiting.
+    pub fn surrender(&mut self, now: Time, want: &Want) -> Option<TaskId> {
         let is_willing = |mobility, queue: &Queue, at| {
             at <= now || (mobility == Mobility::Free && !queue.drains_soon(self.move_time, self.task_cores()))
         };
-        let found =
-            self.movable().find(|((queued, mobility), queue, at)| queued == shape && is_willing(*mobility, queue, *at));
-        let key = found?.0.clone();
+        let mut alike = self
+            .movable()
+            .filter(|(key, queue, _)| key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue)));
+        let key = alike.find(|((_, mobility), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
+        drop(alike);
         self.pop(&key, true)
     }
 
@@ -321,6 +341,10 @@ mod tests {
         TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position }
     }
 
+    fn want(shape: &Shape, may_queue: bool) -> Want {
+        Want { shape: shape.clone(), count: 1, may_queue }
+    }
+
     fn one_cpu(class: Class) -> Shape {
         Shape { class, terms: Default::default(), resources: Resources::cpus(1) }
     }
@@ -335,7 +359,7 @@ mod tests {
         assert_eq!(local.start(Time(0)), None);
         assert_eq!(local.surplus(Time(0)).count(), 0);
         assert_eq!(local.surplus(Time(0) + PATIENCE).next().unwrap().count, 2);
-        assert_eq!(local.surrender(Time(0), &shape), Some(job(0)));
+        assert_eq!(local.surrender(Time(0), &want(&shape, true)), Some(job(0)));
     }
 
     #[test]
@@ -360,8 +384,18 @@ mod tests {
     fn a_reluctant_job_leaves_only_after_a_long_wait() {
         let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
         local.push(Time(0), job(0), shape.clone(), 0, Mobility::Reluctant, PATIENCE);
-        assert_eq!(local.surrender(Time(0) + PATIENCE, &shape), None);
-        assert_eq!(local.surrender(local.surplus_at().unwrap(), &shape), Some(job(0)));
+        assert_eq!(local.surrender(Time(0) + PATIENCE, &want(&shape, false)), None);
+        assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, true)), None);
+        assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false)), Some(job(0)));
+    }
+
+    #[test]
+    fn another_nodes_overflow_goes_on_only_to_an_idle_core() {
+        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, PATIENCE);
+        local.note_visitor(shape.clone());
+        assert!(!local.surplus(Time(0) + PATIENCE).next().unwrap().may_queue);
+        assert_eq!(local.surrender(Time(0) + PATIENCE, &want(&shape, true)), None);
     }
 
     #[test]
@@ -377,7 +411,7 @@ mod tests {
         let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
         local.set_save_time(4 * PATIENCE);
         (0..20).for_each(|at| local.push(Time(0), job(at), shape.clone(), 0, Mobility::Free, PATIENCE / 2));
-        assert_eq!(std::iter::from_fn(|| local.surrender(Time(0) + PATIENCE, &shape)).count(), 9);
+        assert_eq!(std::iter::from_fn(|| local.surrender(Time(0) + PATIENCE, &want(&shape, true))).count(), 9);
         assert_eq!(local.surplus_at(), Some(Time(0) + 12 * PATIENCE));
     }
 

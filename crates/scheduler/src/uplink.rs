@@ -34,6 +34,10 @@ impl<'a> Schedulers<'a> {
         Schedulers { pool: &view.schedulers, first: view.seniority(node) }
     }
 
+    pub fn reports_to(self, scheduler: NodeId) -> bool {
+        (0..2).any(|nth| self.nth(nth) == Some(scheduler))
+    }
+
     pub fn nth(self, nth: usize) -> Option<NodeId> {
         Some(self.pool[(self.first + nth).checked_rem(self.pool.len())?])
     }
@@ -83,6 +87,11 @@ pub struct Asker {
     asked: u32,
     /// Which district was asked last, counting from the node's own.
     district: usize,
+    /// Which of a district's two schedulers to ask.
+    side: usize,
+    is_unanswered: bool,
+    /// That district took some of the jobs but not all, so the next is a better bet than one that was filled before.
+    fell_short: bool,
     /// How many refusals show nothing yet, because the districts that are left may have what the others lack.
     excused: u32,
     refusals: u32,
@@ -107,9 +116,11 @@ impl Asker {
             Reach::Everywhere => (usize::MAX, lap as u32 - 1),
         };
         self.excused = excused;
-        self.district = Some(self.district + 1).filter(|next| *next < within.min(schedulers.pool.len())).unwrap_or(0);
-        // Neighbours in the pool would grant the same room, so one lap takes every other one, and the next the rest.
-        let nth = 2 * (self.district % lap) + self.district / lap;
+        let within = if std::mem::take(&mut self.fell_short) { usize::MAX } else { within };
+        self.district = Some(self.district + 1).filter(|next| *next < within.min(lap)).unwrap_or(0);
+        // Neighbours in the pool would grant the same room, so every other one is asked, until one is silent.
+        self.side ^= usize::from(std::mem::replace(&mut self.is_unanswered, true) || lap == 1);
+        let nth = 2 * self.district + self.side;
         Some((schedulers.nth(nth)?, self.asked))
     }
 
@@ -118,8 +129,9 @@ impl Asker {
     }
 
     /// Credit that `was_spare`, because its job had started meanwhile, is no sign that the cluster is full.
-    pub fn handle_answer(&mut self, now: Time, was_used: bool, was_spare: bool) {
-        self.refusals = match (was_used, was_spare) {
+    pub fn handle_answer(&mut self, now: Time, wanted: u32, used: u32, was_spare: bool) {
+        (self.fell_short, self.is_unanswered) = ((1..wanted).contains(&used), false);
+        self.refusals = match (used > 0, was_spare) {
             (true, _) => 0,
             (false, true) => self.excused + 1,
             (false, false) => self.refusals.saturating_add(1),
@@ -146,7 +158,12 @@ mod tests {
     fn asked(pool_size: u32, reach: Reach) -> (usize, usize) {
         let (pool, mut asker): (Vec<_>, _) = ((0..pool_size).map(NodeId).collect(), Asker::default());
         let of = |first| Schedulers { pool: &pool, first };
-        let asked: BTreeSet<_> = (0..1000).map(|_| asker.ask(Time(0), of(7), reach).unwrap().0).collect();
+        let ask = |_| {
+            let (scheduler, _) = asker.ask(Time(0), of(7), reach).unwrap();
+            asker.handle_answer(Time(0), 1, 0, false);
+            scheduler
+        };
+        let asked: BTreeSet<_> = (0..1000).map(ask).collect();
         let reports = |node| Reporter::default().report(Time(0), &Load::default(), of(node as usize));
         (asked.len(), (0..8 * pool_size).filter(|node| reports(*node).iter().any(|to| asked.contains(to))).count())
     }
@@ -154,7 +171,19 @@ mod tests {
     #[test]
     fn brief_overflow_goes_to_as_few_nodes_in_a_large_cluster_as_in_a_small_one() {
         let brief = Reach::Nearby { jobs: 3, waited: Duration::ZERO };
-        assert_eq!([2, 25, 250].map(|pool_size| asked(pool_size, brief)), [(2, 16), (2, 32), (2, 32)]);
+        assert_eq!([2, 26, 250].map(|pool_size| asked(pool_size, brief)), [(2, 16), (2, 32), (2, 32)]);
+    }
+
+    #[test]
+    fn a_queue_that_shrinks_as_it_spreads_goes_on_outwards() {
+        let (pool, mut asker): (Vec<_>, _) = ((0..14).map(NodeId).collect(), Asker::default());
+        let asked = (1..=100).rev().step_by(16).map(|jobs| {
+            let reach = Reach::Nearby { jobs, waited: Duration::ZERO };
+            let (scheduler, _) = asker.ask(Time(0), Schedulers { pool: &pool, first: 0 }, reach).unwrap();
+            asker.handle_answer(Time(0), jobs, jobs.min(16), false);
+            scheduler
+        });
+        assert_eq!(asked.collect::<BTreeSet<_>>().len(), 7);
     }
 
     #[test]
@@ -162,7 +191,7 @@ mod tests {
         let long_queue = Reach::Nearby { jobs: 10_000, waited: Duration::ZERO };
         let long_wait = Reach::Nearby { jobs: 1, waited: Duration::from_secs(3) };
         for reach in [long_queue, long_wait, Reach::Everywhere] {
-            assert_eq!([3, 250].map(|pool_size| asked(pool_size, reach)), [(3, 24), (250, 2000)]);
+            assert_eq!([4, 250].map(|pool_size| asked(pool_size, reach)), [(2, 32), (125, 2000)]);
         }
     }
 }

@@ -41,6 +41,8 @@ pub(super) fn choose_schedulers(view: &View) -> Vec<NodeId> {
     let current: Set<NodeId> = view.schedulers.iter().copied().collect();
     let mut nodes: Vec<NodeId> = topology::staying(view).iter().map(|info| info.peer.node).collect();
     let needed = nodes.len().div_ceil(NODES_PER_SCHEDULER).max(FEWEST_SCHEDULERS);
+    // Every other scheduler of an even pool hears each node exactly once.
+    let needed = if needed > FEWEST_SCHEDULERS { needed.next_multiple_of(2) } else { needed };
     let count = if (needed..2 * needed).contains(&current.len()) { current.len() } else { needed };
     // In the order of a hash, since nodes with neighbouring IDs share a copyset and perhaps a rack.
     nodes.sort_by_cached_key(|node| (view.voters.contains(node), !current.contains(node), scatter(node.0)));

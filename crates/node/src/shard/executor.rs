@@ -7,7 +7,7 @@ use upwell_protocol::{
     Body, Class, Duration, Failure, Map, Resources, SessionId, Set, Shape, TaskId, Time, UNIT, Value, earliest,
 };
 use upwell_scheduler::{Local, MOST_KEPT_WORK, Mobility, Pool, RunTimes};
-use upwell_store::tables::{Job, Progress, Record, StepId};
+use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
@@ -98,6 +98,9 @@ impl Executor {
         let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
         let mobility = if is_guest { Mobility::Guest } else { mobility };
         self.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.expected(code));
+        if job.last_move == Some(MoveReason::Overflow) {
+            self.local.note_visitor(shape_of(job));
+        }
     }
 
     pub fn add_worker(&mut self, now: Time, session: SessionId) {

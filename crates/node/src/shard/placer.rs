@@ -32,8 +32,8 @@ pub(super) struct Placer {
     /// Jobs that wait for one particular node: until when, and since when.
     stranded: BTreeSet<(Time, Time, TaskId)>,
     asker: Asker,
-    /// The shapes in the open request for credit.
-    asked: Vec<Shape>,
+    /// The open request for credit.
+    asked: Vec<Want>,
     reporter: Reporter,
     /// Large arguments that a task was sent to. A second task fetches one instead, or popular data would draw a crowd.
     followed: VecDeque<BlobId>,
@@ -233,14 +233,14 @@ impl Placer {
             return;
         }
         let was_spare = self.outbound.is_empty() && grants.iter().any(|grants| !grants.is_empty());
-        let mut used = false;
-        for (shape, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
+        let (wanted, mut used) = (self.asked.iter().map(|want| want.count).sum(), 0);
+        for (want, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
             for (node, count) in grants {
-                used |= (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &shape, node)).count() > 0;
+                used += (0..count).take_while(|_| self.pass_on(cx, ledger, executor, &want, node)).count() as u32;
             }
         }
         self.outbound.retain(|_, jobs| !jobs.is_empty());
-        self.asker.handle_answer(cx.now, used, was_spare);
+        self.asker.handle_answer(cx.now, wanted, used, was_spare);
     }
 
     /// Spends one credit on whichever job of that shape is still waiting. Returns whether there was one.
@@ -249,15 +249,15 @@ impl Placer {
         cx: &mut Context,
         ledger: &mut Ledger,
         executor: &mut Executor,
-        shape: &Shape,
+        want: &Want,
         to: NodeId,
     ) -> bool {
-        let stays = to.shard() == ledger.shard;
+        let (shape, stays) = (&want.shape, to.shard() == ledger.shard);
         if cx.view.working(to).is_none() || (stays && to != cx.me()) {
             return false;
         }
         let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
-        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.local.surrender(cx.now, shape))?) else {
+        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.local.surrender(cx.now, want))?) else {
             return false;
         };
         match ledger.tables().job(id) {
@@ -292,10 +292,13 @@ impl Placer {
                 while jobs.pop_front_if(|job| ledger.tables().job(*job).is_none()).is_some() {}
                 !jobs.is_empty()
             });
-            let outbound =
-                self.outbound.iter().map(|(shape, jobs)| Want { shape: shape.clone(), count: jobs.len() as u32 });
+            let outbound = self.outbound.iter().map(|(shape, jobs)| Want {
+                shape: shape.clone(),
+                count: jobs.len() as u32,
+                may_queue: true,
+            });
             let wants: Vec<_> = outbound.chain(executor.local.surplus(cx.now)).collect();
-            self.asked = wants.iter().map(|want| want.shape.clone()).collect();
+            self.asked.clone_from(&wants);
             let reach = match executor.local.surplus_at().filter(|_| self.outbound.is_empty()) {
                 Some(since) => {
                     Reach::Nearby { jobs: wants.iter().map(|want| want.count).sum(), waited: cx.now - since }
