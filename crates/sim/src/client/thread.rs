@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::oracle::{Origin, Promise, Reading};
 use crate::rng::mix;
 use crate::workload::groups::{Wish, desks};
-use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, Outcome, digest_of};
+use crate::workload::{AMPLE_RETRIES, Arguments, Datum, FunctionId, Instruction, Invocation, Outcome, digest_of};
 
 /// Small enough that a run's actors can never take the last core from its tasks.
 const ACTOR_CPU: i64 = UNIT / 500;
@@ -260,7 +260,11 @@ impl Thread {
     }
 
     fn demand(&self, cpu: i64, placement: Placement, function: FunctionId, cx: &Context) -> Demand {
-        let max_retries = if cx.library[function].crashes() { CRASHER_RETRIES } else { cx.library.max_retries };
+        let max_retries = match &cx.library[function] {
+            function if function.crashes() => CRASHER_RETRIES,
+            function if function.retried => AMPLE_RETRIES,
+            _ => cx.library.max_retries,
+        };
         let seat = self.wish.seat.and_then(|(group, bundle)| Some(Seat { group: self.memory.slots[group]?, bundle }));
         let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
         let (priority, selectors) = (Reverse(self.wish.priority), self.wish.selectors());

@@ -9,8 +9,9 @@ use crate::rng::Rng;
 
 const ROUNDS: std::ops::RangeInclusive<usize> = 8..=30;
 
+/// Only a task that may be retried is kept, or keeps any.
 fn declared(body: impl IntoIterator<Item = Instruction>) -> Function {
-    Function { declared: true, ..Function::of(body) }
+    Function { declared: true, retried: true, ..Function::of(body) }
 }
 
 fn child(function: FunctionId) -> Instruction {

@@ -10,7 +10,7 @@ use super::{extras, groups};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
-const AMPLE_RETRIES: u32 = 1_000;
+pub const AMPLE_RETRIES: u32 = 1_000;
 const MAX_DEPTH: usize = 3;
 
 #[derive(Clone, Debug, Default)]

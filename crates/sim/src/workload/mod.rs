@@ -10,5 +10,5 @@ pub mod scenes;
 mod stepping;
 
 pub use datum::{Arguments, BLOB_BYTES, Datum, Outcome, digest_of};
-pub use generator::Workload;
+pub use generator::{AMPLE_RETRIES, Workload};
 pub use program::*;

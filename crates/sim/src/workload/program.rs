@@ -23,6 +23,8 @@ pub struct Function {
     pub declared: bool,
     /// Its results are blobs. For a constructor, its checkpoints are.
     pub large: bool,
+    /// It may be retried even in a run that allows no other function to be.
+    pub retried: bool,
     /// It has two results instead of one.
     pub pair: bool,
     /// The ref that its results contain.
