@@ -143,3 +143,11 @@ most of the simulator's seeds take the new path, but only `python -m benchmarks.
 
 Its letter was larger than a connection will queue, so it was dropped on every try. Found by reading the code, and then
 seen on a real cluster with 300 MB of calls. Long letters now go in parts, which in most seeds are of 256 or 1,024 bytes.
+
+## A half-restored copy was taken for the furthest, and a large value was lost
+
+Both copies of a shard died, and one came back empty. The other led, and had sent the empty one its log but not yet its
+blobs when it died again. The two logs were then equal, the tie went to the home node, and the only disk with the blobs was
+dropped from the shard. The copy that was chosen is now chosen again until another has been proven, unless its disk has gone
+backwards. Found by the simulator, in one of 4,000 seeds. Guarded by
+`the_furthest_leads_again_if_it_dies_before_another_is_proven_however_much_of_its_log_they_have`.

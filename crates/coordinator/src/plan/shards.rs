@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use upwell_protocol::{Durability, Epoch, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
-use super::{Evictions, Offers, placement::Placement};
+use super::{Evictions, Offers, offers::Offer, placement::Placement};
 use crate::topology::{self, is_living};
 
 /// Whether a request was made under the configuration that the shard still has.
@@ -85,6 +85,7 @@ impl Reviser<'_> {
         if could_save {
             config.last_proven = proven;
             config.last_proven.sort();
+            config.furthest = None;
         }
         for request in requests {
             if let ShardChange::Evict { copy, .. } = request {
@@ -140,7 +141,11 @@ impl Reviser<'_> {
     fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig) -> Option<Peer> {
         let all_offered = self.offers.of(shard).count() == config.last_proven.len();
         let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
-        let furthest = usable.max_by_key(|offer| (offer.reach, offer.from.node == shard.home()));
+        let is_still_furthest = |offer: &Offer| {
+            config.furthest.is_some_and(|(node, reach)| node == offer.from.node && offer.reach >= Some(reach))
+        };
+        let furthest =
+            usable.max_by_key(|offer| (is_still_furthest(offer), offer.reach, offer.from.node == shard.home()));
         if all_offered {
             config.lost = furthest.is_none();
         }
@@ -148,7 +153,9 @@ impl Reviser<'_> {
         // write that down.
         let has_tail = self.view.charter.durability != Durability::Memory || self.offers.of(shard).any(|o| o.intact);
         let is_complete = all_offered && has_tail;
-        furthest.filter(|_| is_complete).map(|offer| offer.from)
+        let chosen = furthest.filter(|_| is_complete)?;
+        config.furthest = chosen.reach.map(|reach| (chosen.from.node, reach));
+        Some(chosen.from)
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {
