@@ -105,6 +105,7 @@ impl Workload {
         match rng.below(10) {
             0..3 => scripts.push(brood::brood(&mut generator.library, &mut rng, placement).script),
             3 => scripts.push(brood::rewarded_rollout(&mut generator.library, placement).script),
+            4 => scripts.push(scenes::poller(&mut generator.library, rng.within(50..=300)).script),
             _ => {}
         }
         let mut rng = Rng::new(seed, "groups");

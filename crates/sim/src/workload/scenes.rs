@@ -141,6 +141,20 @@ pub fn flurry(library: &mut Library, size: usize, declared: bool, run_time: Dura
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// The driver waits for one result that is saved, and is told of others that nobody has waited to see saved.
+pub fn poller(library: &mut Library, rounds: usize) -> Scene {
+    let star = library.add(Function::of([Compute(Duration::from_millis(3)), Unseeded]));
+    let task = || Task(star.with(&[], &[]), Placement::Anywhere);
+    let round = |round| {
+        let (pause, slots) = (Duration::from_millis(5), vec![0, round]);
+        [task(), Compute(pause), Wait { slots, count: 1, timeout: None }, Compute(pause)]
+    };
+    let mut body = vec![task(), Get(vec![0])];
+    body.extend((1..=rounds).flat_map(round));
+    body.push(Get((0..=rounds).collect()));
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// A task that takes its worker down every time, and another that needs its result.
 pub fn crasher(library: &mut Library) -> Scene {
     let star = library.add(Function::of([Compute(Duration::from_millis(5)), Crash]));
