@@ -45,6 +45,12 @@ class LocalCluster:
         self.command("down")
 
 
+def kill_node_of(cluster, actor):
+    """Kills the node that the actor is on, as a power cut would."""
+    node = upwell.get(actor.__ray_call__.remote(lambda _: upwell.get_runtime_context().get_node_id()))
+    os.kill(cluster.node(node)["pid"], signal.SIGKILL)
+
+
 def until(condition):
     """Returns the condition's first true value."""
     deadline = time.monotonic() + PATIENCE_S

@@ -1,6 +1,18 @@
 """Upwell runs Python tasks and actors on a cluster, and keeps their answers right when machines die."""
 
-from upwell import actor, exceptions, job_config, remote_function, runtime_context, runtime_env, util
+from typing import TYPE_CHECKING
+
+from upwell import (
+    _lacking,
+    actor,
+    cloudpickle,
+    exceptions,
+    job_config,
+    remote_function,
+    runtime_context,
+    runtime_env,
+    util,
+)
 from upwell._cancel import cancel
 from upwell._cluster import available_resources, cluster_resources, nodes
 from upwell._decorator import remote
@@ -15,11 +27,25 @@ from upwell.runtime_context import get_gpu_ids, get_runtime_context
 
 __version__ = "0.1.0"
 
+ObjectID = ObjectRef
+
+if not TYPE_CHECKING:  # A checker would take it to mean that every name exists.
+    __getattr__ = _lacking.fallback(
+        __name__,
+        on_demand="cluster_utils testing types",
+        lacking="""
+            _common _config _private _raylet air autoscaler client ClientBuilder cpp_function cross_language dag
+            dashboard data experimental internal java_actor_class java_function job_submission Language llm
+            LoggingConfig rllib serve state timeline train tune widgets worker workflow
+        """,
+    )
+
 __all__ = [
     "ActorID",
     "DynamicObjectRefGenerator",
     "JobID",
     "NodeID",
+    "ObjectID",
     "ObjectRef",
     "ObjectRefGenerator",
     "PlacementGroupID",
@@ -28,6 +54,7 @@ __all__ = [
     "available_resources",
     "batch",
     "cancel",
+    "cloudpickle",
     "cluster_resources",
     "exceptions",
     "get",

@@ -158,7 +158,7 @@ def init(
             if ignore_reinit_error:
                 return _driver
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
-        driver = _connect(_resolve(address), size, namespace, log_to_driver is not False)
+        driver = _connect(resolve(address), size, namespace, log_to_driver is not False)
         try:
             session, program = driver.attachment
             environment = _environments.extend(program.environment, runtime_env, driver.attachment)._replace(key=0)
@@ -211,7 +211,7 @@ def _check_keywords(others: dict[str, Any]) -> None:
         raise RuntimeError(f"Unknown or unsupported keyword argument(s) to init(): {', '.join(unknown)}")
 
 
-def _resolve(address: str | None) -> str | None:
+def resolve(address: str | None) -> str | None:
     """None stands for an embedded cluster."""
     if address in (None, "auto"):
         configured = os.environ.get("UPWELL_ADDRESS") or None

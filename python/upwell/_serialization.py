@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import pickle
 import types
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 import cloudpickle
@@ -21,6 +22,9 @@ HIDDEN_ERROR_TAG = 2
 _PROTOCOL = 5
 # A pickler's memo table never shrinks, and clearing a large one would tax every small value after it.
 _REUSE_LIMIT_BYTES = 4096
+
+custom_reducers: dict[type, Callable[[Any], tuple[Any, ...]]] = {}
+"""What `util.register_serializer` has been told in this process."""
 
 _dump = pickle.Pickler.dump
 _reduce_by_value = cloudpickle.Pickler.reducer_override
@@ -47,6 +51,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return adopt, (obj._id,)
         if type(obj) is types.CodeType:
             return _reduce_code(obj)
+        if custom_reducers and type(obj) in custom_reducers:
+            return custom_reducers[type(obj)](obj)
         return _reduce_by_value(self, obj)
 
     def payload(self, value: Any, tag: int = VALUE_TAG) -> tuple[int, list[Any], list[Any], list[ObjectRef[Any]]]:
@@ -99,5 +105,5 @@ def forwarded(payload: Any) -> Any:
 def unpicklable(what: str, error: Exception) -> TypeError:
     return TypeError(
         f"Could not serialize {what}: {error}. Create locks, files, sockets and the like where they are used, "
-        "or give the class that holds them a __reduce__ method."
+        "or give the class that holds them a __reduce__ method. util.inspect_serializability() finds them."
     )

@@ -96,10 +96,8 @@ class HostedActor:
             return None
         cls = self._loaded.target
         try:
-            state = self._instance.__upwell_save__() if hasattr(cls, "__upwell_save__") else self._instance
-            checkpoint = checkpoints.save(
-                (_Settings(self.settings), state, randomness.save()), self._code, self._loaded.classes
-            )
+            state = _Settings(self.settings), checkpoints.state_of(self._instance)
+            checkpoint = checkpoints.save(state, self._code, self._loaded.classes)
         except Exception as error:
             if not self._warned:
                 self._warned = True
@@ -114,14 +112,8 @@ class HostedActor:
         return checkpoint
 
     def restore(self, checkpoint: Incoming) -> None:
-        cls = self._loaded.target
-        _, state, generators = checkpoints.load(checkpoint, self._loaded.classes)
-        if hasattr(cls, "__upwell_restore__"):
-            self._instance = cls.__new__(cls)
-            self._instance.__upwell_restore__(state)
-        else:
-            self._instance = state
-        randomness.restore(generators)  # Last, since restoring the rest may draw from them.
+        _, state = checkpoints.load(checkpoint, self._loaded.classes)
+        self._instance = checkpoints.revive(self._loaded.target, state)
 
 
 class _Settings:

@@ -8,10 +8,28 @@ import pickle
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt
-from upwell._serialization import Pickler
+from upwell._serialization import Pickler, custom_reducers
+from upwell._worker import randomness
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
+
+
+def state_of(instance: Any) -> Any:
+    """All that an actor is restored from."""
+    own = instance.__upwell_save__() if hasattr(type(instance), "__upwell_save__") else instance
+    return custom_reducers, own, randomness.save()
+
+
+def revive(cls: Any, state: Any) -> Any:
+    """The instance whose `state_of` this is."""
+    reducers, instance, generators = state
+    custom_reducers.update(reducers)
+    if hasattr(cls, "__upwell_restore__"):
+        saved, instance = instance, cls.__new__(cls)
+        instance.__upwell_restore__(saved)
+    randomness.restore(generators)  # Last, since restoring the rest may draw from them.
+    return instance
 
 
 def save(state: Any, code: ObjectRef[Any], classes: list[type]) -> Outgoing:
@@ -52,6 +70,8 @@ class _StatePickler(Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if id(obj) in self._places:
             return _class_at, (self._places[id(obj)],)
+        if type(obj) in custom_reducers:
+            return super().reducer_override(obj)
         if getattr(getattr(type(obj), "__getstate__", None), "__qualname__", None) == "EzPickle.__getstate__":
             return _reduce_environment(obj)
         return super().reducer_override(obj)

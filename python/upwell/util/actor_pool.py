@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._objects import get, wait
 
@@ -12,7 +12,12 @@ if TYPE_CHECKING:
     from upwell._native import ObjectRef
     from upwell.actor import ActorHandle
 
-    _Submit = Callable[[ActorHandle, Any], ObjectRef[Any]]
+    _Submit = Callable[[ActorHandle, Any], Any]
+
+
+class _Work(NamedTuple):
+    actor: ActorHandle
+    result: Any
 
 
 class ActorPool:
@@ -24,8 +29,9 @@ class ActorPool:
 
     def __init__(self, actors: Iterable[ActorHandle]) -> None:
         self._idle = list(actors)
-        self._running: dict[ObjectRef[Any], ActorHandle] = {}  # In the order submitted.
+        self._running: dict[ObjectRef[Any], _Work] = {}  # In the order submitted, by the first of its refs.
         self._queued: deque[tuple[_Submit, Any]] = deque()
+        self._is_order_broken = False
 
     def map(self, fn: _Submit, values: Iterable[Any]) -> Iterator[Any]:
         """Submits `fn(actor, value)` for each value now, and yields the results in the same order."""
@@ -36,12 +42,12 @@ class ActorPool:
         return self._map(fn, values, self.get_next_unordered)
 
     def submit(self, fn: _Submit, value: Any) -> None:
-        """Calls `fn(actor, value)`, which must return a ref, as soon as an actor is free."""
+        """Calls `fn(actor, value)`, which must return a ref or a list of them, as soon as an actor is free."""
         if not self._idle:
             self._queued.append((fn, value))
             return
-        ref = fn(self._idle[-1], value)
-        self._running[ref] = self._idle.pop()
+        result = fn(self._idle[-1], value)
+        self._running[result[0] if isinstance(result, list) else result] = _Work(self._idle.pop(), result)
 
     def has_next(self) -> bool:
         """Whether any result has yet to be taken."""
@@ -50,19 +56,20 @@ class ActorPool:
     def get_next(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """The next result in the order submitted. After a `TimeoutError`, `ignore_if_timedout` skips that result."""
         oldest = self._oldest()
+        if self._is_order_broken:
+            raise ValueError("It is not allowed to call get_next() after get_next_unordered().")
         if timeout is not None and not wait([oldest], timeout=timeout)[0]:
             raise self._timed_out(ignore_if_timedout)
-        self._retire(oldest)
-        return get(oldest)
+        return get(self._retire(oldest))
 
     def get_next_unordered(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """Whichever result is ready first. After a `TimeoutError`, `ignore_if_timedout` skips the oldest."""
-        self._oldest()
+        oldest = self._oldest()
         ready, _ = wait(list(self._running), timeout=timeout)
         if not ready:
             raise self._timed_out(ignore_if_timedout)
-        self._retire(ready[0])
-        return get(ready[0])
+        self._is_order_broken |= ready[0] != oldest
+        return get(self._retire(ready[0]))
 
     def has_free(self) -> bool:
         return bool(self._idle)
@@ -73,7 +80,7 @@ class ActorPool:
 
     def push(self, actor: ActorHandle) -> None:
         """Adds an actor to the pool."""
-        if actor in self._idle or actor in self._running.values():
+        if actor in self._idle or any(actor == work.actor for work in self._running.values()):
             raise ValueError("Actor already belongs to current ActorPool")
         self._employ(actor)
 
@@ -100,8 +107,11 @@ class ActorPool:
         self._retire(self._oldest())
         return TimeoutError("Timed out waiting for result. The task has been ignored.")
 
-    def _retire(self, ref: ObjectRef[Any]) -> None:
-        self._employ(self._running.pop(ref))
+    def _retire(self, ref: ObjectRef[Any]) -> Any:
+        actor, result = self._running.pop(ref)
+        self._employ(actor)
+        self._is_order_broken &= bool(self._running)
+        return result
 
     def _employ(self, actor: ActorHandle) -> None:
         self._idle.append(actor)

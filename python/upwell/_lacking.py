@@ -1,0 +1,21 @@
+"""What a package answers when it is asked for a name that it does not have. See docs/compatibility.md."""
+
+from __future__ import annotations
+
+import importlib
+from collections.abc import Callable
+from typing import Any
+
+
+def fallback(package: str, *, on_demand: str, lacking: str) -> Callable[[str], Any]:
+    """A module's `__getattr__`. `on_demand` are its submodules that are slow to import, and `lacking` are Ray's."""
+
+    def find(name: str) -> Any:
+        if name in on_demand.split():
+            return importlib.import_module(f"{package}.{name}")
+        if name in lacking.split():
+            rays = package.replace("upwell", "ray", 1)
+            raise AttributeError(f"Upwell does not support {rays}.{name}. It has Ray Core's API only.")
+        raise AttributeError(f"module {package!r} has no attribute {name!r}")
+
+    return find

@@ -1,0 +1,132 @@
+"""`concurrent.futures.Executor`, on a cluster."""
+
+from __future__ import annotations
+
+import collections
+import concurrent.futures
+import functools
+import itertools
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+
+from upwell._cluster import cluster_resources
+from upwell._code import name_of
+from upwell._decorator import remote
+
+if TYPE_CHECKING:
+    from upwell._native import ObjectRef
+
+T = TypeVar("T")
+
+# More than one, so that a core has its next task while the last one's result travels.
+_TASKS_PER_CPU = 2
+_REMEMBERED_NAMES = 256
+
+
+class _Call(NamedTuple):
+    future: Future[Any]
+    function: Callable[..., Any]
+    args: tuple[Any, ...]
+    kwargs: dict[str, Any]
+
+
+class Executor(concurrent.futures.Executor):
+    """Runs each call as a task with these `options`. It also serves as Dask's `scheduler=`, and for `run_in_executor`.
+
+    At most `max_workers` calls are tasks at once: by default two for each CPU of the cluster. The others wait in this
+    process, where they can be cancelled and are not yet saved. An argument that is a ref is replaced by its value.
+    """
+
+    def __init__(self, max_workers: int | None = None, **options: Any) -> None:
+        if max_workers is not None and max_workers <= 0:
+            raise ValueError("max_workers must be greater than 0")
+        if options.get("num_returns", 1) != 1:
+            raise ValueError("A future has one result, so num_returns cannot be set.")
+        task: Any = remote(_apply).options(**options)
+        self._task_named = functools.lru_cache(_REMEMBERED_NAMES)(
+            lambda name: task.options(name=options.get("name", name))
+        )
+        # Dask reads this attribute.
+        self._max_workers = max_workers or max(1, int(cluster_resources().get("CPU", 0)) * _TASKS_PER_CPU)
+        self._changed = threading.Condition()
+        self._waiting: collections.deque[_Call] = collections.deque()
+        self._running = 0
+        self._is_shut = False
+
+    def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+        call = _Call(Future(), fn, args, kwargs)
+        with self._changed:
+            if self._is_shut:
+                raise RuntimeError("cannot schedule new futures after shutdown")
+            if self._running >= self._max_workers:
+                self._waiting.append(call)
+                return call.future
+            self._running += 1
+        self._fill_place(call)
+        return call.future
+
+    def map(
+        self,
+        fn: Callable[..., T],
+        *iterables: Iterable[Any],
+        timeout: float | None = None,
+        chunksize: int = 1,
+        **others: Any,
+    ) -> Iterator[T]:
+        """Each task makes `chunksize` calls."""
+        if chunksize < 1:
+            raise ValueError("chunksize must be >= 1.")
+        if chunksize == 1:
+            return super().map(fn, *iterables, timeout=timeout, **others)
+        calls = zip(*iterables, strict=False)
+        chunks = iter(lambda: list(itertools.islice(calls, chunksize)), [])
+        lists = super().map(_apply_to_each, itertools.repeat(fn), chunks, timeout=timeout, **others)
+        return itertools.chain.from_iterable(lists)
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """The connection to the cluster stays."""
+        with self._changed:
+            self._is_shut = True
+            doomed = list(self._waiting) if cancel_futures else []
+        for call in doomed:
+            call.future.cancel()
+        if wait:
+            with self._changed:
+                self._changed.wait_for(lambda: not self._running)
+
+    def _fill_place(self, call: _Call | None) -> None:
+        while call:
+            future, function, args, kwargs = call
+            if future.set_running_or_notify_cancel():
+                try:
+                    ref: ObjectRef[Any] = self._task_named(name_of(function)).remote(function, *args, **kwargs)
+                    return ref.future().add_done_callback(functools.partial(self._settle, future))
+                except Exception as error:
+                    future.set_exception(error)
+            call = self._next_or_vacate()
+
+    def _next_or_vacate(self) -> _Call | None:
+        with self._changed:
+            if self._waiting:
+                return self._waiting.popleft()
+            self._running -= 1
+            self._changed.notify_all()
+            return None
+
+    def _settle(self, future: Future[Any], task: Future[Any]) -> None:
+        if (error := task.exception()) is None:
+            future.set_result(task.result())
+        else:
+            future.set_exception(error)
+        self._fill_place(self._next_or_vacate())
+
+
+def _apply(*call: Any, **kwargs: Any) -> Any:
+    """The function has no name here, since a keyword might have the same."""
+    return call[0](*call[1:], **kwargs)
+
+
+def _apply_to_each(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
+    return list(itertools.starmap(function, calls))

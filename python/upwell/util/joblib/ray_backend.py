@@ -1,0 +1,100 @@
+"""The backend that `register_ray` registers."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from joblib.parallel import AutoBatchingMixin, ParallelBackendBase, parallel_config
+
+from upwell import _options
+from upwell._cluster import cluster_resources
+from upwell._objects import get, put
+from upwell.util.executor import Executor
+
+if TYPE_CHECKING:
+    from upwell._native import ObjectRef
+
+_SHARED_ARGUMENT_BYTES = 100 << 10
+
+
+class _Stored(NamedTuple):
+    """Unpickles as the value. That is kept here too, so that no other object can take its `id`."""
+
+    value: Any
+    ref: ObjectRef[Any]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return get, (self.ref,)
+
+
+class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
+    """Each batch is a task, with the options in `ray_remote_args`. A large array is sent once for all the batches."""
+
+    default_n_jobs = -1
+    supports_retrieve_callback = True
+
+    def __init__(self, nesting_level: int | None = None, ray_remote_args: Any = None, **others: Any) -> None:
+        super().__init__(nesting_level=nesting_level, **others)
+        self.ray_remote_args: dict[str, Any] = ray_remote_args or {}
+        self._executor: Executor | None = None
+        self._stored: dict[int, _Stored] = {}
+
+    def effective_n_jobs(self, n_jobs: int | None) -> int:
+        if n_jobs == 0:
+            raise ValueError("n_jobs == 0 in Parallel has no meaning")
+        if n_jobs is None or n_jobs > 0:
+            return n_jobs or 1
+        return max(1, int(cluster_resources().get("CPU", 0)) + 1 + n_jobs)
+
+    def configure(self, n_jobs: int | None = 1, parallel: Any = None, **others: Any) -> int:
+        self.parallel, self._n_jobs = parallel, self.effective_n_jobs(n_jobs)
+        # Ray's backend is made of actors, so its users may pass what only those can have.
+        for_actors = _options.ACTOR.checks.keys() - _options.TASK.checks.keys()
+        options = {name: value for name, value in self.ray_remote_args.items() if name not in for_actors}
+        self._executor = Executor(self._n_jobs, **options)
+        return self._n_jobs
+
+    def submit(self, func: Any, callback: Callable[[Future[Any]], None] | None = None) -> Future[Any]:
+        assert self._executor is not None
+        calls = [
+            (function, [*map(self._share, args)], {name: self._share(value) for name, value in kwargs.items()})
+            for function, args, kwargs in func.items
+        ]
+        future = self._executor.submit(joblib_batch, calls, *self.get_nested_backend())
+        if callback:
+            future.add_done_callback(callback)
+        return future
+
+    apply_async = submit  # Its name before joblib 1.5.
+
+    def retrieve_result_callback(self, future: Future[Any]) -> Any:
+        return future.result()
+
+    def stop_call(self) -> None:
+        self._stored.clear()  # The caller may change its arrays before the next.
+
+    def terminate(self) -> None:
+        if self._executor:
+            self._executor.shutdown(wait=False, cancel_futures=True)
+        self._executor = None
+        self.reset_batch_stats()
+
+    def abort_everything(self, ensure_ready: bool = True) -> None:
+        self.terminate()
+        if ensure_ready:
+            self.configure(self._n_jobs, self.parallel)
+
+    def _share(self, value: Any) -> Any:
+        size_bytes = getattr(value, "nbytes", None)
+        if not isinstance(size_bytes, int) or size_bytes < _SHARED_ARGUMENT_BYTES:
+            return value
+        if id(value) not in self._stored:
+            self._stored[id(value)] = _Stored(value, put(value))
+        return self._stored[id(value)]
+
+
+def joblib_batch(calls: list[tuple[Any, Any, Any]], nested_backend: Any, nested_jobs: int | None) -> list[Any]:
+    with parallel_config(backend=nested_backend, n_jobs=nested_jobs):
+        return [function(*args, **kwargs) for function, args, kwargs in calls]

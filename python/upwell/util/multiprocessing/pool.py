@@ -1,0 +1,234 @@
+"""The pool, and its actors."""
+
+from __future__ import annotations
+
+import itertools
+import logging
+import math
+import threading
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from upwell import _driver
+from upwell._cluster import cluster_resources
+from upwell._decorator import remote
+from upwell._errors import user_traceback
+from upwell._objects import get, put, wait
+from upwell._submission import batch
+from upwell.actor import kill
+from upwell.util.multiprocessing.results import AsyncResult, OrderedIMapIterator, UnorderedIMapIterator
+from upwell.util.multiprocessing.results import PoolTaskError as PoolTaskError
+
+if TYPE_CHECKING:
+    from upwell._native import ObjectRef
+    from upwell.util.multiprocessing.results import Callback, Chunk
+
+    Function = Callable[..., Any]
+
+_CHUNKS_PER_PROCESS = 4
+
+
+class PoolActor:
+    """All that it is restored from is its initialiser, since what that sets up is in no instance."""
+
+    def __init__(self, setup: list[ObjectRef[tuple[Function | None, tuple[Any, ...]]]]) -> None:
+        self._setup = setup
+        initializer, initargs = get(setup[0])
+        if initializer:
+            initializer(*initargs)
+
+    def __upwell_save__(self) -> Any:
+        return self._setup
+
+    __upwell_restore__ = __init__
+
+    def run(self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any]) -> list[Any]:
+        outcomes = []
+        for args in calls:
+            try:
+                outcomes.append(func(*args, **kwargs))
+            except Exception as error:
+                outcomes.append(PoolTaskError(error, user_traceback(error)))
+        return outcomes
+
+
+class Pool:
+    """Has the methods of `multiprocessing.Pool`. Its processes are actors, which take chunks of calls in turn.
+
+    Args:
+        processes: by default, one for each of the cluster's CPUs. A cluster that is started for the pool gets as many.
+        initializer, initargs: called in each process as it starts, and again if it has to be recovered.
+        maxtasksperchild: how many chunks a process runs before it is replaced.
+        ray_address: for `init()`, if that has not been called.
+        ray_remote_args: the actors' options.
+    """
+
+    def __init__(
+        self,
+        processes: int | None = None,
+        initializer: Function | None = None,
+        initargs: Iterable[Any] | None = None,
+        maxtasksperchild: int | None = None,
+        context: Any = None,
+        ray_address: str | None = None,
+        ray_remote_args: dict[str, Any] | None = None,
+    ) -> None:
+        if context:
+            logging.getLogger(__name__).warning("The 'context' argument is ignored: the cluster starts the processes.")
+        size = _connect(processes, ray_address)
+        # With a checkpoint beside every reply, recovery never runs a finished call again.
+        options = {"scheduling_strategy": "SPREAD", "checkpoint": "every_call"} | (ray_remote_args or {})
+        self._class: Any = remote(PoolActor).options(**options)
+        self._setup = [put((initializer, tuple(initargs or ())))]
+        self._chunks_per_life = maxtasksperchild or math.inf
+        self._turns = itertools.cycle(range(size))
+        self._lock = threading.RLock()
+        self._closed = False
+        self._retired: dict[ObjectRef[Any], Any] = {}
+        """Actors that get no more work, each by a call that returns once it has run what it had."""
+        self._with_callbacks: weakref.WeakSet[AsyncResult] = weakref.WeakSet()
+        self._lazy_maps: weakref.WeakSet[Iterator[Chunk]] = weakref.WeakSet()
+        with batch():
+            self._actor_pool = [(self._class.remote(self._setup), 0) for _ in range(size)]
+        get([actor.__ray_ready__.remote() for actor, _ in self._actor_pool])
+
+    def apply(self, func: Function, args: Iterable[Any] | None = None, kwargs: Any = None, *, kwds: Any = None) -> Any:
+        return self.apply_async(func, args, kwargs or kwds).get()
+
+    def apply_async(
+        self,
+        func: Function,
+        args: Iterable[Any] | None = None,
+        kwargs: dict[str, Any] | None = None,
+        callback: Callback = None,
+        error_callback: Callback = None,
+        *,
+        kwds: dict[str, Any] | None = None,
+    ) -> AsyncResult:
+        """`kwds` is the standard library's name for `kwargs`."""
+        self._check_running()
+        chunk = self._submit(func, [() if args is None else tuple(args)], kwargs or kwds or {})
+        return self._result([chunk], callback, error_callback, is_single=True)
+
+    def map(self, func: Function, iterable: Iterable[Any], chunksize: int | None = None) -> Any:
+        return self.map_async(func, iterable, chunksize).get()
+
+    def map_async(
+        self,
+        func: Function,
+        iterable: Iterable[Any],
+        chunksize: int | None = None,
+        callback: Callback = None,
+        error_callback: Callback = None,
+    ) -> AsyncResult:
+        return self.starmap_async(func, zip(iterable), callback, error_callback, chunksize=chunksize)
+
+    def starmap(self, func: Function, iterable: Iterable[Iterable[Any]], chunksize: int | None = None) -> Any:
+        return self.starmap_async(func, iterable, chunksize=chunksize).get()
+
+    def starmap_async(
+        self,
+        func: Function,
+        iterable: Iterable[Iterable[Any]],
+        callback: Callback = None,
+        error_callback: Callback = None,
+        *,
+        chunksize: int | None = None,
+    ) -> AsyncResult:
+        calls = list(iterable)
+        if chunksize is None:
+            chunksize = math.ceil(len(calls) / (len(self._actor_pool) * _CHUNKS_PER_PROCESS)) or 1
+        with batch():
+            chunks = list(self._submissions(func, iter(calls), chunksize))
+        return self._result(chunks, callback, error_callback)
+
+    def imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1) -> OrderedIMapIterator:
+        return OrderedIMapIterator(self._submissions(func, zip(iterable), chunksize), len(self._actor_pool))
+
+    def imap_unordered(
+        self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1
+    ) -> UnorderedIMapIterator:
+        return UnorderedIMapIterator(self._submissions(func, zip(iterable), chunksize), len(self._actor_pool))
+
+    def close(self) -> None:
+        """Takes no more work. What has been asked for goes on."""
+        with self._lock:
+            if not self._closed:
+                self._closed = True
+                for actor, _ in self._actor_pool:
+                    self._retire(actor)
+
+    def terminate(self) -> None:
+        """Takes no more work, and ends the processes at once."""
+        with self._lock:
+            self._closed = True
+            for actor in {*self._retired.values(), *(actor for actor, _ in self._actor_pool)}:
+                kill(actor)
+
+    def join(self) -> None:
+        """Waits for the work that has been submitted, and for its callbacks. Then ends the processes."""
+        if not self._closed:
+            raise ValueError("Pool is still running")
+        wait(list(self._retired), num_returns=len(self._retired))
+        for result in list(self._with_callbacks):
+            result.wait()
+        if not self._lazy_maps:  # An `imap` that is still being read has more to submit.
+            self.terminate()
+
+    def __enter__(self) -> Pool:
+        self._check_running()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.terminate()
+
+    def _check_running(self) -> None:
+        if self._closed:
+            raise ValueError("Pool not running")
+
+    def _result(
+        self, chunks: list[Chunk], callback: Callback, on_error: Callback, is_single: bool = False
+    ) -> AsyncResult:
+        result = AsyncResult(chunks, callback, on_error, is_single)
+        if callback or on_error:
+            self._with_callbacks.add(result)
+        return result
+
+    def _submissions(self, func: Function, calls: Iterator[Iterable[Any]], chunksize: int | None) -> Iterator[Chunk]:
+        """Submits each chunk as it is asked for."""
+        self._check_running()
+        if chunksize is not None and chunksize < 1:
+            raise ValueError(f"Chunksize must be 1+, not {chunksize}")
+        chunks = iter(lambda: list(itertools.islice(calls, chunksize or 1)), [])
+        submissions = (self._submit(func, chunk, {}) for chunk in chunks)
+        self._lazy_maps.add(submissions)
+        return submissions
+
+    def _submit(self, func: Function, calls: list[Any], kwargs: dict[str, Any]) -> Chunk:
+        with self._lock:
+            place = next(self._turns)
+            actor, count = self._actor_pool[place]
+            if count >= self._chunks_per_life:
+                self._retire(actor)
+                actor, count = self._class.remote(self._setup), 0
+            chunk: Chunk = actor.run.remote(func, calls, kwargs)
+            self._actor_pool[place] = actor, count + 1
+            return chunk
+
+    def _retire(self, actor: Any) -> None:
+        for over in wait(list(self._retired), num_returns=len(self._retired), timeout=0)[0]:
+            del self._retired[over]
+        self._retired[actor.__ray_ready__.remote()] = actor
+
+
+def _connect(processes: int | None, address: str | None) -> int:
+    """Returns the pool's size."""
+    if processes is not None and processes <= 0:
+        raise ValueError("Processes in the pool must be >0.")
+    if not _driver.is_initialized():
+        _driver.init(address, num_cpus=processes if _driver.resolve(address) is None else None)
+    cpus = int(cluster_resources().get("CPU", 0))
+    if (processes or 1) > cpus:
+        raise ValueError(f"Tried to start a pool with {processes or 1} processes, but the cluster has {cpus} CPUs.")
+    return processes or cpus

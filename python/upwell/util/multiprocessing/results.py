@@ -1,0 +1,180 @@
+"""What a pool's methods return. A *chunk* is some calls that one actor makes in a row, and gives their outcomes."""
+
+from __future__ import annotations
+
+import collections
+import itertools
+import threading
+import time
+from collections.abc import Callable, Iterator
+from multiprocessing import TimeoutError
+from typing import TYPE_CHECKING, Any
+
+from upwell._objects import get, wait
+from upwell.exceptions import RayError
+
+if TYPE_CHECKING:
+    from concurrent.futures import Future
+
+    from upwell._native import ObjectRef
+
+    Chunk = ObjectRef[list[Any]]
+    Callback = Callable[[Any], object] | None
+
+
+class PoolTaskError(Exception):
+    """The outcome of a call that raised `underlying`."""
+
+    def __init__(self, underlying: BaseException, traceback_str: str = "") -> None:
+        super().__init__(underlying)
+        self.underlying = underlying
+        self.traceback_str = traceback_str
+
+
+class _RemoteTraceback(Exception):
+    pass
+
+
+def _outcomes(fetch: Callable[[], list[Any]]) -> list[Any]:
+    try:
+        return fetch()
+    except RayError as error:
+        return [PoolTaskError(error)]
+
+
+def _first_error(outcomes: list[Any]) -> PoolTaskError | None:
+    return next((outcome for outcome in outcomes if isinstance(outcome, PoolTaskError)), None)
+
+
+class AsyncResult:
+    """Ready once every call has ended and its callback has returned. `error_callback` hears of the first error."""
+
+    def __init__(
+        self, chunks: list[Chunk], callback: Callback = None, error_callback: Callback = None, is_single: bool = False
+    ) -> None:
+        self._chunks = chunks
+        self._is_single = is_single
+        self._outcomes: list[Any] | None = None
+        self._callbacks = _Callbacks(self, callback, error_callback) if callback or error_callback else None
+
+    def wait(self, timeout: float | None = None) -> None:
+        self._await(timeout)
+
+    def ready(self) -> bool:
+        return self._await(0)
+
+    def successful(self) -> bool:
+        if not self.ready():
+            raise ValueError(f"{self!r} not ready")
+        return _first_error(self._collect()) is None
+
+    def get(self, timeout: float | None = None) -> Any:
+        if not self._await(timeout):
+            raise TimeoutError
+        if error := _first_error(self._collect()):
+            raise error.underlying from _RemoteTraceback(f"\n{error.traceback_str}") if error.traceback_str else None
+        return self._value()
+
+    def _await(self, timeout: float | None) -> bool:
+        timeout = None if timeout is None else max(timeout, 0)
+        if self._callbacks:
+            return self._callbacks.over.wait(timeout)
+        return not wait(self._chunks, num_returns=len(self._chunks), timeout=timeout)[1]
+
+    def _collect(self) -> list[Any]:
+        if self._outcomes is None:
+            self._outcomes = [outcome for chunk in self._chunks for outcome in _outcomes_of(chunk)]
+        return self._outcomes
+
+    def _value(self) -> Any:
+        return self._collect()[0] if self._is_single else self._collect()
+
+
+def _outcomes_of(chunk: Chunk) -> list[Any]:
+    return _outcomes(lambda: get(chunk))
+
+
+class _Callbacks:
+    """They are called on the thread that completes futures, one at a time."""
+
+    def __init__(self, result: AsyncResult, on_value: Callback, on_error: Callback) -> None:
+        self.over = threading.Event()
+        self._result = result
+        self._on_value, self._on_error = on_value, on_error
+        self._has_failed = False
+        self._left = len(result._chunks)
+        self._lock = threading.Lock()
+        for chunk in result._chunks:
+            chunk.future().add_done_callback(self._note)
+        if not result._chunks:
+            self._finish()
+
+    def _note(self, chunk: Future[list[Any]]) -> None:
+        with self._lock:
+            self._left -= 1
+            try:
+                if not self._has_failed and (error := _first_error(_outcomes(chunk.result))):
+                    self._has_failed = True
+                    if self._on_error:
+                        self._on_error(error)
+            finally:
+                if not self._left:
+                    self._finish()
+
+    def _finish(self) -> None:
+        try:
+            if self._on_value and not self._has_failed:
+                self._on_value(self._result._value())
+        finally:
+            self.over.set()
+
+
+class IMapIterator:
+    """Keeps `width` chunks under way. As in Ray, a call that raised gives a `PoolTaskError` in place of its value."""
+
+    def __init__(self, submissions: Iterator[Chunk], width: int) -> None:
+        self._submissions = submissions
+        self._running = list(itertools.islice(submissions, width))
+        self._finished: dict[Chunk, None] = {}
+        self._unread = collections.deque(self._running)
+        self._values: collections.deque[Any] = collections.deque()
+
+    def __iter__(self) -> IMapIterator:
+        return self
+
+    def next(self, timeout: float | None = None) -> Any:
+        deadline = None if timeout is None else time.monotonic() + timeout
+        while not self._values:
+            if not self._unread:
+                raise StopIteration
+            if chunk := self._readable():
+                del self._finished[chunk]
+                self._unread.remove(chunk)
+                self._values += _outcomes_of(chunk)
+            else:
+                self._await_any(None if deadline is None else max(0, deadline - time.monotonic()))
+        return self._values.popleft()
+
+    __next__ = next
+
+    def _readable(self) -> Chunk | None:
+        raise NotImplementedError
+
+    def _await_any(self, timeout_s: float | None) -> None:
+        ready, self._running = wait(self._running, timeout=timeout_s)
+        if not ready:
+            raise TimeoutError
+        self._finished[ready[0]] = None
+        for chunk in itertools.islice(self._submissions, 1):
+            self._running.append(chunk)
+            self._unread.append(chunk)
+
+
+class OrderedIMapIterator(IMapIterator):
+    def _readable(self) -> Chunk | None:
+        return self._unread[0] if self._unread[0] in self._finished else None
+
+
+class UnorderedIMapIterator(IMapIterator):
+    def _readable(self) -> Chunk | None:
+        return next(iter(self._finished), None)

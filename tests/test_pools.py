@@ -1,0 +1,146 @@
+"""`ActorPool`, `util.multiprocessing`, `util.executor` and `util.joblib`: the ways to share out plain calls."""
+
+import asyncio
+import concurrent.futures
+import multiprocessing
+import os
+import threading
+
+import dask
+import joblib
+import numpy as np
+import pytest
+
+import upwell
+from support import Counter, echo, kill_node_of, once_exists, until
+from upwell.util import ActorPool, as_completed, map_unordered
+from upwell.util.executor import Executor
+from upwell.util.joblib import register_ray
+from upwell.util.multiprocessing import Pool
+
+SETTINGS = {}
+
+
+def remember(value):
+    SETTINGS["value"] = value
+
+
+def inverse(number):
+    return 1 / number
+
+
+def test_an_actor_pool_gives_no_ordered_result_after_one_out_of_order(on_cluster, tmp_path):
+    pool = ActorPool([Counter.remote(), Counter.remote()])
+    pool.submit(lambda actor, value: actor.add.remote(value), once_exists.remote(tmp_path / "go", 1))
+    pool.submit(lambda actor, value: [actor.add.remote(value), actor.add.remote(value)], 2)
+    assert pool.get_next_unordered() == [2, 4]
+    with pytest.raises(ValueError, match="after get_next_unordered"):
+        pool.get_next()
+    (tmp_path / "go").touch()
+    assert list(pool.map(lambda actor, value: echo.remote(value), range(5))) == list(range(5))
+
+
+def test_results_come_as_they_are_completed(on_cluster, tmp_path):
+    results = as_completed([once_exists.remote(tmp_path / "go", "late"), echo.remote("early")], chunk_size=1)
+    assert next(results) == "early"
+    (tmp_path / "go").touch()
+    assert list(results) == ["late"]
+    assert sorted(map_unordered(echo, range(20), backpressure_size=3)) == list(range(20))
+
+
+def test_a_pool_maps_as_the_standard_one_does(on_cluster):
+    with Pool(3) as pool:
+        assert pool.map(abs, range(-50, 0)) == list(pool.imap(abs, range(-50, 0), 7)) == list(range(50, 0, -1))
+        assert sorted(pool.imap_unordered(abs, iter([-1, -2]))) == [1, 2]
+        assert pool.starmap(max, zip([1, 4], [3, 2], strict=True)) == [3, 4]
+        assert pool.apply(int, ["11"], {"base": 2}) == 3 and pool.map(abs, []) == []
+        with pytest.raises(ZeroDivisionError) as raised:
+            pool.map(inverse, [1, 0])
+        assert "return 1 / number" in str(raised.value.__cause__)
+    with pytest.raises(ValueError, match="not running"):
+        pool.map(abs, [1])
+
+
+def test_a_closed_pool_finishes_its_work_and_its_callbacks(on_cluster, tmp_path):
+    pool, values, errors = Pool(2), [], []
+    held = pool.apply_async(until, [(tmp_path / "go").exists], callback=values.append)
+    pool.map_async(inverse, [0, 0, 1], callback=values.append, error_callback=errors.append)
+    with pytest.raises(multiprocessing.TimeoutError):
+        held.get(0.01)
+    pool.close()
+    (tmp_path / "go").touch()
+    pool.join()
+    assert values == [True] and held.successful()
+    assert [type(error.underlying) for error in errors] == [ZeroDivisionError]
+
+
+def test_a_terminated_pool_fails_what_was_running(on_cluster, tmp_path):
+    with Pool(1) as pool:
+        held = pool.apply_async(until, [(tmp_path / "never").exists])
+    pool.join()
+    with pytest.raises(upwell.exceptions.RayActorError):
+        held.get()
+
+
+def test_a_pool_replaces_its_processes_if_asked(on_cluster):
+    with Pool(2, maxtasksperchild=1) as pool:
+        assert len({pool.apply(os.getpid) for _ in range(5)}) == 5
+
+
+def test_a_pools_process_is_initialised_again_after_its_node_is_killed(own_cluster):
+    own_cluster.up(4, 1)
+    upwell.init(own_cluster.address)
+    with Pool(initializer=remember, initargs=[10]) as pool:
+        results = pool.imap(add_remembered, range(40))
+        first = [next(results) for _ in range(20)]
+        kill_node_of(own_cluster, pool._actor_pool[0][0])
+        assert first + list(results) == list(range(10, 50))
+
+
+def add_remembered(number):
+    return SETTINGS["value"] + number
+
+
+def test_an_executors_futures_are_real_ones(on_cluster):
+    async def in_a_loop():
+        return await asyncio.get_running_loop().run_in_executor(executor, inverse, 4)
+
+    with Executor() as executor:
+        futures = [executor.submit(pow, upwell.put(2), exp=power) for power in range(40)]
+        assert sum(future.result() for future in concurrent.futures.as_completed(futures)) == 2**40 - 1
+        assert list(executor.map(pow, range(9), [2] * 9, chunksize=4)) == [n * n for n in range(9)]
+        assert isinstance(executor.submit(inverse, 0).exception(), ZeroDivisionError)
+        assert isinstance(executor.submit(id, threading.Lock()).exception(), TypeError)
+        assert asyncio.run(in_a_loop()) == 0.25
+    with pytest.raises(RuntimeError, match="after shutdown"):
+        executor.submit(abs, 1)
+
+
+def test_a_cancelled_future_never_runs(on_cluster, tmp_path):
+    executor = Executor(1)
+    running, waiting = executor.submit(until, (tmp_path / "go").exists), executor.submit((tmp_path / "ran").touch)
+    executor.shutdown(wait=False, cancel_futures=True)
+    (tmp_path / "go").touch()
+    executor.shutdown()
+    assert running.result(0) and waiting.cancelled() and not (tmp_path / "ran").exists()
+
+
+def test_an_executor_is_a_scheduler_for_dask(on_cluster):
+    pids = dask.delayed(set)([dask.delayed(os.getpid, pure=False)() for _ in range(30)])
+    total = dask.delayed(sum)([dask.delayed(inverse)(2**power) for power in range(4)])
+    with Executor() as executor:
+        pids, total = dask.compute(pids, total, scheduler=executor)
+    assert total == 1.875 and os.getpid() not in pids
+
+
+def test_joblib_runs_its_calls_on_the_cluster(on_cluster):
+    register_ray()
+    large = np.arange(100_000)
+    with joblib.parallel_backend("ray"), joblib.Parallel() as parallel:
+        assert joblib.effective_n_jobs(-1) == upwell.cluster_resources()["CPU"]
+        assert os.getpid() not in parallel(joblib.delayed(os.getpid)() for _ in range(20))
+        with pytest.raises(ZeroDivisionError):
+            parallel(joblib.delayed(inverse)(number) for number in range(20))
+        for _ in range(2):
+            large += 1
+            assert parallel(joblib.delayed(np.take)(large, place) for place in range(20)) == list(large[:20])
