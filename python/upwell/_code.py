@@ -6,6 +6,7 @@ import os
 import sys
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell import _as_ray
 from upwell._native import ObjectRef, digest
 from upwell._process import Attachment, Program, process
 from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
@@ -102,7 +103,7 @@ class Parcel(NamedTuple):
         program, path = loads(payload)
         assert isinstance(payload, tuple)
         stream, *buffers = payload[2]
-        return Parcel(program, path, (VALUE_TAG, stream, buffers))
+        return Parcel(program, _as_ray.localised(path), (VALUE_TAG, stream, buffers))
 
     def unpack(self) -> tuple[Any, list[type]]:
         """The function or class, and every class that came with it by value."""

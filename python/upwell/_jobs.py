@@ -9,6 +9,7 @@ import tokenize
 from typing import Any
 
 import upwell
+from upwell import _as_ray
 from upwell._script import Ending, Script
 from upwell.exceptions import RayError, SessionLost
 
@@ -19,7 +20,7 @@ def submit(argv: list[str]) -> str:
     with tokenize.open(path) as file:
         source = file.read()
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
-    sys.path[0] = os.path.dirname(path)
+    sys.path[:1] = os.path.dirname(path), _as_ray.FOLDER
     # With a checkpoint beside its result, a script that has ended is never replayed.
     host: Any = upwell.remote(num_cpus=0, checkpoint="every_call")(Script)
     job: str = host.remote().run.remote(path, source, argv).hex()

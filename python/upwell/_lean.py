@@ -1,9 +1,11 @@
 """Runs the `upwell` command without importing the package, which would be a third of an idle node's memory."""
 
-import signal
 import sys
 
 if __name__ == "__main__":
+    sys.path.append(sys.path.pop(0))  # Or our `types` would hide the standard library's.
+    import signal
+
     import _native  # type: ignore[import-not-found]  # It lies beside this script.
 
     signal.signal(signal.SIGINT, signal.SIG_DFL)

@@ -26,6 +26,10 @@ pub enum Verb {
     Status(Status),
     /// End a cluster that `up` started. Its folder stays, and `up` brings it back
     Down(Folder),
+    /// Run a Python program here, with Upwell standing in wherever it or its libraries import `ray`
+    ///
+    /// Without --dir, --address or UPWELL_ADDRESS it gets a private node.
+    Run(Run),
     /// Run a script as a job of the cluster, which outlives this machine, and print its ID
     Submit(Submit),
     /// Wait for a job to end, print its output and exit with its status
@@ -76,6 +80,24 @@ pub struct Target {
     /// The cluster at this address, in place of the one in a folder
     #[arg(long, conflicts_with = "dir")]
     pub address: Option<Address>,
+}
+
+impl Target {
+    pub fn is_named(&self) -> bool {
+        self.address.is_some() || self.folder.dir.is_some()
+    }
+}
+
+#[derive(Args)]
+pub struct Run {
+    #[command(flatten)]
+    pub target: Target,
+    /// Run every task and actor in the program's own process, where `breakpoint()` works
+    #[arg(long, conflicts_with_all = ["dir", "address"])]
+    pub debug: bool,
+    /// What would follow `python`: a file or `-m MODULE`, and its arguments
+    #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true, value_name = "SCRIPT")]
+    pub script: Vec<OsString>,
 }
 
 #[derive(Args)]

@@ -1,11 +1,22 @@
-//! `upwell submit` and `upwell wait`. Both are drivers, so this process becomes the Python module that has them.
+//! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
 use std::os::unix::process::CommandExt;
 use std::{path::Path, process::Command};
 
-use crate::args::{Submit, Target, Wait};
+use crate::args::{Run, Submit, Target, Wait};
 use crate::cluster::Cluster;
 use crate::error::{At, Error};
+
+pub fn run(Run { target, debug, script }: &Run, python: &Path) -> Result<(), Error> {
+    let mut command = Command::new(python);
+    if target.is_named() {
+        command.env("UPWELL_ADDRESS", address_of(target)?);
+    }
+    if *debug {
+        command.env("UPWELL_LOCAL_MODE", "1");
+    }
+    Err(command.args(["-m", "upwell._as_ray"]).args(script).exec()).at(python)
+}
 
 pub fn submit(Submit { target, wait, script }: &Submit, python: &Path) -> Result<(), Error> {
     let verb = if *wait { "run" } else { "submit" };
@@ -17,11 +28,14 @@ pub fn wait(Wait { job, target }: &Wait, python: &Path) -> Result<(), Error> {
 }
 
 fn driver(python: &Path, verb: &str, target: &Target) -> Result<Command, Error> {
-    let address = match &target.address {
+    let mut command = Command::new(python);
+    command.args(["-m", "upwell._jobs", verb, &address_of(target)?]);
+    Ok(command)
+}
+
+fn address_of(target: &Target) -> Result<String, Error> {
+    Ok(match &target.address {
         Some(address) => address.to_string(),
         None => Cluster::open(&target.folder.path()?)?.address().to_string(),
-    };
-    let mut command = Command::new(python);
-    command.args(["-m", "upwell._jobs", verb, &address]);
-    Ok(command)
+    })
 }

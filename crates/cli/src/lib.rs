@@ -46,6 +46,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Up(args) => up::up(&args, python),
         Verb::Status(args) => status::status(&args),
         Verb::Down(folder) => down(&folder.path()?),
+        Verb::Run(args) => jobs::run(&args, python),
         Verb::Submit(args) => jobs::submit(&args, python),
         Verb::Wait(args) => jobs::wait(&args, python),
         Verb::Drain(args) => operator::drain(&args),
