@@ -29,13 +29,11 @@ def inverse(number):
     return 1 / number
 
 
-def test_an_actor_pool_gives_no_ordered_result_after_one_out_of_order(on_cluster, tmp_path):
+def test_an_actor_pool_takes_calls_with_several_results(on_cluster, tmp_path):
     pool = ActorPool([Counter.remote(), Counter.remote()])
     pool.submit(lambda actor, value: actor.add.remote(value), once_exists.remote(tmp_path / "go", 1))
     pool.submit(lambda actor, value: [actor.add.remote(value), actor.add.remote(value)], 2)
     assert pool.get_next_unordered() == [2, 4]
-    with pytest.raises(ValueError, match="after get_next_unordered"):
-        pool.get_next()
     (tmp_path / "go").touch()
     assert list(pool.map(lambda actor, value: echo.remote(value), range(5))) == list(range(5))
 

@@ -31,7 +31,6 @@ class ActorPool:
         self._idle = list(actors)
         self._running: dict[ObjectRef[Any], _Work] = {}  # In the order submitted, by the first of its refs.
         self._queued: deque[tuple[_Submit, Any]] = deque()
-        self._is_order_broken = False
 
     def map(self, fn: _Submit, values: Iterable[Any]) -> Iterator[Any]:
         """Submits `fn(actor, value)` for each value now, and yields the results in the same order."""
@@ -56,19 +55,16 @@ class ActorPool:
     def get_next(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """The next result in the order submitted. After a `TimeoutError`, `ignore_if_timedout` skips that result."""
         oldest = self._oldest()
-        if self._is_order_broken:
-            raise ValueError("It is not allowed to call get_next() after get_next_unordered().")
         if timeout is not None and not wait([oldest], timeout=timeout)[0]:
             raise self._timed_out(ignore_if_timedout)
         return get(self._retire(oldest))
 
     def get_next_unordered(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """Whichever result is ready first. After a `TimeoutError`, `ignore_if_timedout` skips the oldest."""
-        oldest = self._oldest()
+        self._oldest()
         ready, _ = wait(list(self._running), timeout=timeout)
         if not ready:
             raise self._timed_out(ignore_if_timedout)
-        self._is_order_broken |= ready[0] != oldest
         return get(self._retire(ready[0]))
 
     def has_free(self) -> bool:
@@ -110,7 +106,6 @@ class ActorPool:
     def _retire(self, ref: ObjectRef[Any]) -> Any:
         actor, result = self._running.pop(ref)
         self._employ(actor)
-        self._is_order_broken &= bool(self._running)
         return result
 
     def _employ(self, actor: ActorHandle) -> None:
