@@ -208,10 +208,8 @@ impl Peers {
         let last_use = |link: &Link| link.used.unwrap_or(link.opened);
         let mut by_use: Vec<_> = self.links.iter().map(|(number, link)| (last_use(&link.state), number)).collect();
         by_use.sort_unstable();
-        let surplus = by_use.len().saturating_sub(LINKS_LIMIT);
-        let silent_for = |limit| by_use.partition_point(|(used, _)| now - *used >= limit);
-        let idle = silent_for(IDLE).min(by_use.len().saturating_sub(FAVOURITES)).max(silent_for(FAVOURITE_IDLE));
-        for (used, number) in by_use.into_iter().take(surplus.max(idle)) {
+        let silences: Vec<_> = by_use.iter().map(|(used, _)| now - *used).collect();
+        for (used, number) in by_use.into_iter().take(how_many_to_close(&silences)) {
             if let Some(link) = self.unlink(number).filter(|_| now - used < RECENT) {
                 inbox.push(Input::Disconnected(link.address));
             }
@@ -225,5 +223,26 @@ impl Peers {
     pub fn deadline(&self) -> Option<Time> {
         let sweep = (self.links.iter().len() > 0).then_some(self.sweep_at);
         self.attempts.values().filter_map(Attempt::due).chain(sweep).min()
+    }
+}
+
+/// `silences` has one for each connection, the longest first.
+fn how_many_to_close(silences: &[Duration]) -> usize {
+    let silent_for = |limit| silences.partition_point(|silence| *silence >= limit);
+    let beyond = |count| silences.len().saturating_sub(count);
+    silent_for(IDLE).min(beyond(FAVOURITES)).max(silent_for(FAVOURITE_IDLE)).max(beyond(LINKS_LIMIT))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_spoke_to_thousands_keeps_a_few_connections_and_those_in_use() {
+        let left = |silences: Vec<Duration>| silences.len() - how_many_to_close(&silences);
+        assert_eq!(left(vec![IDLE; 2_000]), FAVOURITES);
+        assert_eq!(left([vec![IDLE; 2_000], vec![Duration::ZERO; 100]].concat()), 100);
+        assert_eq!(left(vec![FAVOURITE_IDLE; 10]), 0);
+        assert_eq!(left(vec![Duration::ZERO; 10_000]), LINKS_LIMIT);
     }
 }
