@@ -26,5 +26,4 @@ since lineage keeps them all alive. Instead each blob carries what rebuilding it
 result that would exceed 250 ms is copied. A rebuild is an ordinary task, so a chain is recovered by messages, without
 recursion. A result whose task submitted anything is always copied, because its history ends with the task.
 
-**Spreading.** A blob's source serves two readers and refers each later one to an earlier one. With the two copies, weights
-leave their source four times, however many nodes read them.
+**Spreading.** See [popular-things](popular-things.md).

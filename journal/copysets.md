@@ -5,7 +5,8 @@ divide into threes, and sets worked out from the current members would move data
 
 **Choice.** Up to eight nodes, a shard is copied to the nodes that follow its home, so all carry the same load.
 Beyond that, each node is given a copyset number once, when it first joins, and its shard goes to the others with that
-number. A place that is empty, or that is needed for a second rack, goes to a stand-in. Joins then leave full copysets
+number. A place that is empty, or that is needed for a second rack, goes to a stand-in, another for each shard so that
+none is sent many at once. Joins then leave full copysets
 alone, at the price of one reshuffle when the ninth node arrives.
 
 **Keeping the last copies.**

@@ -29,4 +29,4 @@ contacts and hears from nobody, it does carry on alone.
 disk allowed in each storm of faults. Two bugs were planted, and both gave two views with one version: ignoring the
 delta in doubt during recovery (seed 1), and acknowledging before the sync (seed 412, so the default runs 500).
 
-**Cost.** A voter rewrites the whole state for each change. That has not been measured on a real disk.
+**Cost.** A voter rewrites the whole state for each change. [crowds](crowds.md) says what that comes to.

@@ -16,9 +16,8 @@ or a refused connection. The leader pings the suspect, and declares it dead afte
 
 | | |
 |---|---|
-| A killed node is out of the view, leader or not, with no other traffic | 155 to 215 ms |
-| A silent one | 1.5 to 1.7 s |
-| 43 of 300 nodes go silent together | 2 views |
+| A killed node is out of the view, leader or not, with no other traffic | 150 to 235 ms |
+| A silent one | 1.5 s, or 1.9 s if it led |
+| 43 of 300 nodes go silent together | 4 views |
 
-In a single run of the same harness with 2,000 nodes, the median idle node sent 8 messages a second, the other voters
-12 and the leader 24. Fifty killed nodes were out of the view in 335 ms and 3 views.
+[crowds](crowds.md) has the figures for 2,000 nodes.
