@@ -47,7 +47,7 @@ impl Children<'_> {
         let pastime = context.step.zip(idle).into_iter().flat_map(|(task, idle)| state.nursery.pastime(task, idle));
         let children: Vec<_> = pastime.map(|child| child.result(0)).collect();
         drop(state);
-        if children.is_empty() || crate::knob("NO_PASTIME") {
+        if children.is_empty() {
             return Ok(None);
         }
         // The actor may be waiting for this very core. If it has it first, one that falls idle can take these over.

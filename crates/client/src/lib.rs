@@ -52,10 +52,3 @@ pub use session::{RECONNECT_TIMEOUT, Session};
 pub use status::{Report, Viewing, command, local_status, status, survey};
 pub use work::Order;
 pub use worker::{Inputs, Worker};
-
-/// Switches for an experiment.
-fn knob(name: &str) -> bool {
-    static KNOBS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("UPWELL_KNOBS").unwrap_or_default());
-    KNOBS.split(',').any(|knob| knob == name)
-}

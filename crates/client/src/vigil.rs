@@ -36,6 +36,6 @@ impl Vigil {
     }
 
     pub fn until(&self) -> Option<Instant> {
-        self.idle_since.filter(|_| self.misses < MAX_MISSES && !crate::knob("NO_SPIN")).map(|since| since + LENGTH)
+        self.idle_since.filter(|_| self.misses < MAX_MISSES).map(|since| since + LENGTH)
     }
 }

@@ -82,7 +82,7 @@ pub fn handle_offer(state: &mut State, number: u64, task: TaskId, actor: ActorId
     let offered = End::take(state).map(|end| Calling { task, actor, end, leash, called_at, took, latest: None });
     state.calling.take_if(|calling| calling.task == task);
     if state.calling.is_none() && state.ledger.is_awaited(number) && state.last_with_blobs < Some(number) {
-        state.calling = offered.filter(|_| !crate::knob("NO_HOTLINE"));
+        state.calling = offered;
     }
 }
 
