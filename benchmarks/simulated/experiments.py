@@ -76,4 +76,6 @@ def _old_actors(size: Size) -> Iterator[Run]:
     for calls in size.old_calls:
         yield Run("old", calls, f"{old} --calls {calls}")
         yield Run("old-unpicklable", calls, f"{old} --calls {calls} --unpicklable")
-    yield Run("old-hundred", 100, f"{old} --cores 128 --old-actors 100 --calls {size.old_calls[-1] // 100}")
+    # The first keeps the node's thread saturated until the end, and the second is as busy as a simulator.
+    for call_us, calls in [(10, size.old_calls[-1] // 100), (6000, 5000)]:
+        yield Run("old-hundred", call_us, f"{old} --cores 128 --old-actors 100 --calls {calls} --call-us {call_us}")

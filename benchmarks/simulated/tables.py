@@ -137,7 +137,7 @@ SECTIONS: list[str | tuple[str, str, Rows]] = [
     "## Old actors\n\n![Old actors](old-actors.svg)",
     ("old", "By calls behind it", OLD_ACTORS),
     ("old-unpicklable", "Undefended: no checkpoints", OLD_ACTORS),
-    ("old-hundred", "Many on one machine, by actors", OLD_ACTORS),
+    ("old-hundred", "A hundred on one machine, by microseconds a call", OLD_ACTORS),
 ]
 
 

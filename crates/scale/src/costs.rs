@@ -38,7 +38,7 @@ pub struct Costs {
     #[arg(long, default_value_t = 1.0)]
     pub kilobyte_us: f64,
     /// For a node to apply a thousand bytes of letters, or of a log, to its tables.
-    #[arg(long, default_value_t = 30.0)]
+    #[arg(long, default_value_t = 15.0)]
     pub records_kilobyte_us: f64,
     /// Make a node's turn last at least as long as its code took on this computer. That shows work which no count
     /// reflects, such as a scan of all members, but the run is no longer the same each time.
