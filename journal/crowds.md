@@ -20,7 +20,7 @@ then the busiest. "Before" is `385c7de`, read 3 s after the start and not 15 s, 
 | Loaded: connections | 58, 214 | 23, 25 | 43, 199 |
 | Seconds until all copies are back | 0.25 | 0.14 | 0.58 |
 
-The median node works harder than before because [overflow](districts.md) used to go to the same few nodes, where it
+The median node works harder than before, probably because [overflow](districts.md) used to go to the same few nodes, where it
 shared saves. The node with 199 connections is the driver's, which had just heard from every other.
 
 **What changed.**
