@@ -1,6 +1,7 @@
 //! Decides which node each ready job goes to, and passes overflow on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
@@ -37,7 +38,7 @@ pub(super) struct Placer {
     reporter: Reporter,
     /// Large arguments that a task was sent to. A second task fetches one instead, or popular data would draw a crowd.
     followed: VecDeque<BlobId>,
-    spread: usize,
+    last_spread: Option<NodeId>,
     warned: BTreeSet<(CallerId, Resources)>,
 }
 
@@ -149,12 +150,11 @@ impl Placer {
                 };
             }
             Placement::Spread if is_fresh && job.actor.is_none() => {
-                let nodes: Vec<_> = view.members.keys().copied().filter(fits).collect();
-                self.spread += 1;
-                return self
-                    .spread
-                    .checked_rem(nodes.len())
-                    .map_or(Destination::Outbound, |i| Destination::Node(nodes[i]));
+                // Each node goes round from itself, or all would begin with the same few.
+                let last = self.last_spread.unwrap_or(cx.me());
+                let round = view.members.range((Excluded(last), Unbounded)).chain(view.members.range(..=last));
+                self.last_spread = round.map(|(node, _)| *node).find(fits);
+                return self.last_spread.map_or(Destination::Outbound, Destination::Node);
             }
             // An actor is placed for life, which is worth a look at the whole cluster.
             _ if is_fresh && job.actor.is_some() && view.members.len() > 1 => return Destination::Outbound,
