@@ -53,7 +53,11 @@ impl Interruptions {
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
             let function = || ledger.tables().step(*step).expect("a cancelled step is open").spec.label.clone();
+            let may_have_overlapped =
+                ledger.tables().job(step.job).is_some_and(|job| job.spec().is_concurrent() && job.has_state());
             let failure = match executor.whereabouts(cancel.task) {
+                // Other calls may have seen the turns that it took in an earlier run, so a replay needs them.
+                Whereabouts::Queued if may_have_overlapped => return true,
                 Whereabouts::Queued => Failure::Cancelled { function: function() },
                 // It will be running, or queued again, in a moment.
                 Whereabouts::Bundled => return true,
