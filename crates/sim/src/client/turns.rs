@@ -9,12 +9,14 @@ use upwell_protocol::{TaskId, codec};
 #[derive(Default)]
 pub struct Turns {
     script: VecDeque<TaskId>,
+    skipped: Vec<TaskId>,
 }
 
 impl Turns {
     pub fn load(&mut self, pieces: &[Bytes], skipped: &[TaskId]) {
         let calls = pieces.iter().map(|piece| codec::decode::<TaskId>(piece).expect("a piece is kept as it was"));
-        self.script.extend(calls.filter(|call| !skipped.contains(call)));
+        self.skipped.extend(skipped);
+        self.script.extend(calls.filter(|call| !self.skipped.contains(call)));
     }
 
     pub fn is_due(&self, call: TaskId) -> bool {

@@ -228,7 +228,11 @@ impl Work {
                     end.send(Signal::HungUp, cx);
                 }
             }
-            Reply::Turns { pieces, skipped } => self.turns.load(pieces, skipped),
+            Reply::Turns { pieces, skipped } => {
+                self.turns.load(pieces, skipped);
+                // A reply that differed would now end the actor, for which the oracle knows no excuse.
+                self.caller.send(None, false, Op::Unsure, cx);
+            }
             &Reply::Cancel(id) => self.cancel(id, cx),
             Reply::Listen => self.answering = Some(Answering { end: delivery.hotline, taken: None }),
             Reply::HangUp => {

@@ -128,6 +128,9 @@ impl Oracle {
 
     pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
         self.actors.submitted(&spec, origin.step);
+        if spec.extras.as_ref().is_some_and(|extras| extras.max_restarts.is_some()) {
+            self.actors.doom(spec.id.actor());
+        }
         if origin.function.map(|id| &self.library[id]).is_some_and(|it| it.may_be_cancelled || it.crashes()) {
             self.actors.excuse(origin.token);
         }

@@ -150,12 +150,15 @@ fn overlapping_calls(library: &mut Library, rng: &mut Rng, placement: Placement)
     Scene { script: host(library, rng, Some(make), body), star: methods[0] }
 }
 
-/// One of a row of calls takes its worker down every time, and has a limit of its own. That is the star.
+/// One of a row of calls takes its worker down every time, and has a limit of its own. That is the star. The actor may
+/// have a limit too, against which a kill also counts.
 fn poisoned_actor(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene {
     let extras = Extras { max_call_retries: Some(rng.pick(&[0, 1])), ..Extras::default() };
     let (star, sound) = (library.add(Function { extras, ..Function::of([Crash]) }), library.add(Function::default()));
-    let make = Actor(library.add(class(rng, Extras::default())).with(&[], &[]), placement, None);
-    let calls = [sound, sound, star, sound, star, sound].map(|method| Call(0, method.with(&[], &[])));
-    let body = calls.into_iter().chain([Get((1..=6).collect())]).collect();
+    let limited = Extras { max_restarts: rng.pick(&[None, Some(1), Some(4)]), ..Extras::default() };
+    let make = Actor(library.add(class(rng, limited)).with(&[], &[]), placement, None);
+    let mut body = Vec::from([sound, sound, star, sound, star, sound].map(|method| Call(0, method.with(&[], &[]))));
+    body.insert(rng.below(body.len()), Kill { actor: 0, restart: true });
+    body.push(Get((1..=body.len()).collect()));
     Scene { script: host(library, rng, Some(make), body), star }
 }
