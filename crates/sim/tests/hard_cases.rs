@@ -3,7 +3,9 @@
 
 use upwell_protocol::{Duration, Failure, Flow, NodeId, Placement, ShardId};
 use upwell_sim::workload::scenes::{self, Rollout, Scene};
-use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood, extras};
+use upwell_sim::workload::{
+    Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood, extras, stepping,
+};
 use upwell_sim::{Damage, Death, Detail, Fault, HostId, Promise, Setup, Simulation, Violation, audit, finish_work};
 
 const TIMINGS: u64 = 8;
@@ -86,6 +88,23 @@ fn kill_a_shared_simulator(write: impl Fn(&mut Library) -> Scene + Copy) {
 #[test]
 fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
     kill_a_shared_simulator(|library| scenes::shared_simulator(library, Function::default(), GO_AWAY));
+}
+
+#[test]
+fn a_rollout_on_a_hotline_that_is_cut_off_gets_no_further_than_its_booking_will_reach() {
+    for cut_at in (20..60).step_by(7) {
+        stage(
+            |library| stepping::interrupted_once(library, GO_AWAY, PAUSE / 10),
+            |sim, step| {
+                run_until_started(sim, step, cut_at)?;
+                let others = (0..MACHINES).filter(|host| *host != AWAY).collect();
+                sim.strike(Fault::split(vec![AWAY], others, None, PAUSE));
+                sim.run_for(PAUSE / 8)?;
+                sim.strike(destroy(AWAY));
+                finish_work(sim)
+            },
+        );
+    }
 }
 
 #[test]

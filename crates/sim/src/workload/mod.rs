@@ -7,7 +7,7 @@ mod generator;
 pub mod groups;
 mod program;
 pub mod scenes;
-mod stepping;
+pub mod stepping;
 
 pub use datum::{Arguments, BLOB_BYTES, Datum, Outcome, digest_of};
 pub use generator::{AMPLE_RETRIES, Workload};

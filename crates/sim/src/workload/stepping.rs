@@ -7,6 +7,18 @@ use super::scenes::Scene;
 use super::{Function, FunctionId, Instruction, Library};
 use crate::rng::Rng;
 
+/// A rollout has a simulator to itself, but for one call of the driver's after a pause. The star is the step.
+pub fn interrupted_once(library: &mut Library, placement: Placement, pause: Duration) -> Scene {
+    library.max_retries = 1;
+    let declared = |body: Vec<Instruction>| Function { declared: true, ..Function::of(body) };
+    let [simulator, star] = [vec![], vec![Compute(pause / 200)]].map(|body| library.add(declared(body)));
+    let turn = |reply| [Call(0, star.with(&[], &[])), Get(vec![reply])];
+    let rollout = library.add(declared((1..=400).flat_map(turn).collect()));
+    let start = [Actor(simulator.with(&[], &[]), placement, None), Task(rollout.with(&[], &[0]), placement)];
+    let body = start.into_iter().chain([Compute(pause)]).chain(turn(2)).chain([Get(vec![1])]);
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile. The star is the plain step.
 pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {
     let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
