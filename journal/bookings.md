@@ -36,3 +36,5 @@ The audit then found three bugs in the rules for ending a booking, which are in 
 
 **Left open.** Only tasks book, and only for calls without ref arguments. A rollout that reads anything else between
 steps gets the first design.
+
+[Hotlines](hotlines.md) build on this.

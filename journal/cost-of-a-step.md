@@ -41,4 +41,5 @@ counted as a refusal, so the busiest nodes backed off for up to 16 ms, and it st
 both mended the p99 is 3.1 to 4.3 ms.
 
 **Next.** Only fewer wake-ups will close the gap. During a streak the rollout could hand its call straight to the actor's
-process and get the reply straight back, with the node reading both in batches. Not built.
+process and get the reply straight back, with the node reading both in batches. That is now built: see
+[hotlines.md](hotlines.md), which also has the present budget and time slice.

@@ -18,8 +18,9 @@ lost on this job says little. Its lost actor state does not depend on that choic
 ## Timing a task that nobody waits for
 
 Getting a reward after its step adds the step to its overhead. Getting it first makes the simulator wait for rewards.
-A `wait` on both is a choice, which a declared rollout would have to save at every step. So a pool of threads does the
-gets, one for each outstanding call, up to 32. Beyond that the overhead is overstated, never understated.
+A `wait` on both is a choice, which a declared rollout would have to save at every step. So other threads do the
+gets, one for each outstanding call. At first each episode had a `ThreadPoolExecutor`, samples went to a file on disk, and
+each reward was passed the whole set-up so as to find that file. [hotlines.md](hotlines.md) says what that cost.
 
 ## Timings leave by files
 
