@@ -32,9 +32,15 @@ def _watch(module: ModuleType, name: str) -> None:
 
 
 def seed(entropy: bytes) -> None:
-    random.seed(entropy)
     if numpy_random := sys.modules.get("numpy.random"):
-        numpy_random.seed(list(entropy))
+        # NumPy's own seeding runs through much of NumPy, whose pages a forked worker would have to copy.
+        random.seed(entropy + b"numpy")
+        *key, position = random.getstate()[1]
+        try:
+            numpy_random.set_state(("MT19937", key, position))
+        except ValueError:  # An earlier task has put another kind of generator in its place.
+            numpy_random.seed(list(entropy))
+    random.seed(entropy)
 
 
 def save() -> tuple[Any, Any]:
