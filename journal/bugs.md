@@ -151,3 +151,13 @@ blobs when it died again. The two logs were then equal, the tie went to the home
 dropped from the shard. The copy that was chosen is now chosen again until another has been proven, unless its disk has gone
 backwards. Found by the simulator, in one of 4,000 seeds. Guarded by
 `the_furthest_leads_again_if_it_dies_before_another_is_proven_however_much_of_its_log_they_have`.
+
+## An actor that lost its last handle in mid-replay went on without its history
+
+An actor with a shutdown hook is told to clean up rather than killed. If it was still replaying, it found its values
+expired, and could have made its calls again. Such a worker is now just ended. Found by the simulator.
+
+## A paced generator's receipt was never collected
+
+The job held it, and could bring it to the stream's owner ahead of the letter that creates it. The owner then borrowed
+its own object, in a ring. The worker's lease now holds it. Found by the simulator's check of collection.

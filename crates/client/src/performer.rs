@@ -7,7 +7,7 @@ use upwell_protocol::{Digest, TaskId, Yield};
 
 use crate::context::Context;
 use crate::digest::Hash;
-use crate::{Error, Host, Outgoing, Session, nudge, waiters::Want};
+use crate::{Error, Host, Outgoing, Ref, Session, nudge, waiters::Want};
 
 const TURNS_PIECE_BYTES: usize = 256 << 10;
 
@@ -73,6 +73,16 @@ impl Performer<'_> {
         state.send(Some(step), false, Op::Yield(Yield { index, item, digest }), blobs);
         state.write_soon();
         Ok(digest)
+    }
+
+    /// The lease holds it, since a job that moved with it could reach the owner before the item that it is for.
+    pub fn receipt(self, step: TaskId, index: u32) -> Result<Ref, Error> {
+        let mut state = self.0.author.exchange.open()?;
+        let (receipt, is_new) = self.0.lease.take(step.receipt(index));
+        if is_new {
+            state.send(None, false, Op::Hold(vec![receipt.id()]), Vec::new());
+        }
+        Ok(receipt)
     }
 
     /// Ends the thread's step, which has not begun. Does nothing if it has none.

@@ -85,8 +85,8 @@ impl Performer {
         Ok(PyBytes::new(py, &self.client().yield_item(&session.host(py), index, item.as_ref(), so_far).or_raise()?.0))
     }
 
-    fn receipt(&self, step: StepId, index: u32) -> ObjectRef {
-        ObjectRef(self.0.get().client.adopt(task_of(step).receipt(index)))
+    fn receipt(&self, step: StepId, index: u32) -> PyResult<ObjectRef> {
+        self.client().receipt(task_of(step), index).map(ObjectRef).or_raise()
     }
 
     fn withdraw(&self) -> PyResult<()> {

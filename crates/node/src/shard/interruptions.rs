@@ -33,7 +33,11 @@ impl Interruptions {
         self.retiring.insert(worker);
     }
 
-    pub fn dismiss(&mut self, cx: &mut Context, worker: SessionId) {
+    /// A worker that is still replaying is just ended: its history has gone, so it would make its calls again.
+    pub fn dismiss(&mut self, cx: &mut Context, executor: &mut Executor, worker: SessionId) {
+        if executor.host_on(worker).is_none_or(|host| host.stalled || !host.in_flight.is_empty()) {
+            return;
+        }
         cx.reply(worker, Reply::Farewell);
         self.departing.insert(worker, cx.now + FAREWELL_TIMEOUT);
     }

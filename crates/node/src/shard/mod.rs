@@ -233,9 +233,10 @@ impl Shard {
                 let worker = executor.worker_of(actor).filter(|worker| !self.interruptions.is_departing(*worker));
                 worker.into_iter().for_each(|worker| self.close(cx, worker))
             }
-            Effect::Dismissed(actor) => {
-                executor.worker_of(actor).into_iter().for_each(|worker| self.interruptions.dismiss(cx, worker))
-            }
+            Effect::Dismissed(actor) => executor
+                .worker_of(actor)
+                .into_iter()
+                .for_each(|worker| self.interruptions.dismiss(cx, executor, worker)),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),

@@ -19,6 +19,8 @@ pub struct Caller {
     /// `None` while a driver is between sessions.
     pub pipe: Option<Pipe>,
     pub nursery: Nursery,
+    /// Held on the lease until their step ends.
+    pub receipts: Vec<ObjectId>,
     position: u64,
     number: u64,
     code: Map<usize, ObjectId>,
@@ -53,6 +55,7 @@ impl Caller {
             id,
             pipe,
             nursery: Nursery::new(submission_digest),
+            receipts: Vec::new(),
             position,
             number,
             code,
@@ -92,6 +95,13 @@ impl Caller {
         self.send(None, false, Op::Put { id, value, digest: Digest::default() }, cx);
         self.code.insert(function.0, id.result(0));
         id.result(0)
+    }
+
+    pub fn release_receipts(&mut self, step: TaskId, cx: &mut Context) {
+        let objects: Vec<_> = self.receipts.extract_if(.., |receipt| receipt.task == step).collect();
+        if !objects.is_empty() {
+            self.send(None, false, Op::Release(objects), cx);
+        }
     }
 
     pub fn release_code(&mut self, cx: &mut Context) {

@@ -295,6 +295,8 @@ impl Thread {
         cx.oracle.yielded(step, &self.yielded);
         caller.send(self.step, false, Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), cx);
         if cx.library[self.function].extras.stream == Some(Flow::Paced) {
+            caller.send(None, false, Op::Hold(vec![step.receipt(index)]), cx);
+            caller.receipts.push(step.receipt(index));
             self.ask(Op::Get(vec![step.receipt(index)]), false, caller, cx);
         }
     }

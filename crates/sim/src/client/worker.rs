@@ -186,6 +186,7 @@ impl Worker {
                     let (id, parent) = (step.run.spec.id, step.parent);
                     cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.agenda.now());
                     work.finish(step, cx);
+                    work.caller.release_receipts(id, cx);
                     if work.is_concurrent(cx) {
                         work.steps.iter_mut().for_each(|step| step.is_runnable = true);
                     }

@@ -221,6 +221,10 @@ impl Oracle {
         Some(&self.library[self.ledger.get(task)?.origin.function?])
     }
 
+    fn may_diverge(&self, task: TaskId) -> bool {
+        self.function_of(task).is_some_and(|function| function.yields() > 0 && function.is_unseeded())
+    }
+
     /// A stream ends where its generator does, unless that was stopped.
     fn judge_stream(&mut self, task: TaskId, part: StreamPart, datum: &Datum) -> Result<(), Violation> {
         match part {
@@ -284,7 +288,9 @@ impl Oracle {
             // Declared code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || !self.lost.is_empty(),
             (Failure::WorkerCrashed { .. } | Failure::CallCrashed { .. }, _) => self.crashes(object.task),
-            (Failure::StreamDiverged { .. }, _) => self.function_of(object.task).is_some_and(Function::is_unseeded),
+            (Failure::StreamDiverged { .. }, _) => self.may_diverge(object.task),
+            // The engine itself cancels a generator whose stream it has had to end.
+            (Failure::Cancelled { .. }, _) if self.may_diverge(object.task) => true,
             (Failure::Cancelled { .. } | Failure::Aborted { .. }, _) => self.is_cancelled(object.task),
             (Failure::Unschedulable { .. }, Some(kind)) => has_hard_affinity(kind),
             (Failure::GroupRemoved { is_actor: false, .. }, Some(kind)) => self.has_doomed_group(kind),
@@ -372,7 +378,9 @@ impl Oracle {
     /// Saved tasks and calls that have not run to their end, and have no excuse.
     pub(crate) fn outstanding(&self) -> impl Iterator<Item = &Spec> {
         // A paced generator waits for a driver that has vanished until the driver's lease ends.
-        let must_end = |spec: &&Spec| !self.is_cancelled(spec.id) && spec.stream() != Some(Flow::Paced);
+        let must_end = |spec: &&Spec| {
+            !self.is_cancelled(spec.id) && !self.may_diverge(spec.id) && spec.stream() != Some(Flow::Paced)
+        };
         self.ledger.saved_but_unfinished().filter(must_end).filter(|spec| match &spec.kind {
             Kind::Task(_) => {
                 !has_hard_affinity(&spec.kind) && !self.has_doomed_group(&spec.kind) && !self.crashes(spec.id)
