@@ -117,3 +117,12 @@ def user_traceback(error: BaseException) -> str:
         link.stack[:] = [frame for frame in link.stack if not frame.filename.startswith(_OUR_FILES)]
         pending += filter(None, [link.__cause__, link.__context__, *(getattr(link, "exceptions", None) or [])])
     return "".join(report.format())
+
+
+def summary(error: BaseException) -> tuple[str, str]:
+    """The cause by which watchers group errors, and the traceback. Messages vary too much to be part of the cause."""
+    cause = type(root_cause(error)).__name__
+    places = [(frame.f_code.co_filename, line) for frame, line in traceback.walk_tb(error.__traceback__)]
+    if theirs := [place for place in places if not place[0].startswith(_OUR_FILES)]:
+        cause += f" at {os.path.basename(theirs[-1][0])}:{theirs[-1][1]}"
+    return cause.encode(errors="replace").decode(), user_traceback(error).encode(errors="replace").decode()

@@ -1,12 +1,14 @@
 //! Runs the children that a worker has kept, in the thread that asks for their values.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use upwell_protocol::{Digest, INLINE_LIMIT_BYTES, ObjectId, TaskId};
 
 use crate::context::Context;
 use crate::digest::Hash;
 use crate::exchange::Locked;
-use crate::{Delivery, Error, Incoming, Order, Outgoing, Recipe, Ref, Session, work::Step};
+use crate::{Delivery, Error, Incoming, Order, Outgoing, Recipe, Ref, Session, tally, work::Step};
 
 /// The side of a [`Session`] that deals with its [`upwell_scheduler::Nursery`].
 #[derive(Clone, Copy)]
@@ -71,7 +73,10 @@ impl Children<'_> {
     pub fn go_on(self, result: &Outgoing, next: TaskId) -> Result<Option<Incoming>, Error> {
         let (author, context) = (&self.0.author, self.0.author.contexts.get());
         let Some(step) = context.step.filter(|_| result.size_bytes() <= INLINE_LIMIT_BYTES) else { return Ok(None) };
-        let Some(args) = author.exchange.open()?.go_on(step, &result.to_vec(), next) else { return Ok(None) };
+        let mut state = author.exchange.open()?;
+        let Some(args) = state.go_on(step, &result.to_vec(), next) else { return Ok(None) };
+        state.unreported.tally.kept += 1;
+        drop(state);
         author.contexts.set(Context { step: Some(next), ..Context::default() });
         Incoming::parse(args, Vec::new()).map(Some)
     }
@@ -82,6 +87,7 @@ impl Children<'_> {
         self.0.author.contexts.set(context);
         let mut state = self.0.author.exchange.open()?;
         cut_short.into_iter().for_each(|child| state.withdraw(child));
+        tally::report_if_due(&mut state, Instant::now());
         let is_cancelled = context.step.is_some_and(|step| state.work.cancellations.contains(step));
         if is_cancelled { Err(Error::Cancelled) } else { Ok(()) }
     }

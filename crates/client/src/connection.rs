@@ -165,7 +165,9 @@ impl Connection {
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
                 NodeFrame::Tray => self.tray = self.enclosures.pop_front().flatten().and_then(|it| Tray::map(it).ok()),
                 NodeFrame::Hotline => self.hotline = self.enclosures.pop_front().flatten(),
-                NodeFrame::Status { .. } => return Err(breach("sent its status in a session")),
+                NodeFrame::Status { .. } | NodeFrame::Observation(_) => {
+                    return Err(breach("sent its status in a session"));
+                }
             }
         }
         Ok(None)

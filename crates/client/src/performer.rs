@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use upwell_protocol::session::Op;
+use upwell_protocol::watch::Remark;
 use upwell_protocol::{Digest, TaskId, Yield};
 
 use crate::context::Context;
@@ -111,6 +112,10 @@ impl Performer<'_> {
 
     pub fn retire(self) -> Result<(), Error> {
         self.say(Op::Retire)
+    }
+
+    pub fn remark(self, remark: Remark) -> Result<(), Error> {
+        self.say(Op::Remark(remark.into()))
     }
 
     fn say(self, op: Op) -> Result<(), Error> {

@@ -18,6 +18,7 @@ use crate::hotline::{Answering, Calling, answering, calling};
 use crate::ledger::{Answer, Ledger, Ticket};
 use crate::pacing::{BATCH_HINT, Streak, Stride};
 use crate::readiness::Readiness;
+use crate::tally::Unreported;
 use crate::waiters::{Waiters, Want};
 use crate::work::{Order, Work};
 use crate::{Delivery, Ending, lease::Lease, memory::Memory};
@@ -75,6 +76,7 @@ pub struct State {
     pub is_busy: bool,
     pub spinner: Spinner,
     pub stride: Stride,
+    pub unreported: Unreported,
     pub calling: Option<Calling>,
     pub answering: Option<Answering>,
     /// The last request that had blobs, and so may hold up later ones, until an actor has allowed for that.
@@ -104,6 +106,7 @@ impl State {
             is_busy: false,
             spinner: Spinner::new(SPIN_WINDOW),
             stride: Stride::default(),
+            unreported: Unreported::default(),
             calling: None,
             answering: None,
             last_with_blobs: None,

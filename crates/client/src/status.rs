@@ -5,6 +5,7 @@ use std::{net::SocketAddr, sync::mpsc, thread, time::Duration};
 
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::{Error, tls::Tls, unix};
+use upwell_protocol::watch::{Observation, Query};
 use upwell_protocol::wire::{Hello, NodeFrame};
 use upwell_protocol::{Command, Status};
 
@@ -64,10 +65,30 @@ pub fn survey(
     answers
 }
 
-fn ask(mut stream: impl Read + Write, hello: Hello) -> Result<Report, Error> {
+/// Asks one node what it is doing.
+pub fn observe(endpoint: SocketAddr, tls: &Tls, query: &Query, timeout: Duration) -> Result<Observation, Error> {
+    watch(tls.dial(endpoint, timeout)?, query)
+}
+
+pub fn observe_local(socket: &str, query: &Query, timeout: Duration) -> Result<Observation, Error> {
+    watch(unix::dial(socket, timeout)?.0, query)
+}
+
+fn exchange(mut stream: impl Read + Write, hello: Hello) -> Result<NodeFrame, Error> {
     stream.write_all(&frame::encode(&hello))?;
     stream.flush()?;
-    match FrameReader::default().read_frame(&mut stream)? {
+    FrameReader::default().read_frame(&mut stream)
+}
+
+fn watch(stream: impl Read + Write, query: &Query) -> Result<Observation, Error> {
+    match exchange(stream, Hello::Watch(query.clone().into()))? {
+        NodeFrame::Observation(observation) => Ok(*observation),
+        _ => Err(Error::Io(std::io::Error::other("the node answered with something other than an observation"))),
+    }
+}
+
+fn ask(stream: impl Read + Write, hello: Hello) -> Result<Report, Error> {
+    match exchange(stream, hello)? {
         NodeFrame::Status { status, socket } => Ok(Report { status: *status, socket }),
         _ => Err(Error::Io(std::io::Error::other("the node answered with something other than its status"))),
     }

@@ -128,6 +128,7 @@ impl Worker<'_> {
         let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
         let unkept = if is_plain { state.nursery.finish(own, finish) } else { Some(finish) };
         let is_kept = unkept.map(|finish| answering::finish(&mut state, own, finish, blobs)).is_none();
+        state.unreported.tally.kept += u64::from(is_kept);
         match state.work.finish(own) || is_kept {
             // The bundle's last task writes for all, or else the keeper does.
             true => {}

@@ -9,6 +9,7 @@ use upwell_store::copies::Copies;
 
 use crate::Output;
 use crate::blobs::Blobs;
+use crate::chronicle::Chronicle;
 
 pub(crate) struct Context<'a> {
     pub now: Time,
@@ -16,6 +17,7 @@ pub(crate) struct Context<'a> {
     pub copies: &'a mut Copies,
     pub blobs: &'a mut Blobs,
     pub outbox: &'a mut Outbox,
+    pub chronicle: &'a mut Chronicle,
 }
 
 impl Context<'_> {
@@ -35,6 +37,7 @@ impl Context<'_> {
     }
 
     pub fn notify(&mut self, driver: CallerId, notice: Notice) {
+        self.chronicle.note_notice(self.now, &notice);
         if let Some(primary) = self.view.primary(driver.shard) {
             self.outbox.send(primary.address, Message::Notice { driver, notice });
         }

@@ -1,6 +1,7 @@
 //! One node, as a pure state machine: the real runtime and the simulator drive this same code.
 
 mod blobs;
+mod chronicle;
 mod context;
 mod departure;
 mod io;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
+use upwell_protocol::watch::{Account, Query, Subject, What};
 use upwell_protocol::{
     BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Epoch, Lsn, Map, Message, Peer, PlacementMessage,
     SessionId, ShardChange, ShardId, Status, Time, View, Volume, Want, earliest,
@@ -13,6 +14,7 @@ use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
 
 use crate::blobs::{BlobEvent, Blobs};
+use crate::chronicle::Chronicle;
 use crate::context::{Context, Outbox};
 use crate::departure::{Departure, Step};
 use crate::replay::{Product, Purpose};
@@ -24,10 +26,11 @@ pub struct Node {
     copies: Copies,
     blobs: Blobs,
     global: Global,
+    chronicle: Chronicle,
     /// The shards of which this node is the primary.
     shards: BTreeMap<ShardId, Shard>,
-    /// Those that it has been promoted to, and whose logs are being replayed, with how far each is saved.
-    promotions: BTreeMap<ShardId, (Epoch, Option<Lsn>)>,
+    /// Those that it has been promoted to, and whose logs are being replayed, with how far each is saved, and since when.
+    promotions: BTreeMap<ShardId, (Epoch, Option<Lsn>, Time)>,
     sessions: Map<SessionId, ShardId>,
     /// The last view that the other parts were given.
     view: Option<Arc<View>>,
@@ -57,6 +60,7 @@ impl Node {
             copies,
             blobs: Blobs::new(&disk.blobs),
             global: Global::default(),
+            chronicle: Chronicle::default(),
             shards: BTreeMap::new(),
             promotions: BTreeMap::new(),
             sessions: Map::default(),
@@ -170,11 +174,17 @@ impl Node {
         Status { node, view: self.view.as_deref().cloned(), leader: self.coordinator.leader(), ready, counts }
     }
 
+    pub fn account(&self, now: Time, query: &Query) -> Account {
+        let mut account = self.chronicle.account(now, query);
+        self.shards.values().for_each(|shard| shard.inspect(now, &self.blobs, query, &mut account));
+        account
+    }
+
     /// Does nothing unless this node is the shard's primary.
     fn with_shard(&mut self, now: Time, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context)) {
         if let (Some(shard), Some(view)) = (self.shards.get_mut(&id), &self.view) {
             let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
-            shard.act(&mut Context { now, view, copies, blobs, outbox }, act);
+            shard.act(&mut Context { now, view, copies, blobs, outbox, chronicle: &mut self.chronicle }, act);
         }
     }
 
@@ -279,6 +289,7 @@ impl Node {
             coordinator::Event::ViewChanged => {
                 let Some(view) = self.coordinator.view().cloned() else { return false };
                 let before = self.view.replace(view.clone());
+                self.chronicle.note_view(now, self.outbox.me.node, before.as_deref(), &view);
                 self.copies.handle_view(now, &view);
                 self.global.handle_view(&view, self.outbox.me.node);
                 let has_moved = |shard| before.as_ref().and_then(|before| before.primary(shard)) != view.primary(shard);
@@ -300,9 +311,9 @@ impl Node {
             copies::Event::Promoted { shard, epoch, contents } => {
                 let view = view.expect("only a view promotes");
                 let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
-                let cx = &Context { now, view, copies, blobs, outbox };
+                let cx = &Context { now, view, copies, blobs, outbox, chronicle: &mut self.chronicle };
                 let replay = Replay::new(cx, shard, epoch, contents, Purpose::Promotion);
-                self.promotions.insert(shard, (epoch, None));
+                self.promotions.insert(shard, (epoch, None, now));
                 match self.copies.is_large(shard) {
                     true => self.outbox.push(Output::Replay(replay)),
                     false => self.handle_replayed(now, replay.run()),
@@ -319,7 +330,7 @@ impl Node {
                 self.blobs.suspect_all(now);
             }
             copies::Event::Saved { shard, through } => {
-                self.promotions.entry(shard).and_modify(|(_, saved)| *saved = Some(through));
+                self.promotions.entry(shard).and_modify(|(_, saved, _)| *saved = Some(through));
                 self.with_shard(now, shard, |shard, _| shard.handle_saved(through))
             }
             copies::Event::BlobCopied(blob) => {
@@ -344,12 +355,16 @@ impl Node {
                 self.with_shard(now, id, |shard, cx| shard.handle_snapshot(cx, epoch, at, tables))
             }
             Product::Inheritance(inheritance) => {
-                let mut promotion = self.promotions.extract_if(id..=id, |_, (awaited, _)| *awaited == epoch);
-                let (Some((_, (_, saved))), Some(view)) = (promotion.next(), &self.view) else { return };
+                let mut promotion = self.promotions.extract_if(id..=id, |_, (awaited, ..)| *awaited == epoch);
+                let (Some((_, (_, saved, since))), Some(view)) = (promotion.next(), &self.view) else { return };
+                if epoch > Epoch(1) {
+                    let (jobs, took_us) = (inheritance.tables.job_count() as u64, (now - since).as_micros() as u64);
+                    self.chronicle.note(now, Subject::Shard(id), What::TakenOver { jobs, took_us });
+                }
                 let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
                 // Serials start anywhere, so that an ID from another cluster is unlikely to mean something here.
                 let first = CallerId { shard: id, epoch, serial: (self.seed % (1 << 28)) as u32 };
-                let cx = &mut Context { now, view, copies, blobs, outbox };
+                let cx = &mut Context { now, view, copies, blobs, outbox, chronicle: &mut self.chronicle };
                 self.shards.insert(id, Shard::recover(cx, first, *inheritance, saved));
             }
         }

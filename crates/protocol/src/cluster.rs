@@ -161,6 +161,21 @@ impl View {
         changed.collect()
     }
 
+    /// The members that have joined, died or begun another life since an earlier view.
+    pub fn lives_changed_since<'a>(&'a self, earlier: &'a View) -> impl Iterator<Item = &'a Member> {
+        let life = |member: &Member| (member.alive, member.info.peer);
+        earlier.members.diff(&self.members).filter_map(move |change| match change {
+            DiffItem::Add(_, new) => Some(&**new),
+            DiffItem::Update { old: (_, old), new: (_, new) } => (life(old) != life(new)).then_some(&**new),
+            DiffItem::Remove(..) => None,
+        })
+    }
+
+    pub fn has_all_copies(&self, shard: ShardId) -> bool {
+        let proven = self.shards.get(&shard).map_or(0, |it| it.primary.iter().chain(&it.backups).count());
+        proven >= self.charter.copies.into()
+    }
+
     /// A node takes work only while it is the primary of its own shard, and means to stay.
     pub fn working(&self, node: NodeId) -> Option<&NodeInfo> {
         let member = self.members.get(&node).filter(|member| member.alive && member.duty == Duty::Working)?;

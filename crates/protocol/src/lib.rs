@@ -5,6 +5,7 @@ pub mod coordination;
 pub mod hotline;
 pub mod replication;
 pub mod session;
+pub mod watch;
 pub mod wire;
 
 mod cluster;

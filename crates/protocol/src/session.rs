@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::watch::Remark;
 use crate::{
     ActorId, CallerId, Cancel, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value,
     Yield,
@@ -112,6 +113,7 @@ pub enum Op {
         driver: CallerId,
         notice: Notice,
     },
+    Remark(Box<Remark>),
 }
 
 impl Op {
@@ -136,6 +138,7 @@ impl Op {
             Op::Consume { .. } | Op::IsCall(_) | Op::Withdraw | Op::Turns(_) | Op::Unsure | Op::Retire => {}
             Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
             Op::Decline | Op::HangUp | Op::Checkpoint(None) | Op::Exit { .. } | Op::Notify { .. } => {}
+            Op::Remark(_) => {}
         }
     }
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::session::{Reply, Request};
+use crate::watch::{Observation, Query};
 use crate::{BlobId, CallerId, Command, Peer, Status};
 
 /// The first frame on every connection, from the side that opened it.
@@ -25,6 +26,8 @@ pub enum Hello {
     Command(Command),
     /// From another node, and answered in kind. Blobs then follow, unframed.
     Blobs,
+    /// Answered by one [`NodeFrame::Observation`].
+    Watch(Box<Query>),
 }
 
 /// Part of a blob. The chunks of one blob come in order.
@@ -82,4 +85,5 @@ pub enum NodeFrame {
         status: Box<Status>,
         socket: String,
     },
+    Observation(Box<Observation>),
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, thread};
 use pyo3::types::PyBytes;
 use pyo3::{ffi, prelude::*};
 use upwell_client as client;
-use upwell_protocol::{Digest, ObjectId, TaskId};
+use upwell_protocol::{Digest, ObjectId, TaskId, watch::Remark};
 
 use crate::host::OrRaise;
 use crate::payload::Source;
@@ -99,6 +99,10 @@ impl Performer {
 
     fn report_unsure(&self) -> PyResult<()> {
         self.client().report_unsure().or_raise()
+    }
+
+    fn report_error(&self, function: String, cause: String, traceback: String) -> PyResult<()> {
+        self.client().remark(Remark::Raised { function, cause, traceback }).or_raise()
     }
 
     fn retire(&self) -> PyResult<()> {

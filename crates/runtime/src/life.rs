@@ -8,6 +8,7 @@ use std::{io, mem, thread};
 use mio::{Events, Poll};
 use upwell_link::Spinner;
 use upwell_node::{Config, Input, Legacy, Node, Output};
+use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
     Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
@@ -34,6 +35,7 @@ pub trait Core {
     fn poll(&mut self, now: Time, outputs: &mut Vec<Output>);
     fn deadline(&self) -> Option<Time>;
     fn status(&self) -> Status;
+    fn account(&self, now: Time, query: &Query) -> Account;
 }
 
 impl Core for Node {
@@ -51,6 +53,10 @@ impl Core for Node {
 
     fn status(&self) -> Status {
         Node::status(self)
+    }
+
+    fn account(&self, now: Time, query: &Query) -> Account {
+        Node::account(self, now, query)
     }
 }
 
@@ -77,6 +83,8 @@ pub struct Life<C> {
     inbox: Inbox,
     outputs: Vec<Output>,
     socket: String,
+    incarnation: Incarnation,
+    store_bytes: u64,
     ending: Option<Ending>,
 }
 
@@ -136,6 +144,8 @@ impl<C: Core> Life<C> {
             inbox: Inbox::default(),
             outputs: Vec::new(),
             socket: listening.socket.clone(),
+            incarnation: peer.incarnation,
+            store_bytes: options.store_bytes,
             ending: None,
         })
     }
@@ -269,14 +279,30 @@ impl<C: Core> Life<C> {
                 }
             }
             News::StatusWanted { session, view_after } => {
-                let mut status = Box::new(self.core.status());
+                let mut status = Box::new(self.status());
                 status.view.take_if(|view| view.version <= view_after);
-                status.counts.traffic = Traffic { blobs_sent: self.transfers.blobs_sent(), ..self.peers.traffic() };
                 let frame = NodeFrame::Status { status, socket: self.socket.clone() };
                 self.sessions.send(session, frame, &self.blobs);
                 self.sessions.close(session);
             }
+            News::Watched { session, query } => {
+                let (worker_cpu_us, blob_bytes) = (self.sessions.worker_cpu_us(), self.blobs.size_bytes());
+                let observation = Observation {
+                    status: Status { view: None, ..self.status() },
+                    incarnation: self.incarnation,
+                    usage: Usage { worker_cpu_us, store_bytes: self.store_bytes, blob_bytes },
+                    account: self.core.account(now, &query),
+                };
+                self.sessions.send(session, NodeFrame::Observation(observation.into()), &self.blobs);
+                self.sessions.close(session);
+            }
         }
+    }
+
+    fn status(&self) -> Status {
+        let mut status = self.core.status();
+        status.counts.traffic = Traffic { blobs_sent: self.transfers.blobs_sent(), ..self.peers.traffic() };
+        status
     }
 
     fn obey(&mut self, now: Time) {

@@ -6,7 +6,7 @@ use std::{io, net::SocketAddr};
 
 use mio::{Registry, Token, Waker};
 use upwell_node::Input;
-use upwell_protocol::{BlobId, Peer, SessionId, Volume, wire::Hello};
+use upwell_protocol::{BlobId, Peer, SessionId, Volume, watch::Query, wire::Hello};
 
 use crate::Error;
 use crate::blobs::{BlobFile, Buffer, Content};
@@ -68,6 +68,10 @@ pub enum News {
     StatusWanted {
         session: SessionId,
         view_after: u64,
+    },
+    Watched {
+        session: SessionId,
+        query: Box<Query>,
     },
 }
 

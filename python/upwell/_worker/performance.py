@@ -48,7 +48,7 @@ class Performance:
         """Set for a call of a plain actor."""
         self.checkpoint: Outgoing | None = None
         """To be sent with the results."""
-        self._id = run.id
+        self._id, self._is_replay = run.id, run.finished
         self._session = session
         self._performer = Performer(session)
         self._is_async = is_async
@@ -71,6 +71,8 @@ class Performance:
                 if self.is_cancelled or self._is_interruption(error):
                     return self.cancelled(error)
                 if not retries or not self._is_worth_retrying(error):
+                    if not self._is_replay:
+                        self._performer.report_error(self.label, *_errors.summary(error))
                     return self._fail(_errors.payload_of(self.label, error)), FAILED
             retries -= 1
 

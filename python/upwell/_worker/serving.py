@@ -172,6 +172,8 @@ class Worker:
                 self._output.finish_lines()
                 self._session.exit(f"{_errors.CONSTRUCTOR_RAISED}:\n{_errors.user_traceback(error)}")
             is_cancelled = isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled()
+            if not is_cancelled and not run.finished:
+                self._performer.report_error(label, *_errors.summary(error))
             report = _errors.cancellation_of if is_cancelled else _errors.payload_of
             results, digest_of = [report(label, error)] * returns, FAILED
 

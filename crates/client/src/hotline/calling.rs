@@ -10,7 +10,7 @@ use upwell_protocol::{session::Op, wire::ClientFrame};
 
 use super::{End, HungUp, leave};
 use crate::exchange::{Exchange, INTERRUPT_TICK};
-use crate::{Delivery, Error, Host, state::State, waiters::Want};
+use crate::{Delivery, Error, Host, state::State, tally, waiters::Want};
 
 /// Dropping it hangs up.
 pub struct Calling {
@@ -120,6 +120,7 @@ pub fn fetch(
 ) -> Result<Option<Vec<Delivery>>, Error> {
     let mut state = exchange.open()?;
     let Some(calling) = &mut state.calling else { return Ok(None) };
+    let asked_at = Instant::now();
     let (end, rests_on) = (calling.end.clone(), calling.leash.rests_on());
     match calling.source_of(task, objects) {
         Some(call) if call.response.is_none() => {}
@@ -132,17 +133,21 @@ pub fn fetch(
 
     let mut state = exchange.open()?;
     let calling = state.calling.as_mut().filter(|calling| Some(calling.task) == task);
-    let (Some(Calling { took, latest: Some(call), .. }), Ok(response)) = (calling, response) else {
+    let (Some(Calling { took, called_at, latest: Some(call), .. }), Ok(response)) = (calling, response) else {
         state.calling.take_if(|calling| Some(calling.task) == task);
         return Ok(None);
     };
     *took = Duration::from_micros(response.took_us.into());
+    // A reply that was there before the task asked for it has kept nobody waiting.
+    let (now, due) = (Instant::now(), asked_at.max(*called_at + *took));
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
     if call.is_shared {
         state.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
         state.write();
     }
+    state.unreported.tally.hotline_overhead.note(now.saturating_duration_since(due));
+    tally::report_if_due(&mut state, now);
     Ok(deliveries)
 }
 

@@ -9,6 +9,7 @@ use upwell_store::tables::{Job, Progress, Record, StepId};
 use super::hotline::Hotline;
 use super::keeper::Keeper;
 use super::ledger::{Ledger, Sight, Waiter};
+use super::vitals::Vitals;
 use crate::context::Context;
 
 /// About the most that a replay should take.
@@ -56,6 +57,7 @@ pub(super) struct Host {
     pub hotline: Option<Hotline>,
     /// It is offered no hotline before this.
     pub rests_until: Time,
+    pub vitals: Vitals,
 }
 
 enum Checkpoint {
@@ -102,6 +104,7 @@ impl Host {
             is_leaving: false,
             hotline: None,
             rests_until: now,
+            vitals: Vitals::default(),
         };
         host.plan_checkpoint(now, Duration::ZERO);
         host
@@ -116,6 +119,10 @@ impl Host {
         for pieces in pieces.chunks(TURN_PIECES_PER_ORDER) {
             cx.reply(self.session, Reply::Turns { pieces: pieces.to_vec(), skipped: std::mem::take(&mut skipped) });
         }
+    }
+
+    pub fn allows_overlap(&self) -> bool {
+        self.max_in_flight.is_none()
     }
 
     /// What the worker says now must outlast a checkpoint that it has taken, and that is yet to cut the log here.
@@ -184,6 +191,7 @@ impl Host {
         }
         cx.reply(self.session, Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone() });
         self.covered = first;
+        self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
         Some(first)
     }
 
@@ -198,6 +206,7 @@ impl Host {
             *since = now;
         }
         if with_checkpoint {
+            self.vitals.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);
             self.plan_checkpoint(now, Duration::ZERO);
         }
@@ -232,6 +241,7 @@ impl Host {
             self.covered = self.covered.max(index);
         }
         self.plan_checkpoint(now, now - since + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
+        state.iter().for_each(|_| self.vitals.note_checkpoint(now));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Attempt {
     pub streak: Streak,
     /// The task that kept this one, and counts as blocked until it is over.
     pub parent: Option<TaskId>,
+    /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
+    pub is_timed: bool,
     position: usize,
     /// One more than the highest place of a child that it has submitted.
     children: usize,
@@ -55,6 +57,7 @@ impl Attempt {
             followers,
             streak,
             parent,
+            is_timed: false,
             position,
             children,
         }

@@ -16,6 +16,7 @@ use super::ledger::{Ledger, Sight, Waiter};
 use super::placer::mobility_of;
 use super::reruns::{REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
 use super::streak::BOOKING_PATIENCE;
+use super::vitals::Vitals;
 use super::{bundle, hotline};
 use crate::Output;
 use crate::context::Context;
@@ -131,6 +132,11 @@ impl Executor {
         }
     }
 
+    /// Whether the job has been given its resources.
+    pub fn has_started(&self, job: TaskId) -> bool {
+        self.taken.contains_key(&job)
+    }
+
     pub fn is_busy(&self, worker: SessionId) -> bool {
         self.attempts.values().any(|attempt| attempt.session == worker)
     }
@@ -214,6 +220,7 @@ impl Executor {
             let session = if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() };
             let Some(session) = session else { return false };
             let mut host = Host::new(cx.now, id, session, gpus);
+            host.vitals = Vitals::begin(cx, job);
             if job.spec().is_concurrent() {
                 host.allow_overlap(cx, job);
             }
@@ -241,7 +248,9 @@ impl Executor {
             _ => (Reply::Run(run), VecDeque::new()),
         };
         cx.reply(session, reply);
+        let is_alone = followers.is_empty();
         self.begin_task(cx.now, ledger, id, session, followers);
+        self.attempts.entry(id).and_modify(|attempt| attempt.is_timed = is_alone);
         true
     }
 
@@ -331,7 +340,9 @@ impl Executor {
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
             let gpus = if step.index == 0 { self.local.gpus_of(actor) } else { Vec::new() };
             let run = bundle::order(ledger, step, values, gpus);
-            self.attempts.insert(run.spec.id, Attempt::new(ledger, step, session, cx.now));
+            let mut attempt = Attempt::new(ledger, step, session, cx.now);
+            attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
+            self.attempts.insert(run.spec.id, attempt);
             cx.reply(session, Reply::Run(run));
         }
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
@@ -429,11 +440,19 @@ impl Executor {
         if let Some(code) = step.spec.code() {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
         }
+        cx.chronicle.note_step(cx.now, &step.spec, attempt.session, finish.took_us);
+        if attempt.is_timed {
+            cx.chronicle
+                .totals
+                .overhead
+                .note(cx.now - (attempt.started_at + Duration::from_micros(finish.took_us.into())));
+        }
         let divergence = || Failure::Diverged { function: step.spec.label.clone() };
         let mut must_repeat = step.spec.deterministic;
         if let Some(host) = self.hosts.get_mut(&id.job) {
             must_repeat |= host.is_unsure;
             let took = Duration::from_micros(finish.took_us.into());
+            host.vitals.note_step(cx, job, finish.took_us, is_new);
             host.handle_finished(cx.now, id, took, is_new && finish.checkpoint.is_some());
             if !faithful && !must_repeat && !std::mem::replace(&mut host.warned, true) {
                 let class = &job.spec().label;

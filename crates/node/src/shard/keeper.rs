@@ -1,5 +1,6 @@
 //! Sees to it that a shard's blobs can be had again: by copying them before they are named, or by rebuilding them.
 
+use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Value};
 use upwell_store::tables::{Custody, Record};
 
@@ -134,6 +135,7 @@ impl Keeper {
                 }
                 ledger.commit(cx, Record::Copied(id));
                 self.rebuilt += 1;
+                cx.chronicle.note(cx.now, Subject::Blob(id), What::Rebuilt);
             }
             Body::Failure(failure) => ledger.commit(cx, Record::Broken { blob: id, failure }),
             _ => ledger.commit(cx, Record::Broken { blob: id, failure: Failure::Diverged { function } }),

@@ -137,6 +137,7 @@ impl Ledger {
         self.appended = cx.copies.append(self.shard, &record);
         self.flush_at.get_or_insert(cx.now + LAZY_FLUSH);
         self.snapshots.handle_change(cx.now);
+        cx.chronicle.note_record(cx.now, &self.tables, &record);
         self.tables.apply(record, self.appended, &mut self.effects);
         self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
     }
@@ -177,6 +178,12 @@ impl Ledger {
                 self.parked.remove(&on);
             }
         }
+    }
+
+    /// Whether the job has been turned back for want of the bytes of an argument.
+    pub fn is_fetching_for(&self, spec: &Spec) -> bool {
+        let blobs = spec.needs.iter().filter_map(|id| self.tables.objects().value(*id)?.0.blob());
+        blobs.filter_map(|blob| self.parked.get(&blob.id)).any(|waiters| waiters.contains(&Waiter::Job(spec.id)))
     }
 
     pub fn wake(&mut self, on: ObjectId) {
@@ -235,7 +242,7 @@ impl Ledger {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.stopwatch.poll(cx.now, self.saved);
+        self.stopwatch.poll(cx.now, self.saved).into_iter().for_each(|took| cx.chronicle.totals.saves.note(took));
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
             cx.copies.flush(cx.now, self.shard);

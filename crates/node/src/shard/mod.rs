@@ -10,6 +10,7 @@ mod census;
 mod drain;
 mod executor;
 mod hotline;
+mod inspection;
 mod intake;
 mod interruptions;
 mod keeper;
@@ -28,10 +29,12 @@ mod snapshots;
 mod stopwatch;
 mod streak;
 mod surveys;
+mod vitals;
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Op, Reply, Request};
+use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, CallerId, Counts, Durability, Duration, Duty, Epoch, GroupId, Lsn, Mail, NodeId, Resources, SessionId,
     ShardId, TaskId, Time, Value, earliest,
@@ -43,6 +46,7 @@ use self::census::Census;
 use self::drain::Drain;
 use self::executor::Executor;
 use self::hotline::Standing;
+use self::inspection::Inspection;
 use self::intake::Intake;
 use self::interruptions::Interruptions;
 use self::keeper::Keeper;
@@ -58,6 +62,7 @@ use self::seats::Seats;
 use self::snapshots::Snapshots;
 use self::surveys::Surveys;
 use crate::Output;
+use crate::blobs::Blobs;
 use crate::context::Context;
 use crate::replay::Inheritance;
 
@@ -558,6 +563,12 @@ impl Shard {
 
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
         self.callers.iter().map(|(session, _)| session)
+    }
+
+    pub fn inspect(&self, now: Time, blobs: &Blobs, query: &Query, account: &mut Account) {
+        let Shard { ledger, executor, reads, .. } = self;
+        account.drivers.extend(self.callers.iter().filter(|(_, caller)| caller.driver).map(|(_, caller)| caller.id));
+        Inspection { now, ledger, executor, reads, blobs }.answer(query, account);
     }
 
     pub fn count(&self, counts: &mut Counts) {

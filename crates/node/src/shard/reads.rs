@@ -191,6 +191,13 @@ impl Reads {
         }
     }
 
+    /// A value that the task is waiting for, if there is one.
+    pub fn awaited_by(&self, ledger: &Ledger, session: SessionId, task: TaskId) -> Option<ObjectId> {
+        let reads = self.open.range(ReadId { session, number: 0 }..=ReadId { session, number: u64::MAX });
+        let objects = reads.filter(|(_, read)| read.reader.task == Some(task)).flat_map(|(_, read)| &read.objects);
+        objects.copied().find(|id| ledger.tables().objects().is_pending(*id))
+    }
+
     pub fn of_session(&self, session: SessionId) -> Vec<ReadId> {
         let ids = ReadId { session, number: 0 }..=ReadId { session, number: u64::MAX };
         self.open.range(ids).map(|(id, _)| *id).collect()

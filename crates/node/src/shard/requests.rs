@@ -168,6 +168,7 @@ impl Desk<'_> {
                 }
             }
             Op::Notify { driver, notice } => cx.notify(driver, notice),
+            Op::Remark(remark) => cx.chronicle.note_remark(cx.now, *remark),
         }
     }
 

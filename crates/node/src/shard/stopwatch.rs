@@ -17,10 +17,11 @@ impl Stopwatch {
         self.running.get_or_insert((through, now));
     }
 
-    pub fn poll(&mut self, now: Time, saved: Option<Lsn>) {
-        if let Some((_, since)) = self.running.take_if(|(lsn, _)| saved >= Some(*lsn)) {
-            self.mean = (self.mean * 15 + (now - since).min(LONGEST_SAMPLE)) / 16;
-        }
+    /// Returns how long a save took, if it has just ended.
+    pub fn poll(&mut self, now: Time, saved: Option<Lsn>) -> Option<Duration> {
+        let (_, since) = self.running.take_if(|(lsn, _)| saved >= Some(*lsn))?;
+        self.mean = (self.mean * 15 + (now - since).min(LONGEST_SAMPLE)) / 16;
+        Some(now - since)
     }
 
     pub fn mean(&self) -> Duration {

@@ -90,6 +90,10 @@ impl Blobs {
         ids
     }
 
+    pub fn size_bytes(&self) -> u64 {
+        self.table.values().map(|stored| stored.content.size_bytes).sum()
+    }
+
     pub fn contains(&self, blob: BlobId) -> bool {
         self.table.contains_key(&blob)
     }

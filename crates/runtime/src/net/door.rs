@@ -167,7 +167,7 @@ impl Porter {
                 connection.queue(&Hello::Node(self.me));
                 Meeting::Peer { connection, peer, dialed: None }
             }
-            (hello @ (Hello::Driver { .. } | Hello::Status { .. } | Hello::Command(_)), false) => {
+            (hello @ (Hello::Driver { .. } | Hello::Status { .. } | Hello::Command(_) | Hello::Watch(_)), false) => {
                 Meeting::Client { connection, hello }
             }
             (Hello::Blobs, false) => Meeting::Blobs(connection),

@@ -26,6 +26,17 @@ impl Process {
         let _ = pidfd_send_signal(&self.0, Signal::URG);
     }
 
+    /// The processor time of all its threads, unless it has ended.
+    pub fn cpu_us(&self) -> Option<u64> {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: each call writes only to the local variable that it is given.
+        let is_read = unsafe {
+            libc::clock_getcpuclockid(self.1.as_raw_nonzero().get(), &mut clock) == 0
+                && libc::clock_gettime(clock, &mut time) == 0
+        };
+        is_read.then(|| time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
+    }
+
     /// Does nothing if it has ended already.
     pub fn kill(&self) {
         let _ = pidfd_send_signal(&self.0, Signal::KILL);

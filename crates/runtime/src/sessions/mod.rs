@@ -50,6 +50,7 @@ pub struct Sessions {
     trays: Trays,
     pub template: Template,
     complaints: Throttle,
+    worker_cpu_us: u64,
 }
 
 /// The time slice that this reply calls for. Tasks are mostly brief and awaited, so they should cut in ahead of an
@@ -81,6 +82,8 @@ struct Session {
     hotline: Option<UnixStream>,
     /// The node has had it killed, so its death is not its own fault.
     is_dismissed: bool,
+    /// How much of its processor time has been counted.
+    cpu_us: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -100,7 +103,18 @@ impl Sessions {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?;
         let (draining, stranded, departed, trays, complaints) = Default::default();
-        Ok(Sessions { listener, accept_at: None, lines, draining, stranded, departed, trays, template, complaints })
+        Ok(Sessions {
+            listener,
+            accept_at: None,
+            lines,
+            draining,
+            stranded,
+            departed,
+            trays,
+            template,
+            complaints,
+            worker_cpu_us: 0,
+        })
     }
 
     pub fn accept(&mut self, now: Time, blobs: &Blobs) {
@@ -352,6 +366,18 @@ impl Sessions {
         }
     }
 
+    /// The processor time that workers have been seen to use in this life.
+    pub fn worker_cpu_us(&mut self) -> u64 {
+        let workers = self.lines.iter().filter(|(_, line)| line.state.role == Role::Worker);
+        let readings: Vec<_> =
+            workers.filter_map(|(id, line)| Some((id, line.state.process.as_ref()?.cpu_us()?))).collect();
+        for (id, cpu_us) in readings {
+            let counted = &mut self.lines.get(id).expect("it was just read").state.cpu_us;
+            self.worker_cpu_us += cpu_us.saturating_sub(std::mem::replace(counted, cpu_us));
+        }
+        self.worker_cpu_us
+    }
+
     pub fn is_busy(&self) -> bool {
         self.lines.is_busy()
     }
@@ -378,6 +404,7 @@ impl Session {
         let (role, news) = match (hello, &self.process) {
             (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
             (Hello::Status { view_after }, _) => (Role::Inquirer, News::StatusWanted { session: id, view_after }),
+            (Hello::Watch(query), _) => (Role::Inquirer, News::Watched { session: id, query }),
             (Hello::Command(command), _) => {
                 inbox.push(Input::Command(command));
                 (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })

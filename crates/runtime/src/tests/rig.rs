@@ -11,6 +11,7 @@ use upwell_link::frame::{self, CHUNK_BYTES, FrameReader};
 use upwell_link::{Key, tls::Tls, unix};
 use upwell_node::{Config, Input, Output};
 use upwell_protocol::session::Reply;
+use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::*;
 
@@ -42,6 +43,10 @@ impl Core for Puppet {
 
     fn status(&self) -> Status {
         Status { node: self.node, view: None, leader: None, ready: false, counts: Counts::default() }
+    }
+
+    fn account(&self, _: Time, _: &Query) -> Account {
+        Account::default()
     }
 }
 

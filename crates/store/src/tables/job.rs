@@ -82,6 +82,8 @@ pub struct Actor {
     pub spec: Spec,
     pub checkpoint: Option<Value>,
     pub death: Option<Failure>,
+    /// How often it has lost its worker or its machine. Only watchers read this.
+    pub restarts: u32,
     /// For each calling shard, the call that is due next.
     due: BTreeMap<ShardId, Turn>,
     /// Calls that overtook an earlier one, because the route to the actor changed.
@@ -162,6 +164,10 @@ impl Job {
     /// Whether the job can afford a crash that cannot be traced to one step.
     pub fn can_risk_a_crash(&self) -> bool {
         self.crashes == 0 && !self.is_suspect && self.demand().max_retries > 0 && self.spec().allows_haste()
+    }
+
+    pub fn crashes(&self) -> u32 {
+        self.crashes
     }
 
     pub fn is_dead(&self) -> bool {
@@ -245,6 +251,11 @@ impl Job {
         open.chain(actor.service.end()).chain(early).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()
     }
 
+    pub(super) fn count_restart(&mut self) {
+        let has_run = self.has_state();
+        self.actor.iter_mut().for_each(|actor| actor.restarts = actor.restarts.saturating_add(has_run.into()));
+    }
+
     pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {
         self.hops += 1;
         self.partner.take_if(|partner| !partner.is_booked());
@@ -252,6 +263,9 @@ impl Job {
             MoveReason::Rescue => (0, None),
             _ => (self.moves.saturating_add(1), Some(reason)),
         };
+        if reason == MoveReason::Rescue {
+            self.count_restart();
+        }
         if let Some(actor) = self.actor.as_mut().filter(|actor| !actor.trail.contains(&from)) {
             actor.trail.push(from);
         }
@@ -293,6 +307,7 @@ impl Actor {
             spec,
             checkpoint: None,
             death: None,
+            restarts: 0,
             due: BTreeMap::new(),
             early: BTreeMap::new(),
             service: Service::Anyone,
@@ -300,7 +315,7 @@ impl Actor {
         }
     }
 
-    pub(super) fn options(&self) -> &ActorOptions {
+    pub fn options(&self) -> &ActorOptions {
         let Kind::Actor(_, options) = &self.spec.kind else { unreachable!("an actor is made from an actor's spec") };
         options
     }

@@ -39,7 +39,7 @@ pub use post::{Channel, Post};
 pub use record::{By, MoveReason, Record, Slot};
 use serde::{Deserialize, Serialize};
 pub use streams::is_news;
-use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, TaskId, codec};
+use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tables {
@@ -163,6 +163,20 @@ impl Tables {
     /// A job that is here and alive.
     pub fn job(&self, id: TaskId) -> Option<&Job> {
         self.jobs.get(&id).filter(|job| !job.is_dead())
+    }
+
+    pub fn job_or_tombstone(&self, id: TaskId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    /// Every job but the far end of a long queue, in no particular order.
+    pub fn open_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.open().map(|(_, job)| job)
+    }
+
+    /// The calls that wait for an argument, or are behind one that does, in no particular order.
+    pub fn unsent_calls(&self) -> impl Iterator<Item = &Spec> {
+        self.lanes.unsent()
     }
 
     pub fn step(&self, id: StepId) -> Option<&Step> {

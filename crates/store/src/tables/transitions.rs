@@ -294,6 +294,7 @@ fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
 
 fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     let job = job_mut(d.tables, id);
+    job.count_restart();
     if restarts::has_limits(job, during) {
         return restarts::crash(d, id, during);
     }

@@ -1,0 +1,137 @@
+//! Says how a shard's jobs stand, for a watcher. It can only read.
+
+use upwell_protocol::watch::{Account, JobReport, Outcome, Query, State, Vitals};
+use upwell_protocol::{Body, ObjectId, Spec, TaskId, Time};
+use upwell_store::tables::{Job, Progress};
+
+use super::executor::Executor;
+use super::ledger::Ledger;
+use super::reads::Reads;
+use crate::blobs::Blobs;
+
+/// The node's loop waits for an answer to be made, so it lists no more jobs than this...
+const MAX_LISTED: usize = 2_000;
+/// ...and looks no further down an actor's log for a call.
+const MAX_SEARCHED_STEPS: usize = 50_000;
+
+pub(super) struct Inspection<'a> {
+    pub now: Time,
+    pub ledger: &'a Ledger,
+    pub executor: &'a Executor,
+    pub reads: &'a Reads,
+    pub blobs: &'a Blobs,
+}
+
+impl Inspection<'_> {
+    pub fn answer(&self, query: &Query, account: &mut Account) {
+        let (tables, executor) = (self.ledger.tables(), self.executor);
+        account.free.add(&executor.local.load().free);
+        account.queued += executor.local.load().queued;
+        account.running += executor.attempts.len() as u32;
+        account.actor_count += executor.hosts.len() as u32;
+
+        let running = executor.attempts.keys().filter(|id| !executor.hosts.contains_key(id));
+        let waiting = tables.open_jobs().filter(|job| job.actor.is_none()).map(Job::spec);
+        let waiting = waiting.chain(tables.unsent_calls()).filter(|spec| !executor.attempts.contains_key(&spec.id));
+        let tasks = running.filter_map(|id| self.find(*id)).chain(waiting.map(|spec| self.report(spec)));
+        account.jobs.extend(tasks.take(MAX_LISTED.min(query.tasks as usize)));
+        let actors = tables.open_jobs().filter(|job| job.actor.is_some() && job.group().is_none());
+        account.jobs.extend(actors.take(MAX_LISTED.min(query.actors as usize)).map(|job| self.report_actor(job)));
+
+        if let Some(id) = query.about {
+            account.jobs.extend(self.find(id.task));
+            if id.owner() == self.ledger.shard {
+                account.outcome = Some(self.outcome(id));
+            }
+        }
+    }
+
+    fn outcome(&self, id: ObjectId) -> Outcome {
+        let objects = self.ledger.tables().objects();
+        match objects.value(id).map(|(value, _)| &value.body) {
+            Some(Body::Failure(failure)) => Outcome::Failed(failure.to_string()),
+            Some(_) => Outcome::Finished,
+            None if objects.contains(id) => Outcome::Pending,
+            None => Outcome::Forgotten,
+        }
+    }
+
+    fn find(&self, id: TaskId) -> Option<JobReport> {
+        let tables = self.ledger.tables();
+        if let Some(job) = tables.job_or_tombstone(id) {
+            return Some(if job.actor.is_some() { self.report_actor(job) } else { self.report(job.spec()) });
+        }
+        if let Some(step) = self.executor.attempts.get(&id).and_then(|attempt| tables.step(attempt.step)) {
+            return Some(self.report(&step.spec));
+        }
+        let actors = tables.open_jobs().filter(|job| job.actor.is_some());
+        let logged = actors.flat_map(|job| job.indices().rev().map_while(|index| job.step(index).filter(is_open)));
+        let mut calls = logged.map(|step| &*step.spec).chain(tables.unsent_calls()).take(MAX_SEARCHED_STEPS);
+        calls.find(|spec| spec.id == id).map(|spec| self.report(spec))
+    }
+
+    fn report(&self, spec: &Spec) -> JobReport {
+        JobReport {
+            id: spec.id.result(0),
+            label: spec.label.clone(),
+            driver: spec.driver,
+            callee: spec.callee(),
+            demand: spec.demand().cloned(),
+            state: self.state_of(spec),
+            crashes: self.ledger.tables().job(spec.id).map_or(0, Job::crashes),
+            vitals: None,
+        }
+    }
+
+    fn state_of(&self, spec: &Spec) -> State {
+        let host = spec.callee().and_then(|actor| self.executor.hosts.get(&actor.task));
+        let ahead = host.and_then(|host| self.ledger.tables().step(*host.in_flight.front()?));
+        let ahead = ahead.map(|step| step.spec.id).filter(|id| *id != spec.id);
+        let overlaps = host.is_some_and(|host| host.allows_overlap());
+        if let Some(attempt) = self.executor.attempts.get(&spec.id).filter(|_| ahead.is_none() || overlaps) {
+            let for_us = (self.now - attempt.started_at).as_micros() as u64;
+            let awaited = self.reads.awaited_by(self.ledger, attempt.session, spec.id);
+            return awaited.map_or(State::Running { for_us }, |on| State::Blocked { on, for_us });
+        }
+        let objects = self.ledger.tables().objects();
+        let is_absent = |id: &&ObjectId| {
+            objects.value(**id).and_then(|(value, _)| value.blob()).is_some_and(|it| !self.blobs.is_present(it.id))
+        };
+        match spec.needs.iter().find(|id| objects.is_pending(**id)) {
+            Some(argument) => State::AwaitingArgument(*argument),
+            None if spec.callee().is_some() => State::Behind(ahead),
+            None if self.executor.has_started(spec.id) => State::AwaitingWorker,
+            None => match spec.needs.iter().find(is_absent).filter(|_| self.ledger.is_fetching_for(spec)) {
+                Some(argument) => State::FetchingArgument(*argument),
+                None => State::Queued,
+            },
+        }
+    }
+
+    fn report_actor(&self, job: &Job) -> JobReport {
+        let (actor, tables) = (job.actor.as_ref().expect("it is an actor"), self.ledger.tables());
+        let (id, steps) = (actor.spec.id, job.indices());
+        let mut report = self.report(job.step(0).map_or(&actor.spec, |constructor| &constructor.spec));
+        let name = actor.options().name.as_ref().map(|name| name.key.clone());
+        let mut vitals =
+            Vitals { name, restarts: actor.restarts, replay_steps: steps.end - steps.start, ..Vitals::default() };
+        if let Some(death) = &actor.death {
+            report.state = State::Dead(death.to_string());
+        } else if let Some(host) = self.executor.hosts.get(&id) {
+            host.vitals.describe(self.now, &mut vitals);
+            report.state = match host.in_flight.front().and_then(|step| tables.step(*step)) {
+                Some(step) if step.progress != Progress::Open => {
+                    State::Replaying { left: host.vitals.left_to_replay() }
+                }
+                Some(step) if step.spec.id == id => report.state,
+                Some(step) => State::Serving(step.spec.id),
+                None => State::Idle,
+            };
+        }
+        JobReport { id: id.actor(), vitals: Some(vitals), ..report }
+    }
+}
+
+fn is_open(step: &&upwell_store::tables::Step) -> bool {
+    step.progress == Progress::Open
+}

@@ -1,0 +1,71 @@
+//! What watchers are told of an actor's time in one worker.
+
+use upwell_protocol::Time;
+use upwell_protocol::watch::{self, Subject, What};
+use upwell_store::tables::{Job, Progress};
+
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct Vitals {
+    checkpointed_at: Option<Time>,
+    /// How long the steps since then took.
+    uncovered_us: u64,
+    recovery: Option<Recovery>,
+}
+
+struct Recovery {
+    since: Time,
+    steps: u64,
+    left: u64,
+}
+
+impl Vitals {
+    pub fn begin(cx: &mut Context, job: &Job) -> Self {
+        if !job.has_state() {
+            cx.chronicle.note(cx.now, subject(job), What::Started);
+            return Vitals::default();
+        }
+        let steps = job.indices().filter_map(|index| job.step(index));
+        let steps = steps.filter(|step| matches!(step.progress, Progress::Finished(_))).count() as u64;
+        Vitals { recovery: Some(Recovery { since: cx.now, steps, left: steps }), ..Vitals::default() }
+    }
+
+    pub fn note_checkpoint(&mut self, now: Time) {
+        (self.checkpointed_at, self.uncovered_us) = (Some(now), 0);
+    }
+
+    /// The worker has been sent the checkpoint to start from.
+    pub fn note_restore(&mut self, cx: &mut Context, job: &Job) {
+        self.note_checkpoint(cx.now);
+        self.end_recovery(cx, job);
+    }
+
+    pub fn note_step(&mut self, cx: &mut Context, job: &Job, took_us: u32, is_new: bool) {
+        self.uncovered_us += u64::from(took_us);
+        if let Some(recovery) = &mut self.recovery {
+            recovery.left = recovery.left.saturating_sub(u64::from(!is_new));
+            self.end_recovery(cx, job);
+        }
+    }
+
+    fn end_recovery(&mut self, cx: &mut Context, job: &Job) {
+        if let Some(Recovery { since, steps, .. }) = self.recovery.take_if(|recovery| recovery.left == 0) {
+            let what = What::Restored { replayed: steps, took_us: (cx.now - since).as_micros() as u64 };
+            cx.chronicle.note(cx.now, subject(job), what);
+        }
+    }
+
+    pub fn left_to_replay(&self) -> u64 {
+        self.recovery.as_ref().map_or(0, |recovery| recovery.left)
+    }
+
+    pub fn describe(&self, now: Time, vitals: &mut watch::Vitals) {
+        vitals.checkpoint_age_us = self.checkpointed_at.map(|at| (now - at).as_micros() as u64);
+        vitals.replay_us = self.uncovered_us;
+    }
+}
+
+fn subject(job: &Job) -> Subject {
+    Subject::Job(job.spec().id, job.spec().label.clone())
+}

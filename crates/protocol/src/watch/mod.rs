@@ -1,0 +1,226 @@
+//! What a node tells someone who is watching. Nothing here is saved, and asking changes nothing.
+//!
+//! Every `at_us` is on the answering node's own clock, and means something only beside [`Account::now_us`].
+
+mod histogram;
+
+pub use histogram::{BOUNDS_US, Histogram};
+use serde::{Deserialize, Serialize};
+
+use crate::{ActorId, CallerId, Demand, Incarnation, NodeId, ObjectId, Resources, ShardId, Status, TaskId};
+
+/// The default asks for the counters alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Query {
+    /// Leaves out all that happened earlier. An account's `now_us` is the place to go on from.
+    pub since_us: u64,
+    /// The most of each kind to send, the latest first.
+    pub spans: u32,
+    pub incidents: u32,
+    pub errors: u32,
+    pub prints: u32,
+    pub tasks: u32,
+    pub actors: u32,
+    /// Keeps spans and incidents to those of this task, call or actor, and asks how it stands.
+    pub about: Option<ObjectId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observation {
+    /// Without its view.
+    pub status: Status,
+    pub incarnation: Incarnation,
+    pub usage: Usage,
+    pub account: Account,
+}
+
+/// What the runtime knows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Of a worker that has ended, what it used after it was last asked about is missing.
+    pub worker_cpu_us: u64,
+    pub store_bytes: u64,
+    /// In memory or on disk, copies for other nodes included.
+    pub blob_bytes: u64,
+}
+
+/// What the core knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub now_us: u64,
+    pub totals: Totals,
+    pub free: Resources,
+    pub queued: u32,
+    pub running: u32,
+    pub actor_count: u32,
+    pub drivers: Vec<CallerId>,
+    pub spans: Vec<Span>,
+    pub incidents: Vec<Incident>,
+    pub errors: Vec<ErrorGroup>,
+    pub prints: Vec<Print>,
+    pub jobs: Vec<JobReport>,
+    /// What the owner of the query's subject knows of it, if that shard is here.
+    pub outcome: Option<Outcome>,
+}
+
+/// Since this life began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// Finished here, but for kept children.
+    pub tasks: u64,
+    pub calls: u64,
+    pub kept: u64,
+    pub errors: u64,
+    pub crashes: u64,
+    /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed by
+    /// the node or, on a hotline, by the caller. Waiting for a core, and saves that precede a read, are not in it.
+    pub overhead: Histogram,
+    /// A sample of the time from sending a batch of the log until every copy has it.
+    pub saves: Histogram,
+}
+
+/// What a worker tells its node, only for watchers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Remark {
+    Raised { function: String, cause: String, traceback: String },
+    Tally(Tally),
+}
+
+/// Work that the node does not see, or sees too late to time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub kept: u64,
+    pub hotline_overhead: Histogram,
+}
+
+/// One run of a task or a call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Span {
+    pub task: TaskId,
+    pub function: String,
+    pub worker: u32,
+    /// When the node heard that it had ended.
+    pub at_us: u64,
+    pub took_us: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Incident {
+    pub at_us: u64,
+    pub subject: Subject,
+    pub what: What,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    Node(NodeId, Incarnation),
+    Shard(ShardId),
+    Job(TaskId, String),
+    Blob(ObjectId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum What {
+    Joined,
+    Died,
+    Left,
+    /// Its tables were rebuilt on this node.
+    TakenOver {
+        jobs: u64,
+        took_us: u64,
+    },
+    CopiesShort,
+    CopiesRestored {
+        took_us: u64,
+    },
+    Crashed,
+    /// Sent on from a node that had died or was leaving.
+    Rescued {
+        to: NodeId,
+    },
+    Started,
+    /// The actor has its state again.
+    Restored {
+        replayed: u64,
+        took_us: u64,
+    },
+    Failed(String),
+    Rebuilt,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorGroup {
+    pub function: String,
+    pub cause: String,
+    pub count: u64,
+    /// Of the latest.
+    pub at_us: u64,
+    pub traceback: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Print {
+    pub at_us: u64,
+    pub source: String,
+    pub text: String,
+}
+
+/// A task, a call or an actor that has not ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobReport {
+    pub id: ObjectId,
+    pub label: String,
+    pub driver: CallerId,
+    pub callee: Option<ActorId>,
+    /// A call has none.
+    pub demand: Option<Demand>,
+    pub state: State,
+    pub crashes: u32,
+    pub vitals: Option<Vitals>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    AwaitingArgument(ObjectId),
+    FetchingArgument(ObjectId),
+    /// A call that is behind this one or, with `None`, waits for its actor to be ready.
+    Behind(Option<TaskId>),
+    /// For resources, here or on another node.
+    Queued,
+    AwaitingWorker,
+    Running {
+        for_us: u64,
+    },
+    /// It is running, but inside a get or a wait.
+    Blocked {
+        on: ObjectId,
+        for_us: u64,
+    },
+    /// An actor that is busy with this call.
+    Serving(TaskId),
+    Replaying {
+        left: u64,
+    },
+    Idle,
+    Dead(String),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    pub name: Option<String>,
+    pub restarts: u32,
+    /// `None` unless it has taken or loaded one in its present worker.
+    pub checkpoint_age_us: Option<u64>,
+    /// The steps since its checkpoint, and how long they took. A recovery would take about as long.
+    pub replay_steps: u64,
+    pub replay_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Pending,
+    Finished,
+    Failed(String),
+    /// Nothing holds it, or it never was.
+    Forgotten,
+}
