@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: endurance build test lint test-rust test-python chaos demo bench scale rust-tools
+.PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools
 .NOTPARALLEL:
 
 build: .venv/built
@@ -32,6 +32,11 @@ test-rust: .venv/build-tools
 
 test-python: build .venv/dev-tools
 	$(BIN)/python -m pytest -ra
+
+# Apart from the rest, because PyTorch's wheels take gigabytes.
+test-torch: build .venv/dev-tools
+	$(BIN)/pip install --quiet torch
+	$(BIN)/python -m pytest -ra tests/with_torch.py
 
 # Real faults under load: see docs/audit.md. It needs root, and installs nftables and iproute2 if they are missing.
 CHAOS_SECONDS ?= 180

@@ -102,6 +102,14 @@ def forwarded(payload: Any) -> Any:
     return payload
 
 
+def received(payload: Any) -> Any:
+    """An outgoing payload, as it would come in."""
+    if type(payload) is not tuple:
+        return payload
+    tag, pieces, buffers, refs = payload
+    return tag, b"".join(pieces), list(map(bytes, buffers)), list(refs)
+
+
 def unpicklable(what: str, error: Exception) -> TypeError:
     return TypeError(
         f"Could not serialize {what}: {error}. Create locks, files, sockets and the like where they are used, "

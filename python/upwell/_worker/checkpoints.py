@@ -5,11 +5,13 @@ from __future__ import annotations
 import copyreg
 import io
 import pickle
+import sys
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt
 from upwell._serialization import Pickler, custom_reducers
 from upwell._worker import randomness
+from upwell._worker.tensors import Tensors
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
@@ -66,12 +68,15 @@ class _StatePickler(Pickler):
     def __init__(self, classes: list[type]) -> None:
         super().__init__()
         self._places = {id(cls): place for place, cls in enumerate(classes)}
+        self._tensors = Tensors() if "torch" in sys.modules else None
 
     def reducer_override(self, obj: Any) -> Any:
         if id(obj) in self._places:
             return _class_at, (self._places[id(obj)],)
         if type(obj) in custom_reducers:
             return super().reducer_override(obj)
+        if self._tensors and (reduced := self._tensors.reduce(obj)) is not NotImplemented:
+            return reduced
         if getattr(getattr(type(obj), "__getstate__", None), "__qualname__", None) == "EzPickle.__getstate__":
             return _reduce_environment(obj)
         return super().reducer_override(obj)

@@ -1,4 +1,4 @@
-"""The global generators of `random` and NumPy, which are part of an actor's state, and may be part of a task's."""
+"""The global generators of `random`, NumPy and PyTorch, which are part of an actor's state, and maybe of a task's."""
 
 import functools
 import random
@@ -7,10 +7,12 @@ from types import ModuleType
 from typing import Any
 
 from upwell._process import thread
+from upwell._worker import pytorch
 
 
 def watch_seeding() -> None:
     """A task that seeds a global generator must not share it with its children, which would draw its numbers."""
+    pytorch.watch_for_import()
     for name in ("seed", "setstate"):
         _watch(random, name)
     if numpy_random := sys.modules.get("numpy.random"):
@@ -32,6 +34,7 @@ def _watch(module: ModuleType, name: str) -> None:
 
 
 def seed(entropy: bytes) -> None:
+    pytorch.seed(int.from_bytes(entropy, "little"))
     if numpy_random := sys.modules.get("numpy.random"):
         # NumPy's own seeding runs through much of NumPy, whose pages a forked worker would have to copy.
         random.seed(entropy + b"numpy")
@@ -43,13 +46,14 @@ def seed(entropy: bytes) -> None:
     random.seed(entropy)
 
 
-def save() -> tuple[Any, Any]:
+def save() -> tuple[Any, ...]:
     numpy_random = sys.modules.get("numpy.random")
-    return random.getstate(), numpy_random and numpy_random.get_state(legacy=False)
+    return random.getstate(), numpy_random and numpy_random.get_state(legacy=False), pytorch.save()
 
 
-def restore(saved: tuple[Any, Any]) -> None:
-    python_state, numpy_state = saved
+def restore(saved: tuple[Any, ...]) -> None:
+    python_state, numpy_state, pytorch_state = saved
+    pytorch.restore(pytorch_state)
     random.setstate(python_state)
     if numpy_state:
         sys.modules["numpy.random"].set_state(numpy_state)

@@ -145,6 +145,8 @@ class Worker:
                     function = thread.function = loaded.target
                     thread.attachment = loaded.attachment
                     self._output.driver = run.driver
+                    if "torch" in sys.modules:  # Its generator, and modes such as no_grad, would pass to the children.
+                        self._session.keep_children_apart()
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)

@@ -1,0 +1,64 @@
+"""Takes a value apart, so that two can be compared across processes, and the place where they differ be named.
+
+Whole pickles would not do: they miss what pickling drops, and an extension's object may hold timers, as MuJoCo's do.
+"""
+
+from __future__ import annotations
+
+import collections
+import numbers
+import random
+import types
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from upwell._native import digest
+from upwell._serialization import Pickler
+
+_SHOWN_CHARACTERS = 200
+_SCALARS = numbers.Number, str, bytes, bytearray, types.NoneType
+_CODE = type, types.FunctionType, types.MethodType, types.ModuleType
+
+
+class Likeness(NamedTuple):
+    digest: bytes
+    shown: str
+
+
+def likenesses(path: str, value: Any, ignore: set[str]) -> dict[str, Likeness]:
+    """Of all the plain data that the value leads to, by paths such as `self.scores['best']`."""
+    found: dict[str, Likeness] = {}
+    seen: set[int] = set()
+    pending = collections.deque([(path, value)])
+    while pending:
+        path, value = pending.popleft()
+        if path in ignore:
+            continue
+        if (data := _as_data(value)) is not NotImplemented:
+            found[path] = Likeness(digest(Pickler().payload(data)), repr(value)[:_SHOWN_CHARACTERS])
+        elif id(value) not in seen:
+            seen.add(id(value))
+            pending += ((path + step, part) for step, part in _parts_of(value))
+    return found
+
+
+def _as_data(value: Any) -> Any:
+    if isinstance(value, (*_SCALARS, random.Random)):
+        return value
+    if isinstance(value, list | tuple | set | frozenset) and all(isinstance(item, _SCALARS) for item in value):
+        return value
+    if hasattr(type(value), "tolist"):  # An array or a tensor.
+        return value.tolist()
+    if hasattr(type(value), "bit_generator"):
+        return value.bit_generator.state
+    return NotImplemented
+
+
+def _parts_of(value: Any) -> Iterator[tuple[str, Any]]:
+    if isinstance(value, dict):
+        for place, (key, item) in enumerate(value.items()):
+            yield f"[{key!r}]" if isinstance(key, _SCALARS) else f"[key {place}]", item
+    elif isinstance(value, list | tuple | collections.deque):
+        yield from ((f"[{place}]", item) for place, item in enumerate(value))
+    elif not isinstance(value, _CODE) and not type(value).__module__.startswith("upwell."):
+        yield from ((f".{name}", item) for name, item in getattr(value, "__dict__", {}).items())

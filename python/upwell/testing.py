@@ -1,0 +1,135 @@
+"""For your own tests: would this actor be the same after a recovery?"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING, Any
+
+from upwell import _errors
+from upwell._code import Code, Parcel
+from upwell._decorator import remote
+from upwell._likeness import Likeness, likenesses
+from upwell._objects import get
+from upwell._process import attached
+from upwell._serialization import received
+from upwell._worker import checkpoints, randomness
+
+if TYPE_CHECKING:
+    from upwell._native import ObjectRef
+
+__all__ = ["ReplayDiverged", "check_replay"]
+
+_REPLY = "reply"
+
+
+class ReplayDiverged(AssertionError):
+    """A recovered actor would differ.
+
+    Attributes:
+        restored_after: how many calls the checkpoint came after.
+        call: the place in `calls` of the first that went otherwise. None if the restored state already differed.
+        what: a path that begins with "reply" or "self", such as "self.scores[3]".
+    """
+
+    def __init__(self, message: str, restored_after: int = 0, call: int | None = None, what: str = "") -> None:
+        super().__init__(message)
+        self.restored_after, self.call, self.what = restored_after, call, what
+
+
+def check_replay(
+    actor_class: Any,
+    calls: Iterable[Sequence[Any]],
+    *,
+    args: Sequence[Any] = (),
+    kwargs: dict[str, Any] | None = None,
+    restores: int = 8,
+    ignore: Iterable[str] = (),
+) -> None:
+    """Raises `ReplayDiverged` unless an actor that is restored part of the way through `calls` goes on just the same.
+
+    >>> check_replay(Counter, [("add", 1), ("add", 2), ("total",)], args=[10])
+
+    The calls run once, with checkpoints at up to `restores` places. Each checkpoint is then restored in a new process,
+    which runs the calls that follow it. The plain data in each reply and in the instance is compared, except under
+    the paths in `ignore`. What an extension's objects keep inside shows only by its effects.
+
+    Unlike a real replay this repeats what the actor submits, so give it helpers that have no state. Its methods must
+    not be `async def` or generators. The class may be plain, or have had `@remote`.
+    """
+    cls = getattr(actor_class, "__ray_actor_class__", actor_class)
+    script = [(name, tuple(arguments)) for name, *arguments in calls]
+    places = sorted({len(script) * turn // restores for turn in range(restores)})
+    code = [Code(cls).ref(attached())]
+    prober: Any = remote(_Probe)
+    first, saved = get(prober.remote(code, script, list(ignore)).run.remote(args, kwargs or {}, places))
+    for place in reversed(places):  # The shortest way to go wrong is the easiest to understand.
+        if isinstance(saved[place], str):
+            raise ReplayDiverged(f"{cls.__name__} cannot be checkpointed after {place} calls: {saved[place]}", place)
+        again = get(prober.remote(code, script, list(ignore)).replay.remote(saved[place], place))
+        for done, (before, after) in enumerate(zip(first[place:], again, strict=True), place):
+            call = done - 1 if done > place else None
+            if what := _difference(before, after, is_call=call is not None):
+                when = "at once" if call is None else f"at call {call}, {script[call][0]}()"
+                was, now = (sights[what].shown if what in sights else "missing" for sights in (before, after))
+                message = (
+                    f"Restored after {place} calls, {cls.__name__} diverged {when}: {what} was {was}, and is {now}."
+                )
+                raise ReplayDiverged(message, place, call, what)
+
+
+def _difference(before: dict[str, Likeness], after: dict[str, Likeness], *, is_call: bool) -> str | None:
+    for what in before | after:
+        is_same = what in before and what in after and before[what].digest == after[what].digest
+        if not is_same and (is_call or not what.startswith(_REPLY)):
+            return what
+    return None
+
+
+class _Probe:
+    """Holds the instance in a process of its own, which has none of the globals that another's calls have set."""
+
+    def __init__(self, code: list[ObjectRef[Any]], script: list[tuple[str, tuple[Any, ...]]], ignore: list[str]):
+        self._code, self._script, self._ignore = code, script, ignore
+
+    def __upwell_save__(self) -> Any:
+        return self._code, self._script, self._ignore
+
+    def __upwell_restore__(self, saved: Any) -> None:
+        self._code, self._script, self._ignore = saved
+
+    def run(self, args: Sequence[Any], kwargs: dict[str, Any], places: list[int]) -> Any:
+        """What was seen before the first call and after each, and the checkpoints or why there are none."""
+        randomness.seed(os.urandom(16))
+        self._instance = self._load()(*args, **kwargs)
+        seen, saved = [self._look(None)], {}
+        for done in range(len(self._script) + 1):
+            if done in places:
+                saved[done] = self._checkpoint()
+            seen += [self._call(*call) for call in self._script[done : done + 1]]
+        return seen, saved
+
+    def replay(self, checkpoint: Any, done: int) -> list[dict[str, Likeness]]:
+        self._instance = checkpoints.revive(self._load(), checkpoints.load(checkpoint, self._classes))
+        return [self._look(None), *(self._call(*call) for call in self._script[done:])]
+
+    def _load(self) -> Any:
+        cls, self._classes = Parcel.of(*attached().session.get(self._code, None)).unpack()
+        return cls
+
+    def _checkpoint(self) -> Any:
+        try:
+            return received(checkpoints.save(checkpoints.state_of(self._instance), self._code[0], self._classes))
+        except Exception as error:
+            return str(error)
+
+    def _call(self, name: str, args: tuple[Any, ...]) -> dict[str, Likeness]:
+        method = getattr(self._instance, name)
+        try:
+            return self._look(method(*args))
+        except Exception as error:
+            return self._look(f"a raised {type(_errors.root_cause(error)).__name__}")
+
+    def _look(self, reply: Any) -> dict[str, Likeness]:
+        ignore = set(self._ignore)
+        return likenesses(_REPLY, reply, ignore) | likenesses("self", self._instance, ignore)
