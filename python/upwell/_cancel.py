@@ -5,8 +5,8 @@ from __future__ import annotations
 from typing import Any
 
 from upwell._generators import ObjectRefGenerator
-from upwell._native import Caller, ObjectRef
-from upwell._process import attached
+from upwell._native import ObjectRef
+from upwell._process import attached, process
 
 
 def cancel(
@@ -22,7 +22,7 @@ def cancel(
     ref = ray_waitable.completed() if isinstance(ray_waitable, ObjectRefGenerator) else ray_waitable
     if not isinstance(ref, ObjectRef):
         raise TypeError(f"cancel() only supported for object refs. For actors, try kill(). Got: {type(ref)}.")
-    caller = Caller(attached().session)
+    caller = process.engine.Caller(attached().session)
     if force and caller.is_call(ref):
         raise ValueError("force=True is not supported for actor tasks.")
     caller.cancel(ref, force, recursive)

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import linecache
 import os
 import sys
+import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _as_ray
@@ -83,12 +85,20 @@ class _ClassListingPickler(Pickler):
     def __init__(self) -> None:
         super().__init__()
         self.classes: list[type] = []
+        self.cells: dict[str, Any] = {}
+        """Source that is in no file, such as a notebook's, as `linecache` has it."""
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented and obj not in self.classes:
             self.classes.append(obj)
+        if type(obj) is types.CodeType and _is_only_in_memory(source := linecache.cache.get(obj.co_filename)):
+            self.cells[obj.co_filename] = source
         return reduced
+
+
+def _is_only_in_memory(source: Any) -> bool:
+    return source is not None and len(source) > 1 and source[1] is None  # It has no time of modification.
 
 
 class Parcel(NamedTuple):
@@ -107,14 +117,15 @@ class Parcel(NamedTuple):
 
     def unpack(self) -> tuple[Any, list[type]]:
         """The function or class, and every class that came with it by value."""
-        target, classes = loads(self.contents)
+        target, classes, cells = loads(self.contents)
+        linecache.cache.update(cells)  # For tracebacks.
         return target, classes
 
 
 def _parcel(target: Any, program: Program) -> Outgoing:
     pickler = _ClassListingPickler()
-    # The list is complete by the time that the pickler comes to it.
-    _, pieces, buffers, refs = pickler.payload((target, pickler.classes))
+    # The last two are complete by the time that the pickler comes to them.
+    _, pieces, buffers, refs = pickler.payload((target, pickler.classes, pickler.cells))
     path = [os.path.abspath(entry) for entry in sys.path]
     _, header, _, packages = Pickler().payload((program, path))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]

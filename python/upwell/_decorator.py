@@ -3,28 +3,33 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable
-from typing import Any, Protocol, overload
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, overload
 
 from upwell._code import Code
 from upwell._options import ACTOR, TASK
-from upwell.actor import ActorClass
+from upwell.actor import ActorClass, ActorHandle
 from upwell.remote_function import RemoteFunction
 
+if TYPE_CHECKING:
+    from upwell._generators import ObjectRefGenerator
+    from upwell._native import ObjectRef
+    from upwell._typed import Class, Constructs, Decorator, Function, UnpackingDecorator
 
-class _Decorator(Protocol):
-    @overload
-    def __call__(self, target: type, /) -> ActorClass: ...  # type: ignore[overload-overlap]
-    @overload
-    def __call__(self, target: Callable[..., Any], /) -> RemoteFunction: ...
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
 @overload
-def remote(target: type, /) -> ActorClass: ...  # type: ignore[overload-overlap]
+def remote(target: Constructs[P, T], /) -> Class[Callable[P, ActorHandle[T]]]: ...  # type: ignore[overload-overlap]
 @overload
-def remote(target: Callable[..., Any], /) -> RemoteFunction: ...
+def remote(target: Callable[P, Iterator[T]], /) -> Function[Callable[P, ObjectRefGenerator[T]]]: ...  # type: ignore[overload-overlap]
 @overload
-def remote(**options: Any) -> _Decorator: ...
+def remote(target: Callable[P, T], /) -> Function[Callable[P, ObjectRef[T]]]: ...
+@overload
+def remote(*, num_returns: int | str, **options: Any) -> UnpackingDecorator: ...
+@overload
+def remote(**options: Any) -> Decorator: ...
 def remote(*targets: Any, **options: Any) -> Any:
     """Makes a function into a task, or a class into an actor: `@remote`, or `@remote(num_cpus=2)`.
 

@@ -25,7 +25,6 @@ _IGNORED_KEYWORDS = frozenset(
         "dashboard_port",
         "enable_resource_isolation",
         "include_dashboard",
-        "local_mode",
         "logging_config",
         "logging_format",
         "logging_level",
@@ -48,6 +47,12 @@ class Driver(Mapping[str, Any]):
         self._node = node
         self._printer = threading.Thread(target=self._print, args=(log_to_driver,), name="upwell-notices", daemon=True)
         self._printer.start()
+
+    def _run_everything_here(self) -> None:
+        from upwell._local.session import LocalSession  # It imports much that nothing else needs.
+
+        session: Any = LocalSession(self.attachment.session)
+        self.attachment = self.attachment._replace(session=session)
 
     def _print(self, log_to_driver: bool) -> None:
         while (notices := self.attachment.session.next_notices()) is not None:
@@ -124,6 +129,7 @@ def init(
     runtime_env: dict[str, Any] | None = None,
     ignore_reinit_error: bool = False,
     log_to_driver: bool | None = True,
+    local_mode: bool | None = False,
     **others: Any,
 ) -> Any:
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
@@ -136,6 +142,8 @@ def init(
         runtime_env: `env_vars` for the workers, and a `working_dir` and `py_modules` that are sent to them.
         ignore_reinit_error: do nothing, rather than raise, if already connected.
         log_to_driver: show what tasks and actors print.
+        local_mode: for debugging, run every task and actor in this process, whatever the address. So does setting
+            UPWELL_LOCAL_MODE. See docs/libraries.md.
     """
     global _driver
     address = address or others.pop("redis_address", None)
@@ -158,8 +166,11 @@ def init(
             if ignore_reinit_error:
                 return _driver
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
-        driver = _connect(resolve(address), size, namespace, log_to_driver is not False)
+        local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
+        driver = _connect(None if local_mode else resolve(address), size, namespace, log_to_driver is not False)
         try:
+            if local_mode:
+                driver._run_everything_here()
             session, program = driver.attachment
             environment = _environments.extend(program.environment, runtime_env, driver.attachment)._replace(key=0)
         except BaseException:

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from upwell._native import Caller, ObjectRef, SessionLost
+from upwell._native import ObjectRef, SessionLost
 from upwell._objects import value_of
-from upwell._process import attached
+from upwell._process import attached, process
 from upwell.exceptions import TaskCancelledError
 
 if TYPE_CHECKING:
@@ -36,7 +36,7 @@ def on_completed(ref: ObjectRef[Any], callback: Callable[[Any], None]) -> None:
 
 class _Resolver:
     def __init__(self, session: Session) -> None:
-        self._caller = Caller(session)
+        self._caller = process.engine.Caller(session)
         self._changed = threading.Condition()
         # The ref is here so that it stays held.
         self._open: dict[int, tuple[Future[Any], Callable[[Incoming], Any], ObjectRef[Any]]] = {}

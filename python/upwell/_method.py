@@ -12,7 +12,7 @@ from upwell import _extras, _options
 from upwell._generators import ObjectRefGenerator
 from upwell._interface import Method
 from upwell._native import ObjectRef, Recipe
-from upwell._process import attached
+from upwell._process import attached, process
 from upwell._submission import pack, submit_many
 from upwell.exceptions import PendingCallsLimitExceeded
 
@@ -34,7 +34,9 @@ class ActorMethod:
     @functools.cached_property
     def _recipe(self) -> Recipe:
         _, options, is_generator = self._method
-        recipe = Recipe.call(self._name, self._actor, self._deterministic, _extras.returns_of(options, is_generator))
+        recipe = process.engine.Recipe.call(
+            self._name, self._actor, self._deterministic, _extras.returns_of(options, is_generator)
+        )
         is_plain = not (options or is_generator or self._actor_options)
         return recipe if is_plain else _extras.for_call(recipe, options, self._actor_options, is_generator)
 

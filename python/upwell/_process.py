@@ -6,6 +6,8 @@ import os
 import threading
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell import _native
+
 if TYPE_CHECKING:
     from collections import Counter
 
@@ -75,7 +77,17 @@ class Attachment(NamedTuple):
     program: Program
 
 
+class Engine:
+    """The classes that go with a session. The debugging mode has its own."""
+
+    Recipe = _native.Recipe
+    Caller = _native.Caller
+    Performer = _native.Performer
+
+
 class Process:
+    engine = Engine
+
     def __init__(self) -> None:
         self.forget()
 

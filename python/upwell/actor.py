@@ -4,9 +4,9 @@ An actor's state is checkpointed by pickling it. A class whose state does not pi
 `__upwell_save__(self)`, which returns something that does, and `__upwell_restore__(self, saved)`, which is called on a
 blank instance in place of `__init__`.
 
-A checkpoint holds the instance, and the global generators of `random` and NumPy. It does NOT hold module globals or
-class attributes: a recovered actor finds those as they were when its class was loaded, and nothing warns of it. Keep
-state on `self`, or have those two methods save and restore the rest.
+A checkpoint holds the instance, and the global generators of `random`, NumPy and PyTorch. It does NOT hold module
+globals or class attributes: a recovered actor finds those as they were when its class was loaded, and nothing warns of
+it. Keep state on `self`, or have those two methods save and restore the rest. `testing.check_replay` finds mistakes.
 """
 
 from __future__ import annotations
@@ -17,22 +17,30 @@ import inspect
 import pickle
 import types
 from collections.abc import Callable, Iterable
-from typing import Any, NoReturn, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
 from upwell import _extras, _names, _options, _placement
 from upwell._code import Code
 from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
 from upwell._method import ActorMethod as ActorMethod
 from upwell._method import LimitedMethod, PendingCalls
-from upwell._native import ObjectRef, Recipe
+from upwell._native import ObjectRef
 from upwell._process import attached, process
 from upwell._submission import pack
 from upwell.exceptions import ActorAlreadyExistsError
 
+if TYPE_CHECKING:
+    import typing_extensions
+
+    _Instance = typing_extensions.TypeVar("_Instance", covariant=True, default=Any)
+else:
+    _Instance = TypeVar("_Instance", covariant=True)
+
+_P = ParamSpec("_P")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 
-class ActorClass:
+class ActorClass(Generic[_Instance]):
     """What `@remote` makes of a class."""
 
     def __init__(self, code: Code, options: _options.Options, interface: bytes | None = None) -> None:
@@ -70,7 +78,7 @@ class ActorClass:
         interface = decode(self._interface).encode_for(options, concurrency)
         listing = pickle.dumps((interface, deterministic))
         placed = _placement.place_actor(self.__name__, options, attachment)
-        recipe = Recipe.actor(
+        recipe = process.engine.Recipe.actor(
             self.__name__,
             self._code.ref(placed.attachment),
             self._code.fingerprint(),
@@ -127,7 +135,7 @@ def _copy_of(function: types.FunctionType) -> Callable[..., Any]:
     return functools.update_wrapper(copy, function)
 
 
-class ActorHandle:
+class ActorHandle(Generic[_Instance]):
     """Calls an actor, as in `handle.method.remote()`, and keeps it alive. It can be passed around like any value."""
 
     # These names are unlike any that a user's method might have.
@@ -168,8 +176,13 @@ class ActorHandle:
         return f"Actor({self._upwell_interface.class_name}, {self._actor_id.hex()})"
 
 
+ActorProxy = ActorHandle
+
+
 @overload
 def method(function: _Function, /) -> _Function: ...
+@overload
+def method(*, num_returns: int | str, **options: Any) -> Callable[[Callable[_P, Any]], Callable[_P, Any]]: ...
 @overload
 def method(**options: Any) -> Callable[[_Function], _Function]: ...
 def method(*functions: Any, **options: Any) -> Any:

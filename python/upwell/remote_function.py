@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 from upwell import _extras, _options, _placement
 from upwell._code import Code, name_of
 from upwell._native import Recipe
-from upwell._process import Attachment, attached
+from upwell._process import Attachment, attached, process
 from upwell._signature import Signature, parameters_of
 from upwell._submission import pack, submit_many
 
@@ -59,7 +59,7 @@ class RemoteFunction:
     def _recipe(self, attachment: Attachment) -> Recipe:
         options = self._options
         placed = _placement.place_task(self.__name__, options, attachment)
-        recipe = Recipe.task(
+        recipe = process.engine.Recipe.task(
             options.get("name") or self.__name__,
             self._code.ref(placed.attachment),
             self._code.fingerprint(),

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 from upwell import _cluster, _driver
 from upwell._code import name_of
 from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
-from upwell._native import Performer, Run, adopt
+from upwell._native import Run, adopt
 from upwell._process import attached, process, thread
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
@@ -52,7 +52,7 @@ class RuntimeContext:
             raise RuntimeError("This method is only available when the process is a worker.")
         if process.actor and process.actor.settings.concurrency and process.actor.settings.concurrency.is_async:
             raise RuntimeError("This method is not supported in an async actor, whose calls get CancelledError.")
-        return Performer(attached().session).is_cancelled()
+        return process.engine.Performer(attached().session).is_cancelled()
 
     def get_node_labels(self) -> dict[str, str]:
         return dict(_cluster.this_node()["Labels"])

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from upwell import _errors
 from upwell._extras import Manner
 from upwell._generators import DynamicObjectRefGenerator
-from upwell._native import Performer
+from upwell._process import process
 from upwell._serialization import dumps
 from upwell._submission import unpack
 from upwell._worker.results import FAILED, results_of
@@ -50,7 +50,7 @@ class Performance:
         """To be sent with the results."""
         self._id, self._is_replay = run.id, run.finished
         self._session = session
-        self._performer = Performer(session)
+        self._performer = process.engine.Performer(session)
         self._is_async = is_async
         self._yielded: list[Any] = []
 
