@@ -102,12 +102,14 @@ impl Pool {
         }
     }
 
-    /// How many workers to start now, given how many jobs could claim none.
+    /// How many workers to start now, given how many jobs could claim none. It stops at a full pool, in which some of
+    /// them may share a worker after all: let them try, and then ask again.
     pub fn poll_starts(&mut self, waiting: usize) -> usize {
         let spare = if self.warm == 0 || self.is_full() { 0 } else { SPARE_PROCESSES };
         let lacking =
             (waiting + spare.saturating_sub(self.idle.len())).max(self.warm.saturating_sub(self.workers.len()));
-        let starts = lacking.saturating_sub(self.starting);
+        let room = (self.warm + MAX_EXTRA_PROCESSES).saturating_sub(self.workers.len() + self.starting);
+        let starts = lacking.saturating_sub(self.starting).min(if self.is_full() { usize::MAX } else { room });
         self.starting += starts;
         starts
     }
@@ -147,6 +149,12 @@ mod tests {
             pool.block(Time(task), session);
         }
         assert!(forked as usize <= 2 + MAX_EXTRA_PROCESSES + SPARE_PROCESSES, "{forked} processes");
+    }
+
+    #[test]
+    fn a_burst_of_tasks_fills_the_pool_before_it_overflows_it() {
+        let mut pool = Pool::new(2);
+        assert_eq!([100, 0, 20].map(|waiting| pool.poll_starts(waiting)), [2 + MAX_EXTRA_PROCESSES, 0, 6]);
     }
 
     #[test]

@@ -157,13 +157,18 @@ impl Executor {
             self.pump(cx, ledger, keeper, job);
             self.watch_booking(cx, ledger, job);
         }
-        let mut waiting = std::mem::take(&mut self.unstaffed).into_iter();
-        while let Some(job) = waiting.next().or_else(|| self.start_next(cx.now)) {
-            if !self.staff(cx, ledger, keeper, job) {
-                self.unstaffed.push(job);
+        loop {
+            let mut waiting = std::mem::take(&mut self.unstaffed).into_iter();
+            while let Some(job) = waiting.next().or_else(|| self.start_next(cx.now)) {
+                if !self.staff(cx, ledger, keeper, job) {
+                    self.unstaffed.push(job);
+                }
+            }
+            match self.pool.poll_starts(self.unstaffed.len()) {
+                0 => return,
+                starts => (0..starts).for_each(|_| cx.outbox.push(Output::StartWorker)),
             }
         }
-        (0..self.pool.poll_starts(self.unstaffed.len())).for_each(|_| cx.outbox.push(Output::StartWorker));
     }
 
     /// A worker that is no longer needed.
