@@ -16,12 +16,12 @@ For a million tasks, submitted and read by one driver a thousand at a time:
 
 When declared tasks on 8 nodes create the tasks, with three copies on disk, `perf record` finds 22 to 24 µs of CPU for
 each: 11 to 12 in the Python processes that submit and run it, 9 to 10 in nodes' event loops, 1.3 in their disk threads
-and 0.7 in the clients' own threads. That gave 370,000 to 460,000 a second. Every such task is logged, and none runs in
-its parent's process unless the pool of workers is full.
+and 0.7 in the clients' own threads. That gave 370,000 to 460,000 a second. Every such task was logged, and none ran in
+its parent's process unless the pool of workers was full.
 
 A node's loop is one thread, so at that cost 8 nodes cannot pass about 850,000 a second however many cores they have.
-Its profile is flat: a fifth in the tables, a fifth in system calls, a tenth in decoding. What is left to try is to log
-a declared parent's children as one record, and to keep them as one entry until something asks for them.
+Its profile is flat: a fifth in the tables, a fifth in system calls, a tenth in decoding. So such tasks now
+[stay with their parents](kept-children.md).
 
 ## What helped
 
@@ -40,23 +40,7 @@ a declared parent's children as one record, and to keep them as one entry until 
   on how the standard table probes.
 - Fat link-time optimisation with one code unit: 5 to 10% less CPU, for 100 s of linking on every build. Not adopted.
 
-## Other shapes
-
-Embedded, one run each, in tasks or calls a second:
-
-| Shape | Rate |
-| --- | --- |
-| 300,000 tasks submitted at once | 122,000 |
-| Three stages of 20,000, each taking the last one's refs | 120,000 |
-| A chain, each task taking the last one's ref | 7,900 |
-| Lopsided recursion: Fibonacci of 17; a comb 500 deep | 24,000 to 31,000; 2,700 |
-| One actor, 12 callers: one call at a time; 100 at a time | 33,000; 157,000 |
-| 24,000 `sleep(0)` tasks among 8 of 3 s, all one function, until the short ones are done | 64,000 |
-| `wait` for one of 5,000 refs, until none is left | 1,700 |
-| Arguments of 100 B; 10 kB; 100 kB; 10 MB | 150,000; 53,000; 7,300; 330 |
-
-A chain and a comb pay for a wake-up or two at each link, which bundles cannot share. A `wait` sends its whole list each
-time, at about 0.25 µs a ref.
+Workloads of [other shapes](other-shapes.md) have their own entry.
 
 ## Bound by something else
 
