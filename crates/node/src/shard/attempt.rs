@@ -86,7 +86,7 @@ impl Attempt {
     pub fn consult_children(&mut self, step: &Step, position: usize, question: Digest) -> Verdict {
         self.children = self.children.max(position + 1);
         match step.children.get(&position) {
-            Some(event) if event.question == question => return Verdict::Known(event.answer.clone()),
+            Some(child) if child.question == question => return Verdict::Known(child.answer.clone()),
             earlier => self.diverged |= earlier.is_some(),
         }
         let slot = Some(Slot { position, question, is_child: true });
