@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use upwell_node::{Config, Legacy, Limits, Replay};
 use upwell_protocol::{
-    BlobId, Counts, Duration, Incarnation, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
+    BlobId, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
 };
 use upwell_sim::{Agenda, Rng, address_of, mix};
 
@@ -103,6 +103,10 @@ impl Machine {
 
     pub fn view(&self) -> Option<&Arc<View>> {
         self.runtime.as_ref()?.node().view()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.runtime.as_ref()?.node().status().leader
     }
 
     pub fn counts(&self) -> Counts {

@@ -7,6 +7,7 @@ use upwell_sim::Rng;
 
 use super::bring_to_full_load;
 use crate::cluster::{Cluster, Failure};
+use crate::machine::Machine;
 use crate::meter::{Count, Period, Spread, Stint};
 use crate::programs::chains::Chain;
 use crate::programs::sharing::{hoard, keep_publishing, read};
@@ -17,7 +18,6 @@ const BASELINE: Duration = Duration::from_secs(1);
 const DEPTH_VARIETY: u32 = 50;
 /// A simulator that has taken no step for this long is not back.
 const STALL: Duration = Duration::from_millis(500);
-const VOTERS_KILLED: usize = 2;
 /// Of the victims, when they are chosen for their roles, one in this many is a global scheduler.
 const VICTIMS_PER_SCHEDULER: usize = 5;
 
@@ -143,8 +143,9 @@ impl Disaster {
             Victims::Random => Vec::new(),
             Victims::Rack => (self.shape.rack_size..self.shape.nodes).take(self.deaths).collect(),
             Victims::Roles => {
-                // The founder has led since the start, and comes first.
-                let voters = cluster.machines_of(&view.voters).into_iter().take(VOTERS_KILLED);
+                let leader = cluster.living().find_map(Machine::leader).expect("the cluster has started");
+                let other = view.voters.iter().find(|voter| **voter != leader).expect("there are several voters");
+                let voters = cluster.machines_of(&[leader, *other]).into_iter();
                 let schedulers = cluster.machines_of(&view.schedulers).into_iter();
                 voters.chain(schedulers.take(self.deaths.div_ceil(VICTIMS_PER_SCHEDULER))).take(self.deaths).collect()
             }
