@@ -123,6 +123,26 @@ def test_a_cancelled_future_never_runs(on_cluster, tmp_path):
     assert running.result(0) and waiting.cancelled() and not (tmp_path / "ran").exists()
 
 
+def test_tasks_that_hold_every_core_can_each_use_an_executor(on_cluster):
+    @upwell.remote
+    def outer():
+        with Executor(2) as executor:
+            return list(executor.map(inverse, [1, 2, 4]))
+
+    count = 2 * int(upwell.cluster_resources()["CPU"])
+    assert upwell.get([outer.remote() for _ in range(count)]) == [[1, 0.5, 0.25]] * count
+
+
+def test_an_executor_loses_no_call_when_a_node_is_killed(own_cluster, tmp_path):
+    own_cluster.up(4, 1)
+    upwell.init(own_cluster.address)
+    with Executor() as executor:
+        results = executor.map(lambda number: until((tmp_path / "go").exists) and number, range(50))
+        kill_node_of(own_cluster, Counter.remote())
+        (tmp_path / "go").touch()
+        assert list(results) == list(range(50))
+
+
 def test_an_executor_is_a_scheduler_for_dask(on_cluster):
     pids = dask.delayed(set)([dask.delayed(os.getpid, pure=False)() for _ in range(30)])
     total = dask.delayed(sum)([dask.delayed(inverse)(2**power) for power in range(4)])

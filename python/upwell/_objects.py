@@ -18,8 +18,8 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 
-def put(value: T) -> ObjectRef[T]:
-    """Stores a snapshot of `value` in the cluster, for as long as anything refers to it."""
+def put(value: T, *, _owner: object = None) -> ObjectRef[T]:
+    """Stores a snapshot of `value` in the cluster, for as long as anything refers to it. It needs no `_owner`."""
     if type(value) is ObjectRef:
         raise TypeError("Calling put() on an ObjectRef is not allowed. To store the ref itself, wrap it in a list.")
     session = attached().session

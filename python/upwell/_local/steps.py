@@ -78,7 +78,9 @@ class Recipe:
 
 
 class Step:
-    """It has what the runtime context reads of a `Run`."""
+    """It has what the runtime context and a `Performance` read of a `Run`."""
+
+    finished = False
 
     def __init__(self, recipe: Recipe, args: Any, needs: list[ObjectRef[Any]], values: Values) -> None:
         self.recipe, self.kind, self.manner, self.resources = recipe, recipe.kind, recipe.manner, recipe.resources
