@@ -60,6 +60,7 @@ pub struct Work {
     actor_thread: Option<ThreadId>,
     /// The actor's thread hands its calls to others, and comes back for more at once.
     is_concurrent: bool,
+    pub checkpoint_began: Option<Instant>,
     pub cancellations: Cancellations,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
     pub turns: Vec<u8>,
@@ -179,8 +180,10 @@ impl Work {
                 _ => false,
             };
         }
-        if let Order::Run(run, _) = &order {
-            self.begin(run, Instant::now());
+        match &order {
+            Order::Run(run, _) => self.begin(run, Instant::now()),
+            Order::Checkpoint => self.checkpoint_began = Some(Instant::now()),
+            _ => {}
         }
         Some(order)
     }

@@ -144,7 +144,9 @@ impl Worker<'_> {
         let (author, mut blobs) = (&self.0.author, Vec::new());
         let value = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
         let mut state = author.exchange.open()?;
-        state.send(None, false, Op::Checkpoint(value), blobs);
+        let took = state.work.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
+        let took_us = took.as_micros().try_into().unwrap_or(u32::MAX);
+        state.send(None, false, Op::Checkpoint { state: value, took_us }, blobs);
         state.write();
         Ok(())
     }

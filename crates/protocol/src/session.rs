@@ -100,8 +100,11 @@ pub enum Op {
     Retire,
     /// The tasks that follow `within` in its bundle will not be run here.
     Decline,
-    /// Answers [`Reply::Checkpoint`]; `None` if the actor cannot be saved just now.
-    Checkpoint(Option<Value>),
+    /// Answers [`Reply::Checkpoint`]. There is no `state` if the actor cannot be saved just now.
+    Checkpoint {
+        state: Option<Value>,
+        took_us: u32,
+    },
     /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished those
     /// that it took.
     HangUp,
@@ -127,7 +130,7 @@ impl Op {
     pub fn for_each_named(&self, visit: impl FnMut(ObjectId)) {
         match self {
             Op::Submit { spec, .. } | Op::Direct { spec, .. } => spec.holds().for_each(visit),
-            Op::Put { value, .. } | Op::Checkpoint(Some(value)) => value.holds().for_each(visit),
+            Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.holds().for_each(visit),
             Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
             Op::Pin(object) => [*object].into_iter().for_each(visit),
             Op::Finish(finish) => {
@@ -137,8 +140,8 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. } | Op::IsCall(_) | Op::Withdraw | Op::Turns(_) | Op::Unsure | Op::Retire => {}
             Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
-            Op::Decline | Op::HangUp | Op::Checkpoint(None) | Op::Exit { .. } | Op::Notify { .. } => {}
             Op::Remark(_) => {}
+            Op::Decline | Op::HangUp | Op::Checkpoint { state: None, .. } | Op::Exit { .. } | Op::Notify { .. } => {}
         }
     }
 }

@@ -16,6 +16,10 @@ use crate::context::Context;
 const REPLAY_BUDGET: Duration = Duration::from_millis(2500);
 /// A busier actor takes its checkpoints sooner, to bound its log.
 const MAX_STEPS_BETWEEN_CHECKPOINTS: u64 = 20_000;
+/// Whoever takes over the shard reads the logs of all its actors before any of them answers, so they share this many...
+const MAX_STEPS_IN_SHARD: u64 = 100_000;
+/// ...but calls as few as this are not worth a checkpoint, however many actors there are.
+const MIN_STEPS_BETWEEN_CHECKPOINTS: u64 = 1000;
 /// Checkpoints come no more often than this many times their own cost.
 const CHECKPOINT_COST_RATIO: u32 = 50;
 /// What copying a checkpoint costs the cluster, beyond the actor's own pause.
@@ -46,6 +50,8 @@ pub(super) struct Host {
     interrupted: Option<u64>,
     /// The next checkpoint is due at the second time, or from the first if the log is long.
     window: (Time, Time),
+    /// How many steps make the log long.
+    max_uncovered: u64,
     pub warned: bool,
     /// The worker has said that its replay may not take effect in the first run's order.
     pub is_unsure: bool,
@@ -62,10 +68,9 @@ pub(super) struct Host {
 
 enum Checkpoint {
     None,
-    /// Of the state before step `index`. The worker began on it at about `since`.
+    /// Of the state before step `index`.
     Ordered {
         index: u64,
-        since: Time,
     },
     Copying {
         index: u64,
@@ -98,6 +103,7 @@ impl Host {
             covered: 0,
             interrupted: None,
             window: (now, now),
+            max_uncovered: MAX_STEPS_BETWEEN_CHECKPOINTS,
             warned: false,
             is_unsure: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
@@ -202,9 +208,6 @@ impl Host {
         if let Some(position) = self.in_flight.iter().position(|sent| *sent == step) {
             self.in_flight.remove(position);
         }
-        if let Checkpoint::Ordered { since, .. } = &mut self.checkpoint {
-            *since = now;
-        }
         if with_checkpoint {
             self.vitals.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);
@@ -212,9 +215,14 @@ impl Host {
         }
     }
 
+    pub fn share_log_with(&mut self, actors: usize) {
+        self.max_uncovered =
+            (MAX_STEPS_IN_SHARD / actors as u64).clamp(MIN_STEPS_BETWEEN_CHECKPOINTS, MAX_STEPS_BETWEEN_CHECKPOINTS);
+    }
+
     pub fn checkpoint_at(&self) -> Option<Time> {
         let uncovered = self.next?.saturating_sub(self.covered);
-        let due = if uncovered >= MAX_STEPS_BETWEEN_CHECKPOINTS { self.window.0 } else { self.window.1 };
+        let due = if uncovered >= self.max_uncovered { self.window.0 } else { self.window.1 };
         let due = if self.is_leaving { Time(0) } else { due };
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         (uncovered > 0 && !is_futile && matches!(self.checkpoint, Checkpoint::None)).then_some(due)
@@ -228,20 +236,20 @@ impl Host {
 
     pub fn order_checkpoint_if_due(&mut self, cx: &mut Context) {
         if let (Some(index), true) = (self.next, self.checkpoint_at().is_some_and(|at| at <= cx.now)) {
-            self.checkpoint = Checkpoint::Ordered { index, since: cx.now };
+            self.checkpoint = Checkpoint::Ordered { index };
             cx.reply(self.session, Reply::Checkpoint);
         }
     }
 
-    pub fn handle_checkpoint(&mut self, now: Time, state: Option<Value>) {
-        let Checkpoint::Ordered { index, since } = self.checkpoint else { return };
+    pub fn handle_checkpoint(&mut self, now: Time, state: Option<Value>, took: Duration) {
+        let Checkpoint::Ordered { index } = self.checkpoint else { return };
         let size_bytes = state.as_ref().and_then(Value::blob).map_or(0, |blob| blob.size_bytes);
         self.interrupted = self.in_flight.front().filter(|running| running.index < index).map(|_| index);
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
         }
-        self.plan_checkpoint(now, now - since + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
         state.iter().for_each(|_| self.vitals.note_checkpoint(now));
+        self.plan_checkpoint(now, took + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }
 

@@ -335,7 +335,9 @@ impl Executor {
 
     /// Gives an actor all that is ready for it.
     pub fn pump(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, actor: TaskId) {
+        let actors = self.hosts.len();
         let Some(host) = self.hosts.get_mut(&actor) else { return };
+        host.share_log_with(actors);
         host.is_leaving = self.is_draining && !is_pinned(ledger, actor);
         host.record_checkpoint(cx, ledger, keeper);
         let session = host.session;
@@ -362,10 +364,11 @@ impl Executor {
         keeper: &mut Keeper,
         session: SessionId,
         state: Option<Value>,
+        took: Duration,
     ) {
         if let Some((actor, host)) = self.actor_on(session).and_then(|actor| Some((actor, self.hosts.get_mut(&actor)?)))
         {
-            host.handle_checkpoint(cx.now, state);
+            host.handle_checkpoint(cx.now, state, took);
             self.pump(cx, ledger, keeper, actor);
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Notice, Op, Reply, Request, Stage};
-use upwell_protocol::{CallerId, Digest, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
+use upwell_protocol::{CallerId, Digest, Duration, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
 use super::attempt::Verdict;
@@ -159,7 +159,10 @@ impl Desk<'_> {
             Op::Unsure => self.executor.host_on(id.session).into_iter().for_each(|host| host.is_unsure = true),
             Op::Retire => self.interruptions.retire(self.executor, id.session),
             Op::Decline => reader.task.into_iter().for_each(|task| self.executor.take_back(cx.now, self.ledger, task)),
-            Op::Checkpoint(state) => self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state),
+            Op::Checkpoint { state, took_us } => {
+                let took = Duration::from_micros(took_us.into());
+                self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
+            }
             Op::HangUp => hotline::handle_hang_up(cx, self.ledger, self.executor, id.session),
             Op::Exit { reason } => {
                 let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));

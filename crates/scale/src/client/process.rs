@@ -139,8 +139,9 @@ impl Process {
                 self.state = checkpoint.word;
             }
             _ => {
-                let checkpoint = self.checkpoint(cx);
-                self.caller.send(None, false, Op::Checkpoint(checkpoint), cx);
+                let (began, state) = (self.caller.clock, self.checkpoint(cx));
+                let took_us = (self.caller.clock - began).as_micros() as u32;
+                self.caller.send(None, false, Op::Checkpoint { state, took_us }, cx);
             }
         }
     }

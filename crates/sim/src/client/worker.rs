@@ -343,8 +343,8 @@ impl Work {
                 }
             }
             _ => {
-                let checkpoint = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
-                self.caller.send(None, false, Op::Checkpoint(checkpoint), cx);
+                let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
+                self.caller.send(None, false, Op::Checkpoint { state, took_us: 0 }, cx);
             }
         }
     }
