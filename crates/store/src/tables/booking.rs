@@ -95,6 +95,12 @@ impl Service {
         if let Service::Booked { waiting, .. } | Service::Hotline { waiting, .. } = self { waiting } else { &[] }
     }
 
+    /// Takes a call out of those that are waiting.
+    pub fn withdraw(&mut self, call: TaskId) -> Option<Arc<Spec>> {
+        let (Service::Booked { waiting, .. } | Service::Hotline { waiting, .. }) = self else { return None };
+        Some(waiting.remove(waiting.iter().position(|spec| spec.id == call)?))
+    }
+
     pub fn streak(&self) -> Option<(TaskId, Lsn)> {
         match *self {
             Service::Streak { task, since } | Service::Hotline { task, since, .. } => Some((task, since)),

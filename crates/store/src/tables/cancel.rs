@@ -38,6 +38,11 @@ pub(super) fn chase(d: &mut Delivery, task: TaskId) {
 
 /// `job` is the task itself, or the actor that was called.
 pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
+    let actor = d.tables.jobs.get_mut(&job).and_then(|job| job.actor.as_mut());
+    if let Some(call) = actor.and_then(|actor| actor.service.withdraw(cancel.task)) {
+        d.fail(&call, &Failure::Cancelled { function: call.label.clone() });
+        return d.tables.objects.release_all(call.holds());
+    }
     let Some(here) = d.tables.job(job).filter(|here| here.actor.is_none() || job != cancel.task) else { return };
     if d.tables.hotline(job.actor()).is_some() {
         // The reply may have been shown already.
@@ -62,8 +67,9 @@ pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
 /// Cancels what a step has submitted, if it is cancelled recursively. It may submit more until it ends.
 pub(super) fn spread(d: &mut Delivery, id: StepId) {
     let Some(cancel) = d.tables.cancellation(id).filter(|cancel| cancel.recursive) else { return };
-    let history = d.tables.step(id).into_iter().flat_map(|step| &step.history);
-    let made = history.filter_map(|event| if let Answer::Made(task) = event.answer { Some(task) } else { None });
+    let Some(step) = d.tables.step(id) else { return };
+    let events = step.history.iter().chain(step.children.values());
+    let made = events.filter_map(|event| if let Answer::Made(task) = event.answer { Some(task) } else { None });
     for task in made.collect::<Vec<_>>() {
         d.send(task.owner(), Letter::Cancel(Cancel { task, ..cancel }));
     }
