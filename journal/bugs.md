@@ -161,3 +161,13 @@ expired, and could have made its calls again. Such a worker is now just ended. F
 
 The job held it, and could bring it to the stream's owner ahead of the letter that creates it. The owner then borrowed
 its own object, in a ring. The worker's lease now holds it. Found by the simulator's check of collection.
+
+## Placement groups that had each lost a bundle waited for each other for ever
+
+See [placement groups](placement-groups.md). Found by the simulator. Guarded by
+`two_groups_that_have_each_lost_a_bundle_do_not_wait_for_each_other`, which hangs without the fix.
+
+## Two cancellations were dropped
+
+A recursive one missed the declared children of a declared task, which are recorded apart from its history. And a call that
+was waiting behind a hotline or a booking was not found, so it took effect. Both were found by the audit.

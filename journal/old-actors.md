@@ -30,3 +30,8 @@ that replays it. The driver is told once instead, at 100,000 calls.
 a finished call's holds weak is unsound: the instance may have kept the handle, and may hand it out just as the last other
 hold goes. The worker could report that it has not kept it, but that covers only a handle passed directly. One inside a
 value is held by the value, which a replay needs and which others may hold too.
+
+**A hundred busy actors on one node** showed two more holes, in the simulator (`upwell-scale old-actors --nodes 8 --cores 128
+--old-actors 100 --calls 30000 --python-us 3 --request-us 3`). Each could have 20,000 calls in the one log. And the node timed
+their checkpoints itself, so its own backlog counted as their cost, and they became rare. Now the actors of a shard share
+100,000 calls, and the worker says what a checkpoint took. All were back in 3.8 s instead of 8.7, *simulated*.

@@ -37,3 +37,8 @@ shard's home instead. Three planted bugs are caught within 300 seeds (`reserve-w
 **Environments ride with code.** A function is stored with the program that it is part of, so a `runtime_env`, the current
 group and the count of cores are fields of that program, and inheriting them needed no new message. The price is that a
 function is stored once for each combination with which it is used.
+
+**A deadlock after a death.** Reserving is all or nothing, but rebuilding was not: a group keeps its surviving bundles. In
+one seed of 12,000, three groups had each lost a bundle and held between them all the room that was left. Giving up
+after a timeout would also evict a lone large group that is only waiting for a new machine. So a survey carries the first
+group that has been stuck for 30 s, the global schedulers pass on the first that they have heard of, and the others yield.

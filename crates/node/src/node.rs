@@ -230,8 +230,9 @@ impl Node {
                 let grants = wants.iter().map(grant).collect();
                 answer(PlacementMessage::Credit { ticket, grants });
             }
-            PlacementMessage::Survey { ticket } => {
-                answer(PlacementMessage::Surveyed { ticket, free: self.global.survey() })
+            PlacementMessage::Survey { ticket, stuck } => {
+                let stuck = self.global.first_stuck(now, stuck);
+                answer(PlacementMessage::Surveyed { ticket, free: self.global.survey(), stuck })
             }
             PlacementMessage::Gauge(shard) => {
                 answer(PlacementMessage::Gauged { shard, free_percent: self.global.free_percent(total) })
@@ -243,9 +244,9 @@ impl Node {
                 let Ticket { shard, number } = ticket.into();
                 self.with_shard(now, shard, |shard, cx| shard.handle_credit(cx, number, grants));
             }
-            PlacementMessage::Surveyed { ticket, free } => {
+            PlacementMessage::Surveyed { ticket, free, stuck } => {
                 let Ticket { shard, number } = ticket.into();
-                self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free));
+                self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free, stuck));
             }
         }
     }

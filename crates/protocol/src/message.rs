@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, CallerId, Failure, NodeId, Resources, ShardId, Terms, coordination, replication, session::Notice};
+use crate::{
+    BlobId, CallerId, Failure, GroupId, NodeId, Resources, ShardId, Terms, coordination, replication, session::Notice,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -44,10 +46,14 @@ pub enum PlacementMessage {
     },
     Survey {
         ticket: u64,
+        /// The first of the asker's groups that have long held some of their bundles and lacked others.
+        stuck: Option<GroupId>,
     },
     Surveyed {
         ticket: u64,
         free: Vec<(NodeId, Resources)>,
+        /// The first such group that anyone has named lately.
+        stuck: Option<GroupId>,
     },
     /// From a shard that is recomputing lost values: how busy is the cluster?
     Gauge(ShardId),

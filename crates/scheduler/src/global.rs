@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, Load, NodeId, Resources, Shape, Time, UNIT, View, Want};
+use upwell_protocol::{Class, Duration, GroupId, Load, NodeId, Resources, Shape, Time, UNIT, View, Want};
 
 use crate::uplink::{Schedulers, districts};
 
@@ -15,6 +15,8 @@ const TASK_CREDIT_LIFE: Duration = Duration::from_millis(4);
 const LAST_MOVE_CREDIT_LIFE: Duration = Duration::from_millis(50);
 /// A node that has not reported for this long has died, or reports elsewhere now.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
+/// The owner of a stuck group surveys several times in this.
+const STUCK_LIFE: Duration = Duration::from_secs(1);
 /// The longest queue that credit builds on another node, in jobs for each that can run there at once.
 const MAX_BACKLOG_PER_SLOT: u64 = 32;
 
@@ -22,6 +24,8 @@ const MAX_BACKLOG_PER_SLOT: u64 = 32;
 pub struct Global {
     nodes: BTreeMap<NodeId, Account>,
     pool_size: usize,
+    /// The first of the placement groups that are said to be stuck, and when that was last said.
+    stuck: Option<(GroupId, Time)>,
     /// How many wants it has answered.
     pub heard: u64,
 }
@@ -48,6 +52,12 @@ impl Global {
         let expected = load.clone();
         self.nodes
             .insert(node, Account { expected, reported: load, reported_at: now, credit_ends_at: None, granted_at });
+    }
+
+    pub fn first_stuck(&mut self, now: Time, named: Option<GroupId>) -> Option<GroupId> {
+        self.stuck.take_if(|(group, at)| now - *at >= STUCK_LIFE || named.is_some_and(|named| named <= *group));
+        self.stuck = self.stuck.or(named.map(|group| (group, now)));
+        self.stuck.map(|(group, _)| group)
     }
 
     pub fn survey(&self) -> Vec<(NodeId, Resources)> {

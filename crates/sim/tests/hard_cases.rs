@@ -4,7 +4,7 @@
 use upwell_protocol::{Duration, Failure, Flow, NodeId, Placement, ShardId};
 use upwell_sim::workload::scenes::{self, Rollout, Scene};
 use upwell_sim::workload::{
-    Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood, extras, stepping,
+    Checkpoints, Function, FunctionId, Instruction, Instruction::*, Library, brood, extras, groups, stepping,
 };
 use upwell_sim::{Damage, Death, Detail, Fault, HostId, Promise, Setup, Simulation, Violation, audit, finish_work};
 
@@ -454,4 +454,18 @@ fn a_cancellation_finds_a_task_whose_machine_has_just_died() {
         assert!(matches!(sim.oracle().failures_shown(), [Failure::Cancelled { .. }]));
         Ok(())
     });
+}
+
+#[test]
+fn two_groups_that_have_each_lost_a_bundle_do_not_wait_for_each_other() {
+    stage(
+        |library| groups::rivals(library, MACHINES, PAUSE),
+        |sim, task| {
+            sim.run_for(PAUSE / 4)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(task).len(), 2 * (MACHINES - 1));
+            Ok(())
+        },
+    );
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Reply};
 use upwell_protocol::{
-    Body, Class, Duration, Failure, Map, Resources, SessionId, Set, Shape, TaskId, Time, UNIT, Value, earliest,
+    Body, Class, Duration, Failure, GroupId, Map, Resources, SessionId, Set, Shape, TaskId, Time, UNIT, Value, earliest,
 };
 use upwell_scheduler::{Local, MOST_KEPT_WORK, Mobility, Pool, RunTimes};
 use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
@@ -191,6 +191,16 @@ impl Executor {
         let unstaffed: Vec<_> = self.unstaffed.extract_if(.., |job| !is_pinned(ledger, *job)).collect();
         unstaffed.iter().for_each(|job| self.release(*job));
         [unstaffed, self.local.surrender_all()].concat()
+    }
+
+    /// Gives up the jobs of a placement group that have no worker.
+    pub fn unseat(&mut self, ledger: &Ledger, group: GroupId) -> Vec<TaskId> {
+        let is_member =
+            |job: &mut TaskId| ledger.tables().job(*job).is_some_and(|job| job.spec().group() == Some(group));
+        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., is_member).collect();
+        unstaffed.iter().for_each(|job| self.release(*job));
+        let queued = self.local.surrender_where(|shape, _| shape.terms.seat.is_some_and(|seat| seat.group == group));
+        [unstaffed, queued].concat()
     }
 
     /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.

@@ -265,21 +265,27 @@ impl Shard {
     }
 
     fn settle_seats(&mut self, cx: &mut Context, group: GroupId) {
+        let unseated = if self.seats.are_closing(&self.ledger, group) { self.unseat(cx, group) } else { Vec::new() };
         self.seats.settle(cx, &mut self.ledger, &mut self.executor.local, group);
         self.placer.handle_group(cx, &mut self.ledger, &mut self.executor, group);
+        unseated.into_iter().for_each(|job| self.place(cx, job));
+    }
+
+    /// Stops the group's jobs that are running here, and returns those and the ones that were queued.
+    fn unseat(&mut self, cx: &mut Context, group: GroupId) -> Vec<TaskId> {
+        for job in self.ledger.tables().ready_jobs_in(group) {
+            self.executor.worker_of(job).into_iter().for_each(|worker| self.close(cx, worker));
+        }
+        self.executor.unseat(&self.ledger, group)
     }
 
     fn disband(&mut self, cx: &mut Context, group: GroupId) {
-        let members = self.ledger.tables().ready_jobs_in(group);
-        for job in &members {
-            self.executor.worker_of(*job).into_iter().for_each(|worker| self.close(cx, worker));
-        }
-        for job in members {
+        self.unseat(cx, group);
+        for job in self.ledger.tables().ready_jobs_in(group) {
             if let Some(failure) = self.ledger.tables().job(job).map(seats::eviction) {
                 self.ledger.commit(cx, Record::Fail { job, failure });
             }
         }
-        self.executor.local.surrender_where(|shape, _| shape.terms.seat.is_some_and(|seat| seat.group == group));
         self.seats.forget(group);
         self.settle_seats(cx, group);
         self.planner.hurry(cx.now);
@@ -523,8 +529,9 @@ impl Shard {
         self.placer.handle_credit(cx, &mut self.ledger, &mut self.executor, number, grants);
     }
 
-    pub fn handle_surveyed(&mut self, number: u32, free: Vec<(NodeId, Resources)>) {
+    pub fn handle_surveyed(&mut self, number: u32, free: Vec<(NodeId, Resources)>, stuck: Option<GroupId>) {
         self.surveys.handle_answer(number, free);
+        self.planner.handle_stuck(stuck);
     }
 
     pub fn handle_gauge(&mut self, cx: &mut Context, free_percent: u8) {

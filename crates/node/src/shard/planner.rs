@@ -1,6 +1,6 @@
 //! Finds room for the placement groups that this shard owns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{Duration, GroupId, Map, NodeId, Resources, Time};
 use upwell_scheduler::{Room, arrange};
@@ -14,11 +14,18 @@ use crate::context::Context;
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 /// ...to this.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// Groups that have each lost a bundle may hold the room that the others need. So of those that have lacked one for this
+/// long, all but the first give up the rest.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Planner {
     /// Groups that may have vacant bundles.
     waiting: BTreeSet<GroupId>,
+    /// Those of them that hold bundles and would fit an empty cluster, and since when.
+    broken: BTreeMap<GroupId, Time>,
+    /// The first stuck group of the whole cluster, by the survey that is under way.
+    first_stuck: Option<GroupId>,
     /// `None` during a survey, and while no group would fit even an empty cluster.
     survey_at: Option<Time>,
     pause: Duration,
@@ -56,12 +63,22 @@ impl Planner {
 
     pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, surveys: &mut Surveys) {
         if self.survey_at.take_if(|at| *at <= cx.now).is_some() {
-            surveys.start(cx, ledger.shard, None);
+            self.first_stuck = self.broken.keys().copied().find(|group| self.is_stuck(cx.now, *group));
+            surveys.start(cx, ledger.shard, None, self.first_stuck);
         }
+    }
+
+    fn is_stuck(&self, now: Time, group: GroupId) -> bool {
+        self.broken.get(&group).is_some_and(|since| now - *since >= STUCK_AFTER)
+    }
+
+    pub fn handle_stuck(&mut self, group: Option<GroupId>) {
+        self.first_stuck = self.first_stuck.into_iter().chain(group).min();
     }
 
     pub fn handle_survey(&mut self, cx: &mut Context, ledger: &mut Ledger, free: &Map<NodeId, Resources>) {
         let (mut rooms, empty) = (rooms(cx, free), rooms(cx, &Map::default()));
+        let mut broken = BTreeMap::new();
         for group in std::mem::take(&mut self.waiting) {
             let groups = ledger.tables().groups();
             let spec = ledger.tables().job(group.task).and_then(|job| job.group());
@@ -72,10 +89,18 @@ impl Planner {
                 continue;
             }
             self.waiting.insert(group);
-            if self.survey_at.is_none() && arrange(spec, &layout, &mut empty.clone()).is_some() {
-                self.look_later(cx.now);
+            let holds_bundles = layout.iter().any(Option::is_some);
+            if (self.survey_at.is_some() && !holds_bundles) || arrange(spec, &layout, &mut empty.clone()).is_none() {
+                continue;
+            }
+            self.look_later(cx.now);
+            if self.is_stuck(cx.now, group) && self.first_stuck.is_some_and(|first| first < group) {
+                ledger.commit(cx, Record::Group(group, Decision::Yield));
+            } else if holds_bundles {
+                broken.insert(group, self.broken.get(&group).copied().unwrap_or(cx.now));
             }
         }
+        self.broken = broken;
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -129,7 +129,7 @@ impl Desk<'_> {
             // This ends no streak: it has a time limit, and a re-run in another process may ask at another point.
             Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
-            Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id)),
+            Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None),
             Op::IsCall(task) => {
                 let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });

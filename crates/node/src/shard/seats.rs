@@ -40,6 +40,12 @@ impl Seats {
         self.watched.remove(&group);
     }
 
+    /// Whether bundles that are open to jobs here have been given up.
+    pub fn are_closing(&self, ledger: &Ledger, group: GroupId) -> bool {
+        let is_due = |round: Round| ledger.tables().groups().reservations(group).any(|(due, _)| due == round);
+        self.held.get(&group).into_iter().flatten().any(|(round, held)| held.stage == Stage::Open && !is_due(*round))
+    }
+
     /// Answers what has been asked, opens what is to be opened, and lets go of the rest.
     pub fn settle(&mut self, cx: &mut Context, ledger: &mut Ledger, local: &mut Local, group: GroupId) {
         let mut held = self.held.remove(&group).unwrap_or_default();

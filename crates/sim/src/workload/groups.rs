@@ -1,8 +1,9 @@
 //! Scripts that use placement groups, labels and priorities.
 
-use upwell_protocol::{Bundle, Constraint, GroupSpec, Placement, Resources, Selector, Strategy, UNIT};
+use upwell_protocol::{Bundle, Constraint, Duration, GroupSpec, Placement, Resources, Selector, Strategy, UNIT};
 
 use super::Instruction::*;
+use super::scenes::Scene;
 use super::{Function, FunctionId, Library, Slot};
 use crate::rng::Rng;
 
@@ -89,4 +90,22 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
         return library.add(Function::of([Task(user.with(&[], &[]), Placement::Spread), Get(vec![0])]));
     }
     user
+}
+
+/// Two tasks whose groups have half of every node each. After `pause` each needs all of its bundles, and its actor.
+pub fn rivals(library: &mut Library, nodes: usize, pause: Duration) -> Scene {
+    let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE / 2), ..Bundle::default() }; nodes];
+    let [star, class, method] = [(); 3].map(|()| library.add(Function::default()));
+    let seat = |bundle: usize| Ask(Wish { seat: Some((0, Some(bundle as u32))), ..Wish::default() });
+    let mut body = vec![Group(GroupSpec { strategy: Strategy::Spread, bundles }), seat(0)];
+    body.extend([
+        Actor(class.with(&[], &[]), Placement::Anywhere, None),
+        Call(1, method.with(&[], &[])),
+        Compute(pause),
+    ]);
+    body.extend((1..nodes).flat_map(|bundle| [seat(bundle), Task(star.with(&[], &[]), Placement::Anywhere)]));
+    body.extend([Get((2..nodes + 2).collect()), Call(1, method.with(&[], &[])), Get(vec![nodes + 2])]);
+    body.push(Kill { actor: 0, restart: false });
+    let rival = Task(library.add(Function::of(body)).with(&[], &[]), Placement::Anywhere);
+    Scene { script: library.add(Function::of([rival.clone(), rival, Get(vec![0, 1])])), star }
 }

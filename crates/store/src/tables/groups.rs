@@ -57,6 +57,8 @@ pub enum Stage {
 pub enum Decision {
     /// The owner begins a round, with a node for each vacant bundle.
     Try(Vec<(u32, NodeId)>),
+    /// The owner gives up the bundles that are left, for the sake of another group.
+    Yield,
     Grant(Round),
     Refuse(Round),
     /// There are jobs in the group here, so this shard must hear of its end.
@@ -116,6 +118,7 @@ pub(super) fn decide(d: &mut Delivery, group: GroupId, decision: Decision) {
     let reservations = &mut d.tables.groups.reservations;
     let note = match decision {
         Decision::Try(nodes) => return begin_round(d, group, nodes),
+        Decision::Yield => return give_way(d, group),
         Decision::Grant(round) => {
             reservations.get_mut(&(group, round)).expect("only what was asked for is granted").stage = Stage::Granted;
             Note::Granted(round)
@@ -143,6 +146,12 @@ fn begin_round(d: &mut Delivery, group: GroupId, nodes: Vec<(u32, NodeId)>) {
     let round = plan.round;
     plan.sites.extend(nodes.into_iter().map(|(index, node)| (index, Site { node, round, stage: Stage::Asked })));
     requests.into_iter().for_each(|(shard, bundles)| tell(d, [shard], group, Note::Reserve(round, bundles)));
+}
+
+fn give_way(d: &mut Delivery, group: GroupId) {
+    let sites = d.tables.groups.plans.get_mut(&group).map(|plan| std::mem::take(&mut plan.sites)).unwrap_or_default();
+    let held: BTreeSet<_> = sites.into_values().map(|site| (site.node.shard(), site.round)).collect();
+    held.into_iter().for_each(|(shard, round)| tell(d, [shard], group, Note::Release(round)));
 }
 
 pub(super) fn read(d: &mut Delivery, from: ShardId, group: GroupId, note: Note) {
