@@ -171,3 +171,8 @@ See [placement groups](placement-groups.md). Found by the simulator. Guarded by
 
 A recursive one missed the declared children of a declared task, which are recorded apart from its history. And a call that
 was waiting behind a hotline or a booking was not found, so it took effect. Both were found by the audit.
+
+## A generator that diverged lost a saved item, and seemed to have been cancelled
+
+Its job had moved, and its failure overtook an item from the dead node's shard. The owner ended the stream on the spot. It
+now waits for the items that the stream's own end has counted. Found by the simulator.

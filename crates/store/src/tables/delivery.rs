@@ -152,7 +152,7 @@ impl Delivery<'_> {
             objects.release_all([actor]);
         }
         if has_failed {
-            streams::end(self, task, None);
+            streams::handle_failure(self, task);
         }
     }
 

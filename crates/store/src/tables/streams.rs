@@ -132,6 +132,14 @@ fn append(d: &mut Delivery, task: TaskId, item: Value) {
     }
 }
 
+/// The submission has failed. If its stream's own end is here, the items that it overtook are still to come.
+pub(super) fn handle_failure(d: &mut Delivery, task: TaskId) {
+    let has_end = |stream: &Stream| stream.early.values().any(|piece| matches!(piece, Piece::End(_)));
+    if !d.tables.streams.get(&task).is_some_and(has_end) {
+        end(d, task, None);
+    }
+}
+
 /// Nothing that comes later is added.
 pub(super) fn end(d: &mut Delivery, task: TaskId, failure: Option<Failure>) {
     consume(d, task, u32::MAX);
