@@ -176,3 +176,10 @@ was waiting behind a hotline or a booking was not found, so it took effect. Both
 
 Its job had moved, and its failure overtook an item from the dead node's shard. The owner ended the stream on the spot. It
 now waits for the items that the stream's own end has counted. Found by the simulator.
+
+## A detached actor ended because it had been looked up
+
+A shard that learns an ID from outside, or by a name, borrows it from its owner. While the owner was down, such a shard lent
+the handle on. The actor then moved to that second shard, which gave back the actor's own hold, since it had one already.
+That release reached the owner before the borrow did. A letter now says which of its holds are not sure yet, and the
+receiver borrows those for itself. Found by the audit's record of a chaos run.

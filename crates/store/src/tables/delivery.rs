@@ -35,9 +35,10 @@ impl Delivery<'_> {
         needs.dedup();
         let objects = &self.tables.objects;
         let values = needs.into_iter().filter_map(|id| Some((id, objects.value(id)?.0.clone()))).collect();
-        let mut envelope = Envelope { letter, values, hosts: Vec::new() };
+        let mut envelope = Envelope { letter, values, hosts: Vec::new(), unsure: Vec::new() };
         let holds = envelope.holds();
         envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
+        envelope.unsure = holds.iter().copied().filter(|id| objects.is_borrowing(*id)).collect();
         self.tables.objects.hold_all(holds);
         let written = self.tables.post.write(to, codec::encode(&envelope));
         self.effects.push(Effect::Posted(to, written));
@@ -47,7 +48,8 @@ impl Delivery<'_> {
         let Some(envelope) = self.tables.post.receive(from, part) else { return };
         let envelope: Envelope = codec::decode(&envelope).expect("a shard of this version wrote the letter");
         let (holds, objects) = (envelope.holds(), &mut self.tables.objects);
-        let new: Vec<_> = holds.iter().copied().filter(|id| objects.receive(*id, from)).collect();
+        let is_sure = |id: &ObjectId| envelope.unsure.binary_search(id).is_err();
+        let new: Vec<_> = holds.iter().copied().filter(|id| objects.receive(*id, from, is_sure(id))).collect();
         for (actor, host) in envelope.hosts.into_iter().filter(|(actor, _)| new.binary_search(actor).is_ok()) {
             objects.set_host(actor, host);
         }

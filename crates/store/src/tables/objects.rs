@@ -245,7 +245,14 @@ impl Objects {
     }
 
     /// Takes one hold on an object that `from` is holding for this shard. Returns whether it is new here.
-    pub(super) fn receive(&mut self, id: ObjectId, from: ShardId) -> bool {
+    ///
+    /// Unless that hold `is_sure`, this shard borrows for itself. It would otherwise give sure holds back, trusting in it.
+    pub(super) fn receive(&mut self, id: ObjectId, from: ShardId, is_sure: bool) -> bool {
+        if !is_sure && !self.contains(id) && id.owner() != self.shard {
+            self.hold(id);
+            self.borrows.entry(id).or_default().lenders.push(from);
+            return true;
+        }
         let entry = self.entries.entry(id);
         let entry = entry.or_insert_with(|| Entry { holds: 0, lender: Some(from), state: State::unknown(id, false) });
         entry.holds += 1;
@@ -256,6 +263,10 @@ impl Objects {
             }
         }
         entry.holds == 1
+    }
+
+    pub(super) fn is_borrowing(&self, id: ObjectId) -> bool {
+        self.borrows.contains_key(&id)
     }
 
     /// The owner has taken the hold that this shard asked for.

@@ -184,6 +184,8 @@ pub(super) struct Envelope {
     pub values: Vec<(ObjectId, Value)>,
     /// Where the sender last heard of the actors that the letter mentions.
     pub hosts: Vec<(ActorId, ShardId)>,
+    /// What the sender is borrowing and has not been lent yet, so that a hold there may keep nothing alive.
+    pub unsure: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
