@@ -63,11 +63,13 @@ impl Chronicle {
         push(ring, INCIDENTS, Incident { at_us: now.0, subject, what });
     }
 
-    /// Call before the record is applied.
-    pub fn note_record(&mut self, now: Time, tables: &Tables, record: &Record) {
+    /// Call before the record is applied. `is_away` if its shard is not at home.
+    pub fn note_record(&mut self, now: Time, tables: &Tables, record: &Record, is_away: bool) {
         let (id, what) = match record {
             Record::Crash { job, .. } | Record::Suspect(job) => (*job, What::Crashed),
-            Record::Move { job, to, reason: MoveReason::Rescue } => (*job, What::Rescued { to: to.home() }),
+            Record::Move { job, to, reason } if is_away || *reason == MoveReason::Rescue => {
+                (*job, What::Rescued { to: to.home() })
+            }
             Record::Fail { job, failure } => (*job, What::Failed(tail(&failure.to_string(), TRACEBACK_BYTES))),
             _ => return,
         };

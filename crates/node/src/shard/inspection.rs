@@ -2,7 +2,7 @@
 
 use upwell_protocol::watch::{Account, JobReport, Outcome, Query, State, Vitals};
 use upwell_protocol::{Body, ObjectId, Spec, TaskId, Time};
-use upwell_store::tables::{Job, Progress};
+use upwell_store::tables::{Job, Progress, Step};
 
 use super::executor::Executor;
 use super::ledger::Ledger;
@@ -33,8 +33,11 @@ impl Inspection<'_> {
         let running = executor.attempts.keys().filter(|id| !executor.hosts.contains_key(id));
         let waiting = tables.open_jobs().filter(|job| job.actor.is_none()).map(Job::spec);
         let waiting = waiting.chain(tables.unsent_calls()).filter(|spec| !executor.attempts.contains_key(&spec.id));
-        let tasks = running.filter_map(|id| self.find(*id)).chain(waiting.map(|spec| self.report(spec)));
-        account.jobs.extend(tasks.take(MAX_LISTED.min(query.tasks as usize)));
+        // Neither kind may crowd the other out of a short list.
+        let (limit, mut waiting) = (MAX_LISTED.min(query.tasks as usize), waiting.map(|spec| self.report(spec)));
+        let first: Vec<_> = waiting.by_ref().take(limit / 2).collect();
+        let running = running.filter_map(|id| self.find(*id)).take(limit - first.len());
+        account.jobs.extend(running.chain(first).chain(waiting).take(limit));
         let actors = tables.open_jobs().filter(|job| job.actor.is_some() && job.group().is_none());
         account.jobs.extend(actors.take(MAX_LISTED.min(query.actors as usize)).map(|job| self.report_actor(job)));
 
@@ -94,14 +97,15 @@ impl Inspection<'_> {
             return awaited.map_or(State::Running { for_us }, |on| State::Blocked { on, for_us });
         }
         let objects = self.ledger.tables().objects();
-        let is_absent = |id: &&ObjectId| {
-            objects.value(**id).and_then(|(value, _)| value.blob()).is_some_and(|it| !self.blobs.is_present(it.id))
+        let is_being_fetched = |id: &&ObjectId| {
+            let blob = objects.value(**id).and_then(|(value, _)| value.blob());
+            blob.is_some_and(|it| !self.blobs.is_present(it.id) && self.ledger.is_waited_for(it.id))
         };
         match spec.needs.iter().find(|id| objects.is_pending(**id)) {
             Some(argument) => State::AwaitingArgument(*argument),
             None if spec.callee().is_some() => State::Behind(ahead),
             None if self.executor.has_started(spec.id) => State::AwaitingWorker,
-            None => match spec.needs.iter().find(is_absent).filter(|_| self.ledger.is_fetching_for(spec)) {
+            None => match spec.needs.iter().find(is_being_fetched) {
                 Some(argument) => State::FetchingArgument(*argument),
                 None => State::Queued,
             },
@@ -132,6 +136,6 @@ impl Inspection<'_> {
     }
 }
 
-fn is_open(step: &&upwell_store::tables::Step) -> bool {
+fn is_open(step: &&Step) -> bool {
     step.progress == Progress::Open
 }

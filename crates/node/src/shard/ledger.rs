@@ -137,7 +137,7 @@ impl Ledger {
         self.appended = cx.copies.append(self.shard, &record);
         self.flush_at.get_or_insert(cx.now + LAZY_FLUSH);
         self.snapshots.handle_change(cx.now);
-        cx.chronicle.note_record(cx.now, &self.tables, &record);
+        cx.chronicle.note_record(cx.now, &self.tables, &record, self.shard.home() != cx.me());
         self.tables.apply(record, self.appended, &mut self.effects);
         self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
     }
@@ -180,10 +180,8 @@ impl Ledger {
         }
     }
 
-    /// Whether the job has been turned back for want of the bytes of an argument.
-    pub fn is_fetching_for(&self, spec: &Spec) -> bool {
-        let blobs = spec.needs.iter().filter_map(|id| self.tables.objects().value(*id)?.0.blob());
-        blobs.filter_map(|blob| self.parked.get(&blob.id)).any(|waiters| waiters.contains(&Waiter::Job(spec.id)))
+    pub fn is_waited_for(&self, object: ObjectId) -> bool {
+        self.parked.contains_key(&object)
     }
 
     pub fn wake(&mut self, on: ObjectId) {

@@ -18,6 +18,8 @@ const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
 /// A wait is mostly followed by a get, but not always, so it brings only values that cost little to send in vain.
 const MAX_PREVIEW_BYTES: usize = 1 << 10;
 const ALL_PREVIEWS_BYTES: usize = 256 << 10;
+/// How far into a read a watcher looks, since the node's loop waits meanwhile.
+const MAX_OBJECTS_INSPECTED: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ReadId {
@@ -194,8 +196,11 @@ impl Reads {
     /// A value that the task is waiting for, if there is one.
     pub fn awaited_by(&self, ledger: &Ledger, session: SessionId, task: TaskId) -> Option<ObjectId> {
         let reads = self.open.range(ReadId { session, number: 0 }..=ReadId { session, number: u64::MAX });
-        let objects = reads.filter(|(_, read)| read.reader.task == Some(task)).flat_map(|(_, read)| &read.objects);
-        objects.copied().find(|id| ledger.tables().objects().is_pending(*id))
+        let objects = reads.filter(|(_, read)| read.reader.task == Some(task)).flat_map(|(_, read)| match read.kind {
+            Kind::Get { sealed } => &read.objects[sealed..],
+            Kind::Wait { .. } | Kind::Room { .. } => &read.objects,
+        });
+        objects.copied().take(MAX_OBJECTS_INSPECTED).find(|id| ledger.tables().objects().is_pending(*id))
     }
 
     pub fn of_session(&self, session: SessionId) -> Vec<ReadId> {

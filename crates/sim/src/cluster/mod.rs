@@ -5,6 +5,7 @@ mod disk;
 mod host;
 mod network;
 mod process;
+mod watcher;
 
 pub use disk::Damage;
 pub use host::Host;

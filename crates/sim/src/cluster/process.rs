@@ -324,6 +324,7 @@ impl Process {
     fn poll(&mut self, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
         let clock = cx.now() + self.clock_offset;
         let mut outputs = Vec::new();
+        super::watcher::look_at(&self.node, clock);
         self.node.poll(clock, &mut outputs);
         outputs.into_iter().try_for_each(|output| self.perform(output, disk, cx))?;
 

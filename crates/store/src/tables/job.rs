@@ -263,9 +263,6 @@ impl Job {
             MoveReason::Rescue => (0, None),
             _ => (self.moves.saturating_add(1), Some(reason)),
         };
-        if reason == MoveReason::Rescue {
-            self.count_restart();
-        }
         if let Some(actor) = self.actor.as_mut().filter(|actor| !actor.trail.contains(&from)) {
             actor.trail.push(from);
         }

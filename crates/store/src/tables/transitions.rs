@@ -91,6 +91,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             groups::mourn(d, shard);
         }
         Record::Resume => {
+            d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
             booking::resume(d);
             groups::lapse(d);
             let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();
