@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import atexit
-import contextlib
 import os
 import sys
 import threading
@@ -13,6 +12,7 @@ from typing import Any
 from upwell import _environments, _options
 from upwell._embedded import EmbeddedNode, Size
 from upwell._native import Session
+from upwell._printing import Printer
 from upwell._process import Attachment, Environment, Program, attached, process
 from upwell.job_config import JobConfig
 
@@ -32,6 +32,12 @@ _IGNORED_KEYWORDS = frozenset(
         "system_reserved_cpu",
         "system_reserved_memory",
     }
+)
+
+_INTERRUPTED_EMBEDDED = "upwell: interrupted. This script's private node ends with it, and so does all its work."
+_INTERRUPTED = (
+    "upwell: interrupted. What was submitted goes on in the cluster, and its results can be read by their IDs. Actors "
+    "end once that is done, unless they are detached. `upwell list tasks` shows what is left; `upwell stop ID` ends it."
 )
 
 
@@ -55,14 +61,15 @@ class Driver(Mapping[str, Any]):
         self.attachment = self.attachment._replace(session=session)
 
     def _print(self, log_to_driver: bool) -> None:
+        printer = Printer(log_to_driver)
         while (notices := self.attachment.session.next_notices()) is not None:
-            for stream, source, text in notices:
-                if log_to_driver or stream == "warning":
-                    prefix = "upwell: warning: " if stream == "warning" else f"({source}) "
-                    output = sys.stdout if stream == "stdout" else sys.stderr
-                    with contextlib.suppress(OSError, ValueError):  # The script may have closed it.
-                        output.write("".join(f"{prefix}{line}\n" for line in text.splitlines()))
-                        output.flush()
+            for notice in notices:
+                printer.show(*notice)
+        printer.end_window()
+
+    def _say_what_becomes_of_work(self, ending: object) -> None:
+        if isinstance(ending, KeyboardInterrupt):
+            print(_INTERRUPTED_EMBEDDED if self._node else _INTERRUPTED, file=sys.stderr)
 
     def _close(self) -> None:
         try:
@@ -87,7 +94,9 @@ class Driver(Mapping[str, Any]):
     def __enter__(self) -> Driver:
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, kind: object, exception: object, traceback: object) -> None:
+        if self is _driver:
+            self._say_what_becomes_of_work(exception)
         shutdown()
 
 
@@ -234,10 +243,16 @@ def resolve(address: str | None) -> str | None:
     return None if address == "local" else address
 
 
+def _at_exit() -> None:
+    if _driver and not hasattr(sys, "ps1"):  # At a prompt, the last exception need not be why the process is ending.
+        _driver._say_what_becomes_of_work(getattr(sys, "last_value", None))
+    shutdown()
+
+
 def _forget_parent() -> None:
     global _driver, _lock
     _driver, _lock = None, threading.RLock()
 
 
-atexit.register(shutdown)
+atexit.register(_at_exit)
 os.register_at_fork(after_in_child=_forget_parent)

@@ -1,0 +1,57 @@
+"""Shows a driver what its workers print, with repeats folded."""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import os
+import sys
+import threading
+
+_WINDOW_S = 5.0
+_REPEATS_SHOWN = 5
+"""How often one line is shown in a window. The rest are counted, and the count is shown at its end."""
+
+
+class Printer:
+    def __init__(self, shows_output: bool) -> None:
+        self._shows_output = shows_output
+        self._folds = "0" not in (os.environ.get("UPWELL_FOLD_PRINTS"), os.environ.get("RAY_DEDUP_LOGS"))
+        self._lock = threading.Lock()
+        self._seen: collections.Counter[tuple[str, str]] = collections.Counter()
+        self._window: threading.Timer | None = None
+
+    def show(self, stream: str, source: str, text: str) -> None:
+        if stream == "warning":
+            _write(stream, "upwell: warning: ", text.splitlines())
+        elif self._shows_output:
+            with self._lock:
+                _write(stream, f"({source}) ", [line for line in text.splitlines() if self._admits(stream, line)])
+
+    def _admits(self, stream: str, line: str) -> bool:
+        if not self._folds or not line.strip():
+            return True
+        if self._window is None:
+            self._window = threading.Timer(_WINDOW_S, self.end_window)
+            self._window.daemon = True
+            with contextlib.suppress(RuntimeError):  # The interpreter is exiting, and that ends the window.
+                self._window.start()
+        self._seen[stream, line] += 1
+        return self._seen[stream, line] <= _REPEATS_SHOWN
+
+    def end_window(self) -> None:
+        with self._lock:
+            for (stream, line), count in self._seen.items():
+                if count > _REPEATS_SHOWN:
+                    _write(stream, f"({count - _REPEATS_SHOWN} more times) ", [line])
+            self._seen.clear()
+            if self._window:
+                self._window.cancel()
+            self._window = None
+
+
+def _write(stream: str, prefix: str, lines: list[str]) -> None:
+    output = sys.stdout if stream == "stdout" else sys.stderr
+    with contextlib.suppress(OSError, ValueError):  # The script may have closed it.
+        output.write("".join(f"{prefix}{line}\n" for line in lines))
+        output.flush()
