@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools
+.PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools system-tools
 .NOTPARALLEL:
 
 build: .venv/built
@@ -30,7 +30,7 @@ lint: .venv/dev-tools rust-tools
 test-rust: .venv/build-tools
 	cargo test --locked --workspace
 
-test-python: build .venv/dev-tools
+test-python: build .venv/dev-tools system-tools
 	$(BIN)/python -m pytest -ra
 
 # Apart from the rest, because PyTorch's wheels take gigabytes.
@@ -45,7 +45,7 @@ chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
 
 demo: build
-	$(BIN)/python -m benchmarks.training --nodes 4 --seconds 45 --kill any
+	$(BIN)/python -m benchmarks.training --nodes 4 --seconds 45 --kill any --dashboard
 
 # The main job on Upwell and on Ray, in turn. Ray gets an environment of its own, and runs where only loopback exists.
 BENCH_SECONDS ?= 20
@@ -80,6 +80,11 @@ endurance: build
 
 rust-tools:
 	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy
+
+# The dashboard is tested in a real browser, and /metrics by a real Prometheus. Installing them needs root.
+system-tools:
+	@which chromium chromedriver prometheus promtool > /dev/null || { apt-get update && DEBIAN_FRONTEND=noninteractive \
+		apt-get install --yes --no-install-recommends chromium chromium-driver prometheus; }
 
 .venv/build-tools:
 	$(PYTHON) -m venv .venv

@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
 
     add = parser.add_argument_group("output").add_argument
     add("--json", action="store_true", help="print the report as one line of JSON")
+    add("--dashboard", action="store_true", help="open the dashboard of the cluster that this program starts")
     add("--record", type=Path, metavar="FILE", help="pickle the schedule and the answers to this file")
 
     args = parser.parse_args()
@@ -55,6 +56,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--nodes, --cpus, --simulators, --share and --seconds must be positive")
     if args.address and args.kill:
         parser.error("--kill needs a cluster that this program started; with --address, use --fault")
+    if args.dashboard and (args.address or args.engine == "ray"):
+        parser.error("--dashboard needs an Upwell cluster that this program started")
     if args.kill and args.nodes < 3:
         parser.error("--kill needs at least 3 nodes")
     if args.engine == "ray" and args.address:
@@ -138,6 +141,8 @@ def main() -> int:
     cluster = None if args.address else start_cluster(args, progress)
     right = False
     try:
+        if args.dashboard:
+            cluster.open_dashboard()
         result = run_job(args, cluster, progress)
         right = result["right"]
     finally:

@@ -46,6 +46,7 @@ class UpwellCluster:
     def __init__(self, nodes: int, cpus: int, durability: str, *flags: str):
         self.dir = tempfile.mkdtemp(prefix="upwell-training-", dir="/var/tmp")  # a real disk, so that fsync costs
         settings = [f"--nodes={nodes}", f"--cpus={cpus}", f"--durability={durability}", *flags]
+        self._dashboard: subprocess.Popen | None = None
         self.address: str = json.loads(self._command("up", *settings, "--json"))["address"]
 
     def status(self) -> list[dict]:
@@ -64,7 +65,14 @@ class UpwellCluster:
         """Restarts the nodes that are down, and waits until they have caught up."""
         self._command("up")
 
+    def open_dashboard(self) -> None:
+        command = [sys.executable, "-m", "upwell", "dashboard", "--dir", self.dir]
+        self._dashboard = subprocess.Popen(command, stdout=sys.stderr)
+
     def close(self, keep_logs: bool) -> None:
+        if self._dashboard:
+            self._dashboard.terminate()
+            self._dashboard.wait()
         self._command("down")
         if keep_logs:
             print(f"The nodes' logs are in {self.dir}", file=sys.stderr)

@@ -22,6 +22,7 @@ from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
 from upwell._native import ObjectRef
 from upwell._objects import get, put, wait
 from upwell._submission import batch
+from upwell._watching import export_spans, progress, timeline
 from upwell.actor import get_actor, kill, method
 from upwell.runtime_context import get_gpu_ids, get_runtime_context
 
@@ -36,7 +37,7 @@ if not TYPE_CHECKING:  # A checker would take it to mean that every name exists.
         lacking="""
             _common _config _private _raylet air autoscaler client ClientBuilder cpp_function cross_language dag
             dashboard data experimental internal java_actor_class java_function job_submission Language llm
-            LoggingConfig rllib serve state timeline train tune widgets worker workflow
+            LoggingConfig rllib serve state train tune widgets worker workflow
         """,
     )
 
@@ -57,6 +58,7 @@ __all__ = [
     "cloudpickle",
     "cluster_resources",
     "exceptions",
+    "export_spans",
     "get",
     "get_actor",
     "get_gpu_ids",
@@ -67,12 +69,14 @@ __all__ = [
     "kill",
     "method",
     "nodes",
+    "progress",
     "put",
     "remote",
     "remote_function",
     "runtime_context",
     "runtime_env",
     "shutdown",
+    "timeline",
     "util",
     "wait",
 ]

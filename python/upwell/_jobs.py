@@ -1,4 +1,4 @@
-"""`upwell submit` and `upwell wait`, once the command has checked its arguments."""
+"""`upwell submit`, `wait` and `stop`, once the command has checked its arguments."""
 
 from __future__ import annotations
 
@@ -10,7 +10,8 @@ from typing import Any
 
 import upwell
 from upwell import _as_ray
-from upwell._script import Ending, Script
+from upwell._process import attached
+from upwell._script import Ending, SubmittedScript
 from upwell.exceptions import RayError, SessionLost
 
 
@@ -22,7 +23,7 @@ def submit(argv: list[str]) -> str:
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
     sys.path[:1] = os.path.dirname(path), _as_ray.FOLDER
     # With a checkpoint beside its result, a script that has ended is never replayed.
-    host: Any = upwell.remote(num_cpus=0, checkpoint="every_call")(Script)
+    host: Any = upwell.remote(num_cpus=0, checkpoint="every_call")(SubmittedScript)
     job: str = host.remote().run.remote(path, source, argv).hex()
     return job
 
@@ -37,12 +38,29 @@ def wait(job: str) -> int:
     return ending.status
 
 
+def stop(kind: str, *ids: str) -> int:
+    """A script has two IDs: its call, whose cancellation reaches all that it submitted, and the actor that runs it."""
+    refs, session = [upwell.ObjectRef.from_hex(id) for id in ids], attached().session
+    if kind != "actor":
+        upwell.cancel(refs[0], force=kind == "task")
+    if kind in ("actor", "script"):
+        session.get([session.kill(refs[-1], False)], None)
+    if kind == "call":
+        print("The call is cancelled. If it has begun it may go on, unless you stop its actor.")
+    else:
+        upwell.wait(refs[:1] if kind != "actor" else [])
+        print(f"The {kind} has been stopped.")
+    return 0
+
+
 def main(verb: str, address: str, *arguments: str) -> int | str:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     try:
         with upwell.init(address, log_to_driver=verb == "run"):
             if verb == "wait":
                 return wait(*arguments)
+            if verb == "stop":
+                return stop(*arguments)
             job = submit(list(arguments))
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
             return wait(job) if verb == "run" else 0

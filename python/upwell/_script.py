@@ -21,8 +21,11 @@ class Ending(NamedTuple):
     stderr: bytes
 
 
-class Script:
-    """An actor rather than a task, because a script takes over its process: `__main__`, `argv` and both streams."""
+class SubmittedScript:
+    """An actor rather than a task, because a script takes over its process: `__main__`, `argv` and both streams.
+
+    `upwell list jobs` and `upwell stop` know it by its name.
+    """
 
     def run(self, path: str, source: str, argv: list[str]) -> Ending:
         process.is_script = True

@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, ffi::OsString, net::SocketAddr, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
-use upwell_link::Address;
+use upwell_link::{Address, Key};
 use upwell_protocol::{NodeId, ObjectId};
 
+use crate::cluster::Cluster;
 use crate::error::{At, Error};
 use crate::machine;
 
@@ -34,12 +35,17 @@ pub enum Verb {
     Submit(Submit),
     /// Wait for a job to end, print its output and exit with its status
     Wait(Wait),
+    #[command(flatten)]
+    Watch(crate::watch::args::Verb),
     /// Have a node hand its work, its data and its roles to the others, and exit. SIGTERM does the same
     Drain(Subject),
     /// Stop waiting for a node's shard whose copies are all gone. What depends on it fails, and there is no way back
     DeclareLost(Subject),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
+    /// Print a script that makes a shell complete these commands
+    #[command(after_help = "Example:\n  source <(upwell completion bash)")]
+    Completion { shell: clap_complete::Shell },
 }
 
 #[derive(Args)]
@@ -83,6 +89,17 @@ pub struct Target {
 }
 
 impl Target {
+    /// Some of its nodes, and its key.
+    pub fn contacts(&self) -> Result<(Vec<SocketAddr>, Key), Error> {
+        match &self.address {
+            Some(address) => Ok((address.resolve()?, address.key()?)),
+            None => {
+                let cluster = Cluster::open(&self.folder.path()?)?;
+                Ok((cluster.address().resolve()?, cluster.key))
+            }
+        }
+    }
+
     pub fn is_named(&self) -> bool {
         self.address.is_some() || self.folder.dir.is_some()
     }
@@ -151,6 +168,9 @@ pub struct Node {
     /// Where other machines reach this node, if not where it listens
     #[arg(long, value_name = "IP:PORT")]
     pub advertise: Option<SocketAddr>,
+    /// Serve /healthz, /readyz and /metrics here, and the dashboard to those who have its token
+    #[arg(long, value_name = "IP:PORT")]
+    pub http: Option<SocketAddr>,
     /// Nodes with the same label may fail together, so they never hold copies for each other [default: the host name]
     #[arg(long, value_name = "LABEL")]
     pub machine: Option<String>,
@@ -183,6 +203,9 @@ pub struct Node {
     /// The name of the Unix socket
     #[arg(long, hide = true, value_name = "NAME")]
     pub socket: Option<String>,
+    /// The file that the node's output goes to, which it then rotates
+    #[arg(long, hide = true, value_name = "FILE")]
+    pub log: Option<PathBuf>,
     /// Ends when this process does
     #[arg(long, hide = true, value_name = "PID")]
     pub die_with: Option<u32>,

@@ -5,7 +5,7 @@
 //! cluster.key        its secret
 //! node-K/            node K's disk, which may be lost
 //! run/node-K.json    the process that was last started as node K
-//! run/node-K.log     what it printed
+//! run/node-K.log     what it printed, and before that run/node-K.log.1
 //! ```
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
@@ -183,6 +183,7 @@ impl LocalNode<'_> {
         let Settings { share, durability, copies, retention_s, founded, .. } = &self.cluster.settings;
         let mut command = Command::new(python);
         command.args(["-m", "upwell", "node", "--dir"]).arg(self.dir());
+        command.arg("--log").arg(self.log());
         command.arg("--key-file").arg(self.cluster.dir.join(KEY_FILE)).args([
             format!("--join={}", self.cluster.address()),
             format!("--id={}", self.id),

@@ -1,5 +1,5 @@
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{io, net::SocketAddr};
 
 use upwell_protocol::NodeId;
 
@@ -37,6 +37,12 @@ pub enum Error {
     NotWaiting(NodeId),
     #[error("the cluster did not agree; it needs a majority of its voters, which `upwell status` lists")]
     NoAgreement,
+    #[error("there is nothing to stop. {0}")]
+    NothingToStop(String),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Watch(#[from] upwell_watch::Error),
     #[error("cannot use {path}: {source}")]
     File { path: PathBuf, source: io::Error },
     #[error(transparent)]

@@ -27,6 +27,10 @@ pub fn wait(Wait { job, target }: &Wait, python: &Path) -> Result<(), Error> {
     Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(python)
 }
 
+pub fn stop(target: &Target, what: &[String], python: &Path) -> Result<(), Error> {
+    Err(driver(python, "stop", target)?.args(what).exec()).at(python)
+}
+
 fn driver(python: &Path, verb: &str, target: &Target) -> Result<Command, Error> {
     let mut command = Command::new(python);
     command.args(["-m", "upwell._jobs", verb, &address_of(target)?]);

@@ -10,13 +10,16 @@ mod operator;
 mod ports;
 mod process;
 mod readiness;
+mod rotation;
 mod status;
+mod table;
 mod up;
+mod watch;
 
 use std::io::{self, Write};
 use std::{ffi::OsString, fmt::Display, path::Path, path::PathBuf};
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use args::{Command, Verb};
 use cluster::{Cluster, FolderLock};
@@ -49,9 +52,16 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Run(args) => jobs::run(&args, python),
         Verb::Submit(args) => jobs::submit(&args, python),
         Verb::Wait(args) => jobs::wait(&args, python),
+        Verb::Watch(verb) => watch::run(&verb, python),
         Verb::Drain(args) => operator::drain(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),
         Verb::Node(args) => node::node(*args, python),
+        Verb::Completion { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "upwell", &mut script);
+            say(String::from_utf8_lossy(&script));
+            Ok(())
+        }
     }
 }
 

@@ -8,11 +8,12 @@ use upwell_client::Viewing;
 use upwell_link::{Address, KEY_FILE_VARIABLE, Key, tls::Tls};
 use upwell_protocol::{Charter, Durability, Resources};
 use upwell_runtime::{Listening, Options};
+use upwell_watch::Site;
 
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
 use crate::error::Error;
 use crate::machine::{self, Share};
-use crate::{ports, say};
+use crate::{ports, rotation, say, watch};
 
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -44,6 +45,8 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
     check_welcome(&contacts, &key)?;
     let installed = args.join.is_none().then(|| key.install()).transpose()?;
     let charter = charter(&args.charter);
+    let http = args.http.map(watch::listen).transpose()?;
+    args.log.clone().into_iter().for_each(rotation::keep_short);
     let options = Options {
         dir: Some(dir.clone()),
         listen,
@@ -59,6 +62,11 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
             listening.address,
             dir.display()
         ));
+        if let Some((listener, address)) = http {
+            say(format_args!("It serves /metrics, its probes and the dashboard at http://{address}"));
+            let site = Site::new(vec![listening.address], key.clone(), Some(listening.socket.clone()));
+            std::thread::spawn(move || site.serve(listener));
+        }
         if let Some(key_file) = installed {
             explain_joining(&listening, &key, &key_file, charter);
         }

@@ -8,7 +8,6 @@ use upwell_link::tls::Tls;
 use upwell_protocol::{Command, Duty, Outage, View};
 
 use crate::args::{Subject, Target};
-use crate::cluster::Cluster;
 use crate::error::Error;
 use crate::say;
 
@@ -26,13 +25,7 @@ struct Console {
 
 impl Console {
     fn open(target: &Target) -> Result<Self, Error> {
-        let (endpoints, key) = match &target.address {
-            Some(address) => (address.resolve()?, address.key()?),
-            None => {
-                let cluster = Cluster::open(&target.folder.path()?)?;
-                (cluster.address().resolve()?, cluster.key)
-            }
-        };
+        let (endpoints, key) = target.contacts()?;
         Ok(Console { tls: Tls::new(&key), endpoints: endpoints.into_iter().collect() })
     }
 

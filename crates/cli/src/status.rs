@@ -9,7 +9,7 @@ use upwell_protocol::{Counts, Duty, NodeId, Outage, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
-use crate::{args, process, say};
+use crate::{args, process, say, table::table};
 
 /// A node that takes longer than this counts as not alive.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -106,14 +106,7 @@ impl Overview {
         if json {
             return say(serde_json::json!(self));
         }
-        let heading = ["ID", "MACHINE", "ENDPOINT", "PID", "CPUS", "STATE", "ROLES"].map(str::to_owned);
-        let table: Vec<_> = [heading].into_iter().chain(self.nodes.iter().map(Row::cells)).collect();
-        let width = |column: usize| table.iter().map(|cells| cells[column].chars().count()).max().unwrap_or(0);
-        let widths: Vec<usize> = (0..table[0].len()).map(width).collect();
-        for cells in &table {
-            let padded: Vec<_> = cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
-            say(padded.join("  ").trim_end());
-        }
+        say(table(["ID", "MACHINE", "ENDPOINT", "PID", "CPUS", "STATE", "ROLES"], self.nodes.iter().map(Row::cells)));
         self.shards.iter().flat_map(|shard| &shard.outage).for_each(|outage| say(format_args!("\n{outage}")));
         say(format_args!("\nAddress: {}", self.address));
     }

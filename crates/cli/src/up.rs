@@ -37,6 +37,7 @@ pub fn up(args: &Up, python: &Path) -> Result<(), Error> {
     Overview::of_local(&cluster, &answers).print(args.json);
     if !args.json {
         say(format_args!("\nTo use it: upwell.init(address=\"{}\")", cluster.address()));
+        say(format_args!("To watch it: upwell dashboard --dir {}", dir.display()));
         say(format_args!("To end it: upwell down --dir {}", dir.display()));
     }
     Ok(())

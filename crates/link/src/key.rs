@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fmt, sync::Arc};
 
 use ring::digest::{SHA256, digest};
+use ring::hmac;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::CertifiedKey;
 
@@ -93,6 +94,11 @@ impl Key {
     /// The key that [`KEY_FILE_VARIABLE`] names, if it is set.
     pub fn from_environment() -> Result<Option<Self>, Error> {
         env::var_os(KEY_FILE_VARIABLE).map(|path| Self::load(Path::new(&path))).transpose()
+    }
+
+    /// Lets its bearer watch the cluster, and do nothing else. The key cannot be had from it.
+    pub fn token(&self) -> String {
+        hex(&hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed), b"upwell dashboard").as_ref()[..16])
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

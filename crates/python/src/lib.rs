@@ -24,7 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     use std::{ffi::OsString, io, path::PathBuf};
 
-    use pyo3::prelude::*;
+    use pyo3::{exceptions::PyConnectionError, prelude::*};
     use rustix::process::{Signal, set_parent_process_death_signal};
 
     #[pymodule_export]
@@ -44,6 +44,12 @@ mod _native {
     fn main(py: Python, argv: Vec<OsString>) -> PyResult<i32> {
         let python: PathBuf = py.import("sys")?.getattr("executable")?.extract()?;
         Ok(py.detach(|| upwell_cli::main(argv, python)))
+    }
+
+    #[pyfunction]
+    fn sampled_spans(py: Python, address: &str) -> PyResult<String> {
+        let spans = py.detach(|| upwell_watch::listing::spans_as_json(&address.parse()?));
+        spans.map_err(|error| PyConnectionError::new_err(error.to_string()))
     }
 
     #[pyfunction]

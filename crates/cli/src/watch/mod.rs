@@ -1,0 +1,133 @@
+//! `upwell dashboard`, `top`, `list`, `explain`, `logs` and `stop`.
+
+pub mod args;
+mod list;
+mod top;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::process::{Command, Stdio};
+use std::{path::Path, thread, time::Duration};
+
+use serde_json::json;
+use upwell_protocol::watch::Query;
+use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
+
+use self::args::{Dashboard, Explain, Logs, Stop, Verb};
+use crate::args::Target;
+use crate::error::Error;
+use crate::{jobs, say};
+
+const DASHBOARD_PORT: u16 = 7780;
+/// For one round, over all nodes.
+const MAX_PRINTS: u32 = 20_000;
+
+pub fn run(verb: &Verb, python: &Path) -> Result<(), Error> {
+    match verb {
+        Verb::Dashboard(args) => dashboard(args),
+        Verb::Top(args) => top::top(args),
+        Verb::List(args) => list::list(args),
+        Verb::Explain(args) => explain(args),
+        Verb::Logs(args) => logs(args),
+        Verb::Stop(args) => stop(args, python),
+    }
+}
+
+fn line(target: &Target) -> Result<Line, Error> {
+    target.contacts().map(|(endpoints, key)| Line::new(endpoints, &key))
+}
+
+/// Also returns the address, with the port that was chosen.
+pub fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Error> {
+    let listener = TcpListener::bind(address).and_then(|listener| Ok((listener.local_addr()?, listener)));
+    listener.map(|(bound, listener)| (listener, bound)).map_err(|source| Error::Listen { address, source })
+}
+
+fn dashboard(args: &Dashboard) -> Result<(), Error> {
+    let (endpoints, key) = args.target.contacts()?;
+    Line::new(endpoints.clone(), &key).view()?;
+    let on_loopback = |port| listen((Ipv4Addr::LOCALHOST, port).into());
+    let (listener, address) =
+        args.listen.map_or_else(|| on_loopback(DASHBOARD_PORT).or_else(|_| on_loopback(0)), listen)?;
+    let link = format!("http://{address}/#token={}", key.token());
+    say(format_args!("The dashboard is at {link}"));
+    if !args.no_open {
+        // Without a desktop, the link that was printed must do.
+        thread::spawn(move || Command::new("xdg-open").arg(link).stdout(Stdio::null()).stderr(Stdio::null()).status());
+    }
+    Site::new(endpoints, key, None).serve(listener)
+}
+
+fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
+    let explanation = upwell_watch::explain(&mut line(target)?, *id)?;
+    if *json {
+        say(json!(explanation));
+        return Ok(());
+    }
+    for (depth, link) in explanation.chain.iter().enumerate() {
+        let (indent, arrow) = ("  ".repeat(depth), if depth == 0 { "" } else { "↳ " });
+        say(format_args!("{indent}{arrow}{}", link.text));
+        if depth > 0 {
+            say(format_args!("{indent}  {}", link.id));
+        }
+    }
+    explanation.remark.into_iter().for_each(say);
+    say("\nIts story, as far as living nodes remember:");
+    for moment in &explanation.story {
+        let when = moment.ago_s.map(|ago_s| format!("{} ago", words::duration((ago_s * 1e6) as u64)));
+        say(format_args!("{:>14}  {}.", when.unwrap_or("at first".into()), moment.text));
+    }
+    Ok(())
+}
+
+fn logs(Logs { target, node, follow, json }: &Logs) -> Result<(), Error> {
+    let (mut line, mut heard) = (line(target)?, BTreeMap::new());
+    loop {
+        let peers = line.peers(*node)?;
+        let prints = MAX_PRINTS / peers.len().max(1) as u32;
+        let since_us = |incarnation| heard.get(&incarnation).copied().unwrap_or(0);
+        let sightings = line.ask(&peers, |it| Query { since_us: since_us(it.incarnation), prints, ..Query::default() });
+        let mut all = Vec::new();
+        for sighting in &sightings {
+            heard.insert(sighting.seen.incarnation, sighting.seen.account.now_us);
+            all.extend(
+                sighting.seen.account.prints.iter().rev().map(|it| (sighting.when(it.at_us), sighting.node(), it)),
+            );
+        }
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for (at_s, node, print) in all {
+            let text = match json {
+                true => {
+                    json!({"at_s": at_s, "node": node.to_string(), "source": print.source, "text": print.text})
+                        .to_string()
+                        + "\n"
+                }
+                false => print.text.lines().map(|text| format!("{node} ({}) {text}\n", print.source)).collect(),
+            };
+            if io::stdout().write_all(text.as_bytes()).is_err() {
+                return Ok(());
+            }
+        }
+        if !follow {
+            return Ok(());
+        }
+        thread::sleep(Duration::from_secs(peers.len().div_ceil(NODES_PER_S).max(1) as u64));
+    }
+}
+
+/// Watching changes nothing, so this only finds out what the ID is, and leaves the rest to a driver.
+fn stop(Stop { job, target }: &Stop, python: &Path) -> Result<(), Error> {
+    let mut line = line(target)?;
+    let explanation = upwell_watch::explain(&mut line, *job)?;
+    let Some(found) = explanation.job else {
+        return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
+    };
+    let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor)).transpose()?.and_then(|it| it.job);
+    let arguments = match host {
+        Some(host) if host.label == SCRIPT_CLASS => vec!["script".into(), found.id.to_string(), host.id.to_string()],
+        _ if found.id.is_actor() => vec!["actor".into(), found.id.to_string()],
+        _ => vec![if found.callee.is_some() { "call" } else { "task" }.into(), found.id.to_string()],
+    };
+    jobs::stop(target, &arguments, python)
+}

@@ -1,0 +1,115 @@
+//! Why a task or an actor is waiting, followed to its root, and what has happened to it.
+
+use serde::Serialize;
+use upwell_protocol::watch::{JobReport, Outcome, Query, State};
+use upwell_protocol::{NodeId, ObjectId, View};
+
+use crate::line::{Error, Line, Sighting, unix_s};
+use crate::words;
+
+/// Each link costs a question to every node.
+const MAX_LINKS: usize = 8;
+const MAX_STORY_PER_NODE: u32 = 32;
+
+#[derive(Serialize)]
+pub struct Explanation {
+    /// The subject, then what it waits for, then what that waits for.
+    pub chain: Vec<Link>,
+    /// How the chain ends, if not in its root.
+    pub remark: Option<&'static str>,
+    /// Oldest first, as far as living nodes remember.
+    pub story: Vec<Moment>,
+    #[serde(skip)]
+    pub job: Option<JobReport>,
+}
+
+#[derive(Serialize)]
+pub struct Link {
+    pub id: String,
+    pub state: &'static str,
+    pub text: String,
+}
+
+#[derive(Serialize)]
+pub struct Moment {
+    pub ago_s: Option<f64>,
+    pub text: String,
+}
+
+pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
+    let mut explanation = Explanation { chain: Vec::new(), remark: None, story: Vec::new(), job: None };
+    let (mut next, mut seen) = (Some(subject), Vec::new());
+    while let Some(id) = next {
+        if seen.contains(&id.task) {
+            explanation.remark = Some("That is a deadlock: the last of these waits for an earlier one.");
+            break;
+        } else if seen.len() == MAX_LINKS {
+            explanation.remark = Some("The chain goes on: explain the last of these.");
+            break;
+        }
+        let (spans, incidents) = (MAX_STORY_PER_NODE, MAX_STORY_PER_NODE);
+        let sightings = line.ask_all(&Query { about: Some(id), spans, incidents, ..Query::default() })?;
+        let job = sightings.iter().find_map(|it| Some((it.node(), it.seen.account.jobs.first()?)));
+        if seen.is_empty() {
+            (explanation.story, explanation.job) = (story(id, &sightings), job.map(|(_, job)| job.clone()));
+        }
+        let view = line.view()?;
+        explanation.chain.push(job.map_or_else(|| absent(id, &sightings, &view), |(node, job)| link(job, node, &view)));
+        seen.push(id.task);
+        next = job.and_then(|(_, job)| awaited_by(job));
+    }
+    Ok(explanation)
+}
+
+fn awaited_by(job: &JobReport) -> Option<ObjectId> {
+    match job.state {
+        State::AwaitingArgument(on) | State::Blocked { on, .. } => Some(on),
+        State::Behind(Some(call)) | State::Serving(call) => Some(call.result(0)),
+        State::Behind(None) => job.callee,
+        _ => None,
+    }
+}
+
+fn link(job: &JobReport, node: NodeId, view: &View) -> Link {
+    let noun = match (job.id.is_actor(), job.callee) {
+        (true, _) => "actor",
+        (_, Some(_)) => "call",
+        _ => "task",
+    };
+    let mut text = format!("The {noun} {}, on node {node}, {}.", job.label, words::why(job, view));
+    if job.crashes > 0 {
+        text += &format!(" Its worker has died {} time(s) since it last made progress.", job.crashes);
+    }
+    Link { id: job.id.to_string(), state: words::state(&job.state), text }
+}
+
+fn absent(id: ObjectId, sightings: &[Sighting], view: &View) -> Link {
+    let (state, text) = match sightings.iter().find_map(|it| it.seen.account.outcome.as_ref()) {
+        Some(Outcome::Finished) => ("finished", "It has finished, with a value or an exception.".into()),
+        Some(Outcome::Failed(why)) => ("failed", format!("It has failed: {why}.")),
+        Some(Outcome::Pending) => {
+            ("moving", "It is on its way to a node or to its actor, or its node is silent.".into())
+        }
+        Some(Outcome::Forgotten) => ("forgotten", "Nothing holds it any longer, so it has been forgotten.".into()),
+        None if view.shards.contains_key(&id.owner()) => {
+            ("unknown", upwell_protocol::Outage::observed(view, id.owner()).to_string())
+        }
+        None => ("unknown", "This ID is not of this cluster.".into()),
+    };
+    Link { id: id.to_string(), state, text }
+}
+
+fn story(id: ObjectId, sightings: &[Sighting]) -> Vec<Moment> {
+    let (mut moments, now) = (Vec::new(), unix_s());
+    for sighting in sightings {
+        let (account, node) = (&sighting.seen.account, sighting.node());
+        let runs = account.spans.iter().map(|span| {
+            (span.at_us, format!("{} ran on node {node} for {}", span.function, words::duration(span.took_us.into())))
+        });
+        let incidents = account.incidents.iter().rev().map(|it| (it.at_us, words::incident(it, node)));
+        moments.extend(incidents.chain(runs).map(|(at_us, text)| (sighting.when(at_us), text)));
+    }
+    moments.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let made = Moment { ago_s: None, text: format!("It was made on node {}", id.owner().home()) };
+    [made].into_iter().chain(moments.into_iter().map(|(at, text)| Moment { ago_s: Some(now - at), text })).collect()
+}

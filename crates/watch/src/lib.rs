@@ -1,0 +1,18 @@
+//! Asks nodes what they are doing, and puts the answers together: for the terminal, the dashboard and Prometheus.
+//!
+//! All the work of watching is here, on the watcher's side. A node only counts, and answers when it is asked.
+
+mod explain;
+mod history;
+mod http;
+mod line;
+pub mod listing;
+mod metrics;
+mod monitor;
+mod site;
+pub mod words;
+
+pub use explain::{Explanation, explain};
+pub use line::{Error, Line, NODES_PER_S, Sighting};
+pub use monitor::{Monitor, Snapshot};
+pub use site::Site;

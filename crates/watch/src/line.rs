@@ -1,0 +1,131 @@
+//! A watcher's way to a cluster's nodes.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use upwell_client::Viewing;
+use upwell_link::{Address, Key, tls::Tls};
+use upwell_protocol::watch::{Observation, Query};
+use upwell_protocol::{NodeId, Peer, View};
+
+/// Whoever keeps watching asks no more nodes than this in a second, however many there are.
+pub const NODES_PER_S: usize = 64;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECTIONS_AT_ONCE: usize = 32;
+/// The view is asked of this many nodes, so that one that is cut off cannot keep it old.
+const CONTACTS: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no node of the cluster answers with a view of it; `upwell status` shows what is down")]
+    NoView,
+    #[error("the cluster has no living node {0}; `upwell list nodes` shows those that it has")]
+    NoSuchNode(NodeId),
+    #[error(transparent)]
+    Link(#[from] upwell_link::Error),
+}
+
+pub struct Line {
+    tls: Tls,
+    endpoints: Vec<SocketAddr>,
+    view: Option<Arc<View>>,
+    /// Those that did not answer for the view last time, and are not waited for again while others do.
+    silent: BTreeSet<SocketAddr>,
+}
+
+/// One node's answer, and when it came.
+pub struct Sighting {
+    pub seen: Observation,
+    pub unix_s: f64,
+}
+
+pub(crate) fn unix_s() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
+impl Sighting {
+    pub fn local(socket: &str, query: &Query) -> Result<Self, Error> {
+        Ok(Sighting { seen: upwell_client::observe_local(socket, query, ANSWER_TIMEOUT)?, unix_s: unix_s() })
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.seen.status.node
+    }
+
+    /// Turns a time on the node's clock into one on the watcher's.
+    pub fn when(&self, at_us: u64) -> f64 {
+        self.unix_s - self.seen.account.now_us.saturating_sub(at_us) as f64 / 1e6
+    }
+}
+
+impl Line {
+    pub fn new(endpoints: Vec<SocketAddr>, key: &Key) -> Self {
+        Line { tls: Tls::new(key), endpoints, view: None, silent: BTreeSet::new() }
+    }
+
+    pub fn open(address: &Address) -> Result<Self, Error> {
+        Ok(Line::new(address.resolve()?, &address.key()?))
+    }
+
+    /// The newest that any contact has. It crosses the network only if it has changed.
+    pub fn view(&mut self) -> Result<Arc<View>, Error> {
+        let voters = self.view.iter().flat_map(|view| view.voters.iter().filter_map(|voter| view.living(*voter)));
+        let all: Vec<_> = voters.map(|info| info.peer.address).chain(self.endpoints.iter().copied()).collect();
+        let trusted: BTreeSet<_> = all.iter().copied().filter(|it| !self.silent.contains(it)).take(CONTACTS).collect();
+        if !self.ask_for_view(trusted) && !self.ask_for_view(all.into_iter().collect()) {
+            return Err(Error::NoView);
+        }
+        self.view.clone().ok_or(Error::NoView)
+    }
+
+    /// Returns whether any answered.
+    fn ask_for_view(&mut self, contacts: BTreeSet<SocketAddr>) -> bool {
+        let viewing = self.view.as_ref().map_or(Viewing::Always, |view| Viewing::After(view.version));
+        let mut is_answered = false;
+        for (contact, answer) in upwell_client::survey(contacts, &self.tls, viewing, ANSWER_TIMEOUT) {
+            let Ok(report) = answer else {
+                self.silent.insert(contact);
+                continue;
+            };
+            self.silent.remove(&contact);
+            is_answered = true;
+            let is_newer = |view: &View| self.view.as_ref().is_none_or(|known| known.version < view.version);
+            self.view = report.status.view.filter(is_newer).map(Arc::new).or(self.view.take());
+        }
+        is_answered
+    }
+
+    /// Every living node, or just the one that is named.
+    pub fn peers(&mut self, only: Option<NodeId>) -> Result<Vec<Peer>, Error> {
+        let view = self.view()?;
+        match only {
+            Some(node) => Ok(vec![view.living(node).ok_or(Error::NoSuchNode(node))?.peer]),
+            None => Ok(view.members.values().filter(|it| it.alive).map(|it| it.info.peer).collect()),
+        }
+    }
+
+    /// In the order of the nodes' IDs. One that does not answer is left out.
+    pub fn ask(&self, peers: &[Peer], query: impl Fn(&Peer) -> Query + Sync) -> Vec<Sighting> {
+        let (unasked, answers) = (Mutex::new(peers.iter()), Mutex::new(Vec::new()));
+        let next = || unasked.lock().expect("nothing panics under it").next();
+        let work = || {
+            while let Some(peer) = next() {
+                if let Ok(seen) = upwell_client::observe(peer.address, &self.tls, &query(peer), ANSWER_TIMEOUT) {
+                    answers.lock().expect("nothing panics under it").push(Sighting { seen, unix_s: unix_s() });
+                }
+            }
+        };
+        thread::scope(|scope| (0..peers.len().min(CONNECTIONS_AT_ONCE)).for_each(|_| drop(scope.spawn(work))));
+        let mut answers = answers.into_inner().expect("nothing panics under it");
+        answers.sort_by_key(Sighting::node);
+        answers
+    }
+
+    pub fn ask_all(&mut self, query: &Query) -> Result<Vec<Sighting>, Error> {
+        let peers = self.peers(None)?;
+        Ok(self.ask(&peers, |_| query.clone()))
+    }
+}

@@ -1,0 +1,184 @@
+//! Rows of nodes, jobs, actors, tasks and spans. Their fields are what `--json` prints.
+
+use serde::Serialize;
+use upwell_link::Address;
+use upwell_protocol::watch::{JobReport, Observation, Query, State};
+use upwell_protocol::{CallerId, Duty, Member, NodeId, TaskId, UNIT, View};
+
+use crate::line::{Error, Line, NODES_PER_S, Sighting};
+use crate::words;
+
+/// The class of the actor that runs a submitted script.
+pub const SCRIPT_CLASS: &str = "SubmittedScript";
+const DRIVER_DIGITS: usize = 24;
+
+#[derive(Clone, Default, Serialize)]
+pub struct NodeRow {
+    pub id: String,
+    pub machine: String,
+    pub state: &'static str,
+    pub cpus: f64,
+    pub reserved_cpus: f64,
+    pub running: u32,
+    pub queued: u32,
+    pub actors: u32,
+    pub objects: u64,
+    pub blob_bytes: u64,
+    pub store_bytes: u64,
+    /// Proven copies of its shard.
+    pub copies: usize,
+    /// These two take two answers to know.
+    pub busy_cpus: Option<f64>,
+    pub calls_per_s: Option<f64>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct WorkRow {
+    pub id: String,
+    pub label: String,
+    pub node: String,
+    pub driver: String,
+    pub state: &'static str,
+    pub why: String,
+    #[serde(flatten)]
+    pub actor: Option<ActorColumns>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct ActorColumns {
+    pub name: Option<String>,
+    pub restarts: u32,
+    pub checkpoint_age_us: Option<u64>,
+    pub replay_steps: u64,
+    pub replay_us: u64,
+}
+
+#[derive(Serialize)]
+pub struct JobRow {
+    pub id: String,
+    /// A "script" that was submitted, or a "driver" that is connected.
+    pub kind: &'static str,
+    pub node: String,
+}
+
+#[derive(Clone, Serialize)]
+pub struct SpanRow {
+    pub id: String,
+    pub function: String,
+    pub node: String,
+    pub worker: u32,
+    pub end_s: f64,
+    pub took_us: u32,
+}
+
+impl NodeRow {
+    pub fn new(member: &Member, view: &View, seen: Option<&Observation>) -> Self {
+        let (node, cpu) = (member.info.peer.node, member.info.resources.cpu);
+        let state = match seen {
+            _ if !member.alive => "down",
+            _ if member.duty != Duty::Working => "draining",
+            _ if view.working(node).is_none() => "joining",
+            Some(_) => "ready",
+            None => "unheard",
+        };
+        let row = NodeRow {
+            id: node.to_string(),
+            machine: member.info.machine.clone(),
+            state,
+            cpus: cpu as f64 / UNIT as f64,
+            copies: view.shards.get(&node.shard()).map_or(0, |it| it.primary.iter().chain(&it.backups).count()),
+            ..NodeRow::default()
+        };
+        let Some(Observation { account, usage, status, .. }) = seen.filter(|_| member.alive) else { return row };
+        NodeRow {
+            reserved_cpus: if state == "joining" { 0.0 } else { (cpu - account.free.cpu) as f64 / UNIT as f64 },
+            running: account.running,
+            queued: account.queued,
+            actors: account.actor_count,
+            objects: status.counts.objects,
+            blob_bytes: usage.blob_bytes,
+            store_bytes: usage.store_bytes,
+            ..row
+        }
+    }
+}
+
+fn driver_id(caller: CallerId) -> String {
+    TaskId { caller, position: 0 }.result(0).to_string()[..DRIVER_DIGITS].to_owned()
+}
+
+impl WorkRow {
+    pub fn new(job: &JobReport, node: NodeId, view: &View) -> Self {
+        let actor = job.vitals.as_ref().map(|vitals| ActorColumns {
+            // A key begins with its namespace.
+            name: vitals.name.as_ref().map(|key| key.split_once('/').map_or(&key[..], |(_, name)| name).to_owned()),
+            restarts: vitals.restarts,
+            checkpoint_age_us: vitals.checkpoint_age_us,
+            replay_steps: vitals.replay_steps,
+            replay_us: vitals.replay_us,
+        });
+        let (id, label, node, driver) =
+            (job.id.to_string(), job.label.clone(), node.to_string(), driver_id(job.driver));
+        WorkRow { id, label, node, driver, state: words::state(&job.state), why: words::why(job, view), actor }
+    }
+}
+
+pub fn nodes(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<NodeRow>, Error> {
+    let view = line.view()?;
+    let is_wanted = |member: &&std::sync::Arc<Member>| only.is_none_or(|node| node == member.info.peer.node);
+    let members: Vec<_> = view.members.values().filter(is_wanted).take(limit).collect();
+    let peers: Vec<_> = members.iter().filter(|member| member.alive).map(|member| member.info.peer).collect();
+    let sightings = line.ask(&peers, |_| Query::default());
+    let seen = |node| sightings.binary_search_by_key(&node, Sighting::node).ok().map(|i| &sightings[i].seen);
+    Ok(members.iter().map(|member| NodeRow::new(member, &view, seen(member.info.peer.node))).collect())
+}
+
+/// The tasks or the actors that `query` asks for. Nodes are asked only until there are enough.
+pub fn work(line: &mut Line, only: Option<NodeId>, query: &Query, limit: usize) -> Result<Vec<WorkRow>, Error> {
+    let (peers, view) = (line.peers(only)?, line.view()?);
+    let sightings = peers.chunks(NODES_PER_S).flat_map(|page| line.ask(page, |_| query.clone()));
+    let rows = sightings
+        .flat_map(|it| Vec::from_iter(it.seen.account.jobs.iter().map(|job| WorkRow::new(job, it.node(), &view))));
+    Ok(rows.take(limit).collect())
+}
+
+pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<JobRow>, Error> {
+    let (peers, mut rows) = (line.peers(only)?, Vec::new());
+    for sighting in line.ask(&peers, |_| Query { actors: u32::MAX, ..Query::default() }) {
+        let (account, node) = (&sighting.seen.account, sighting.node());
+        let scripts = account.jobs.iter().filter(|job| job.label == SCRIPT_CLASS).filter_map(|job| match job.state {
+            State::Serving(run) => Some((run.result(0).to_string(), "script")),
+            _ => None,
+        });
+        let drivers = account.drivers.iter().map(|driver| (driver_id(*driver), "driver"));
+        rows.extend(scripts.chain(drivers).map(|(id, kind)| JobRow { id, kind, node: node.to_string() }));
+    }
+    rows.truncate(limit);
+    Ok(rows)
+}
+
+pub(crate) fn spans_of(sighting: &Sighting) -> impl Iterator<Item = SpanRow> {
+    sighting.seen.account.spans.iter().rev().map(|span| SpanRow {
+        id: span.task.result(0).to_string(),
+        function: span.function.clone(),
+        node: sighting.node().to_string(),
+        worker: span.worker,
+        end_s: sighting.when(span.at_us),
+        took_us: span.took_us,
+    })
+}
+
+/// All that nodes have sampled, as JSON. A large cluster gives fewer from each node.
+pub fn spans_as_json(address: &Address) -> Result<String, Error> {
+    const MAX_SPANS: u32 = 200_000;
+    let query = |nodes: usize| Query { spans: MAX_SPANS / nodes.max(1) as u32, ..Query::default() };
+    let sightings = match address {
+        Address::Local(socket) => vec![Sighting::local(socket, &query(1))?],
+        Address::Network { .. } => {
+            let mut line = Line::open(address)?;
+            let peers = line.peers(None)?;
+            line.ask(&peers, |_| query(peers.len()))
+        }
+    };
+    Ok(serde_json::json!(sightings.iter().flat_map(spans_of).collect::<Vec<_>>()).to_string())
+}

@@ -1,0 +1,68 @@
+//! One node's figures, in Prometheus's text format. No label ever comes from a user's program.
+
+use upwell_protocol::UNIT;
+use upwell_protocol::watch::{BOUNDS_US, Histogram, Observation};
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn heading(&mut self, name: &str, kind: &str, help: &str) {
+        self.0 += &format!("# HELP upwell_{name} {help}\n# TYPE upwell_{name} {kind}\n");
+    }
+
+    fn sample(&mut self, name: &str, value: impl ToString) {
+        self.0 += &format!("upwell_{name} {}\n", value.to_string());
+    }
+
+    fn one(&mut self, name: &str, help: &str, value: impl ToString) {
+        self.heading(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
+        self.sample(name, value);
+    }
+
+    fn split(&mut self, name: &str, help: &str, label: &str, values: &[(&str, u64)]) {
+        self.heading(name, "counter", help);
+        values.iter().for_each(|(which, value)| self.sample(&format!("{name}{{{label}=\"{which}\"}}"), value));
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+        self.heading(name, "histogram", help);
+        let bounds = BOUNDS_US.iter().map(|us| (*us as f64 / 1e6).to_string()).chain(["+Inf".to_owned()]);
+        let mut total = 0;
+        for (bound, count) in bounds.zip(histogram.counts) {
+            total += count;
+            self.sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), total);
+        }
+        self.sample(&format!("{name}_sum"), histogram.sum_us as f64 / 1e6);
+        self.sample(&format!("{name}_count"), total);
+    }
+}
+
+pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -> String {
+    let (mut page, totals, counts) = (Page::default(), &account.totals, &status.counts);
+    page.one("ready", "Whether the node's shard is at home and saving.", u8::from(status.ready));
+    let finished = [("task", totals.tasks), ("call", totals.calls), ("kept_child", totals.kept)];
+    page.split("finished_total", "Tasks and calls that ended here, replays included.", "kind", &finished);
+    let started = [("here", counts.tasks_started_where_made), ("elsewhere", counts.tasks_started_for_others)];
+    page.split("tasks_started_total", "Tasks started here, by where they were made.", "made", &started);
+    page.one("errors_total", "Exceptions, crashes, and jobs that the engine ended.", totals.errors);
+    page.one("crashes_total", "Jobs whose worker died under them.", totals.crashes);
+    page.one("values_rebuilt_total", "Lost values that were recomputed.", counts.blobs_rebuilt);
+    page.one("worker_cpu_seconds_total", "Processor time of workers.", usage.worker_cpu_us as f64 / 1e6);
+    page.one("free_cpus", "CPUs that no task, actor or group holds.", account.free.cpu as f64 / UNIT as f64);
+    page.one("running", "Tasks and calls that workers have.", account.running);
+    page.one("queued", "Jobs in the node's own queue.", account.queued);
+    page.one("jobs", "Tasks and actors in the shards that the node leads.", counts.jobs);
+    page.one("actors", "Actors that have a worker here.", account.actor_count);
+    page.one("workers", "Worker processes.", counts.workers);
+    page.one("objects", "Objects that the node's shards hold.", counts.objects);
+    page.one("blob_bytes", "Large values in memory or on disk, copies included.", usage.blob_bytes);
+    page.one("store_bytes", "The size of the object store's memory.", usage.store_bytes);
+    page.one("messages_sent_total", "Messages to other nodes.", counts.traffic.messages_sent);
+    page.one("message_bytes_sent_total", "Their size.", counts.traffic.message_bytes_sent);
+    page.one("connections", "Open connections to other nodes.", counts.traffic.connections_open);
+    let help = "From handing a step to a free worker until its result is back, less the time that it ran.";
+    page.histogram("overhead_seconds", help, &totals.overhead);
+    page.histogram("save_seconds", "A sample of the time until every copy has a batch of the log.", &totals.saves);
+    page.0
+}

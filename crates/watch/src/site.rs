@@ -1,0 +1,96 @@
+//! What is served over HTTP. The page itself holds no data, and all that it asks for needs the cluster's token.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use subtle::ConstantTimeEq;
+use upwell_link::Key;
+use upwell_protocol::watch::Query;
+
+use crate::http::{self, Request, Response};
+use crate::{Error, Line, Monitor, Sighting, explain, metrics};
+
+/// Any number of pages share one round in this long. With no page open, no node is asked anything.
+const FRESH: Duration = Duration::from_millis(900);
+
+const FILES: [(&str, &str, &str); 7] = [
+    ("/", "text/html", include_str!("../web/index.html")),
+    ("/style.css", "text/css", include_str!("../web/style.css")),
+    ("/main.js", "text/javascript", include_str!("../web/main.js")),
+    ("/charts.js", "text/javascript", include_str!("../web/charts.js")),
+    ("/panels.js", "text/javascript", include_str!("../web/panels.js")),
+    ("/uplot.js", "text/javascript", include_str!("../web/uplot/uPlot.iife.js")),
+    ("/uplot.css", "text/css", include_str!("../web/uplot/uPlot.min.css")),
+];
+
+pub struct Site {
+    endpoints: Vec<SocketAddr>,
+    key: Key,
+    /// The Unix socket of the node that is serving, if one is.
+    socket: Option<String>,
+    watch: Mutex<Watch>,
+}
+
+struct Watch {
+    monitor: Monitor,
+    latest: Option<(Instant, String)>,
+}
+
+fn json(body: Result<String, Error>) -> Response {
+    match body {
+        Ok(body) => Response { status: 200, content_type: "application/json", body },
+        Err(error) => Response::text(503, error),
+    }
+}
+
+impl Site {
+    pub fn new(endpoints: Vec<SocketAddr>, key: Key, socket: Option<String>) -> Self {
+        let watch = Watch { monitor: Monitor::new(Line::new(endpoints.clone(), &key)), latest: None };
+        Site { endpoints, key, socket, watch: watch.into() }
+    }
+
+    pub fn serve(self, listener: TcpListener) -> ! {
+        http::serve(listener, move |request| self.answer(request))
+    }
+
+    fn answer(&self, Request { path, bearer }: Request) -> Response {
+        if let Some((_, content_type, body)) = FILES.iter().find(|(name, ..)| *name == path) {
+            return Response { status: 200, content_type, body: body.to_string() };
+        }
+        match (path, path.strip_prefix("/api/explain/").map(str::parse), &self.socket) {
+            ("/healthz" | "/readyz" | "/metrics", _, Some(socket)) => probe(path, socket),
+            _ if !bool::from(bearer.ct_eq(self.key.token().as_bytes())) => {
+                Response::text(401, "This needs the cluster's token. Open the link that `upwell dashboard` prints.")
+            }
+            ("/api/snapshot", ..) => json(self.snapshot()),
+            (_, Some(Ok(id)), _) => {
+                let explanation = explain(&mut Line::new(self.endpoints.clone(), &self.key), id);
+                json(explanation.map(|it| serde_json::json!(it).to_string()))
+            }
+            (_, Some(Err(error)), _) => Response::text(400, error),
+            _ => Response::text(404, "There is no such page."),
+        }
+    }
+
+    fn snapshot(&self) -> Result<String, Error> {
+        let Watch { monitor, latest } = &mut *self.watch.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, text)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
+            return Ok(text.clone());
+        }
+        let text = serde_json::to_string(&monitor.refresh()?).expect("it has no maps, whose keys might not be text");
+        Ok(latest.insert((Instant::now(), text)).1.clone())
+    }
+}
+
+/// These go through the node's own loop, so they fail if that is stuck.
+fn probe(path: &str, socket: &str) -> Response {
+    match (path, Sighting::local(socket, &Query::default())) {
+        (_, Err(error)) => Response::text(503, format_args!("The node does not answer: {error}")),
+        ("/metrics", Ok(it)) => {
+            Response { status: 200, content_type: "text/plain; version=0.0.4", body: metrics::render(&it.seen) }
+        }
+        ("/readyz", Ok(it)) if !it.seen.status.ready => Response::text(503, "It is joining, draining or not saving."),
+        _ => Response::text(200, "ok"),
+    }
+}
