@@ -56,10 +56,14 @@ def test_an_error_that_does_not_survive_pickling_keeps_its_traceback():
         def __init__(self, first, second):
             super().__init__("the message")
 
-    for make_error in (lambda: Exception("the message", threading.Lock()), lambda: Demanding(1, 2)):
+    stand_ins = {
+        lambda: Exception("the message", threading.Lock()): RayError,
+        lambda: Demanding(1, 2): UnserializableException,
+    }
+    for make_error, stand_in in stand_ins.items():
         with pytest.raises(RayTaskError, match="the message") as caught:
             get(throw.remote(make_error))
-        assert type(caught.value.cause) in (RayError, UnserializableException)
+        assert type(caught.value.cause) is stand_in
 
 
 def test_a_ref_inside_an_error_stays_readable():
