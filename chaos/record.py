@@ -13,6 +13,8 @@ from pathlib import Path
 
 FAULTS = "faults"
 SUFFIX = ".jsonl"
+# A file by which a fault asks a worker to choose its moment, and its name while that worker acts on it.
+CUE, TAKEN_CUE = "cue", "cue.taken"
 
 
 class Writer:

@@ -45,6 +45,12 @@ class Run:
         self.stream(self.items, self.items)
         self.cancel_calls(["c 1 a 7"])
         self.op({"f": "cancel-tasks"}, result={"error": "TaskCancelledError"})
+        self.sight(digest("child"), "parent", twist=None)
+        self.op({"f": "end-a-sprint"}, entries=["s 0 a 7", "s 1 a 7"])
+        self.op({"f": "reuse-a-name"}, rounds=[["1", ["1", "1"]], [None, [None, None]]])
+
+    def sight(self, value, by, **more):
+        self.shown.append({"is": "saw", "name": "child", "value": value, "by": by, **more})
 
     def stream(self, first, again):
         self.op({"f": "stream", "name": "flow", "size": 0, "length": 2, "is_seeded": True}, first=first, again=again)
@@ -128,6 +134,11 @@ DOCTORED = {
     "a stream ended early": lambda run: run.stream(run.items[:1], run.items[:1]),
     "a cancellation was dropped": lambda run: run.op({"f": "cancel-tasks"}, result={"value": None}),
     "a cancelled call out of its place": lambda run: run.cancel_calls(["c 1 a 7", "c 0 a 7"]),
+    "a value changed after it had escaped": lambda run: run.sight("0000", "actor"),
+    "a parent was shown a wrong value": lambda run: run.shown.append({"is": "litter", "wrong": ["child"]}),
+    "an ID that was written down gave nothing": lambda run: run.sight(digest("child"), "writer", id="1"),
+    "a cancelled rollout stepped twice or out of order": lambda run: run.op({"f": "end-a-sprint"}, entries=["s 1 a"]),
+    "a lookup was out of date": lambda run: run.op({"f": "reuse-a-name"}, rounds=[[None, [None, "1"]]]),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),

@@ -72,6 +72,9 @@ class History:
         """Empty if they were applied from outside."""
         return self.notes.get(record.FAULTS, [])
 
+    def noted(self, what: str) -> list[dict]:
+        return [note for notes in self.notes.values() for note in notes if note["is"] == what]
+
     def values(self, name: str) -> list:
         return [op.answer["value"] for op in self.reads.get(name, []) if op.outcome == "ok"]
 

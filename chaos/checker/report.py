@@ -7,6 +7,7 @@ from chaos.checker import check
 from chaos.checker.history import History
 
 SHOWN_PER_RULE = 3
+SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name"}
 
 
 def judge(folder: Path) -> bool:
@@ -34,7 +35,9 @@ def _figures(history: History) -> dict[str, Counter]:
         "Faults": Counter(note["fault"] for note in history.faults if note["is"] == "strike"),
         "Operations": Counter(op.outcome for op in history.ops),
         "Submissions": Counter(op.asked["kind"] for op in history.submissions.values()),
-        "Streams and cancellations": Counter(_extras(history)),
+        "Whole scenarios": Counter(_extras(history)),
+        "Children that ran inside their parents": Counter(kept=sum(note["kept"] for note in history.noted("litter"))),
+        "Sightings of values shown unsaved": Counter(note["by"] for note in history.noted("saw")),
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
@@ -44,7 +47,7 @@ def _figures(history: History) -> dict[str, Counter]:
 
 def _extras(history: History):
     for op in history.ops:
-        if op.asked["f"] in ("stream", "cancel-tasks", "cancel-calls") and op.outcome == "ok":
+        if op.asked["f"] in SCENARIOS and op.outcome == "ok":
             has_diverged = any("error" in one for one in op.answer.get("first", []))
             yield "stream that diverged" if has_diverged else op.asked["f"]
 

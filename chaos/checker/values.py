@@ -110,7 +110,7 @@ def _seeded_values_are_right(specs: dict[str, dict], heads: dict[str, set[str]])
     known = {}
     for name, spec in specs.items():
         seen, inputs = heads.get(name, set()), [known.get(source) for source in spec.get("inputs", [])]
-        if spec["kind"] in ("seeded", "fragile", "put", "tree") and None not in inputs:
+        if spec["kind"] in ("seeded", "fragile", "put", "tree", "brood") and None not in inputs:
             known[name] = digest(name, *inputs)
             if seen - {known[name]}:
                 yield Violation("P2", "a wrong value", f"{name} should be {known[name]}, and was {sorted(seen)}")

@@ -1,5 +1,6 @@
 """The two kinds of client: one that makes load, and one that comes afterwards to read what the others left."""
 
+import functools
 import os
 import signal
 import threading
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import upwell
 from chaos import record
+from chaos.clients import shortcuts
 from chaos.clients.recorder import Recorder, describe
 from chaos.clients.workload import NAMESPACE, SHARED_LEDGERS, Workload, open_shared_ledger, read_history
 
@@ -41,16 +43,21 @@ def make_load(address: str, folder: Path, name: str, seed: int, seconds: float, 
 def read_leftovers(address: str, folder: Path, patience_s: float) -> None:
     """Reads by ID all that was published, or acknowledged and never read. Then the shared actors' histories."""
     leftovers = list(_leftovers(folder).items())
+    written = list(_written_by_tasks(folder).items())
     writer = record.Writer(folder, "reader")
     recorder = Recorder(writer)
 
-    def read_some(share: list[tuple[str, str]]) -> None:
-        for name, identity in share:
+    def look_up(name: str, identity: str) -> None:
+        shortcuts.sight(folder, name, shortcuts.look(upwell.ObjectRef.from_hex(identity)), "reader")
+
+    def read_some(first: int) -> None:
+        for name, identity in leftovers[first::READER_THREADS]:
             recorder.read_by_id(name, identity)
+        for identity, name in written[first::READER_THREADS]:
+            recorder.do("look-up", functools.partial(look_up, name, identity), name=name, id=identity)
 
     def read_all() -> None:
-        shares = [leftovers[first::READER_THREADS] for first in range(READER_THREADS)]
-        for thread in [_start(writer, lambda share=share: read_some(share)) for share in shares]:
+        for thread in [_start(writer, functools.partial(read_some, first)) for first in range(READER_THREADS)]:
             thread.join()
         for name in SHARED_LEDGERS:
             read_history(recorder, f"reader.{name}", name, open_shared_ledger(recorder, name))
@@ -75,6 +82,11 @@ def _leftovers(folder: Path) -> dict[str, str]:
                 elif asked["f"] == "read" and line["is"] != "unknown":
                     unread.pop(asked["name"], None)
     return unread | published
+
+
+def _written_by_tasks(folder: Path) -> dict[str, str]:
+    lines = (line for path in folder.rglob(f"worker-*{record.SUFFIX}") for line in record.read(path))
+    return {line["id"]: line["name"] for line in lines if line["is"] == "saw" and "id" in line}
 
 
 def _connect(writer: record.Writer, address: str, patience_s: float) -> None:

@@ -81,7 +81,7 @@ def tree(name, size, depth):
 
 
 @functools.cache
-def _diary(folder: Path) -> record.Writer:
+def diary(folder: Path) -> record.Writer:
     return record.Writer(folder, f"worker-{noise()}")
 
 
@@ -91,7 +91,7 @@ def seated(name, size, group_name, folder):
     began, life = time.monotonic(), upwell.get_runtime_context().get_worker_id()[:16]
     time.sleep(0.02)
     found = {"life": life, "variable": os.environ.get("GROUP"), "began": began, "ended": time.monotonic()}
-    _diary(folder).note("stayed", task=name, group=group_name, **found)
+    diary(folder).note("stayed", task=name, group=group_name, **found)
     return _combine(name, size, [])
 
 
@@ -112,7 +112,7 @@ def rollout(name, size, ledger, folder, steps, seeded_steps, races):
         else:
             action = digest(name, chain)
         reply = upwell.get(ledger.apply.remote(name, step, action))
-        _diary(folder).note("shown", rollout=name, attempt=attempt, step=step, action=action, reply=reply)
+        diary(folder).note("shown", rollout=name, attempt=attempt, step=step, action=action, reply=reply)
         actions.append(action)
         replies.append(reply)
         chain = reply[1]

@@ -4,12 +4,13 @@ A scenario holds each ref until it has read it, unless the submission is marked 
 another driver must be able to read the rest by ID.
 """
 
+import functools
 import itertools
 import random
 import time
 
 import upwell
-from chaos.clients import extras, programs
+from chaos.clients import extras, programs, shortcuts
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -28,6 +29,9 @@ PUBLISH_BYTES_PER_S = 3_000
 # Either side of the 32 calls that a rollout may be ahead of the log.
 LOCK_STEPS = (20, 120)
 INTERRUPTION_GAP_S = (0.05, 0.5)
+SPRINT_STEPS = (40, 400)
+SPRINT_ENDINGS = ["kill", "kill", "cancel", "force"]
+LITTERS = (10, 60)
 
 
 def open_shared_ledger(recorder: Recorder, name: str):
@@ -51,6 +55,7 @@ class Workload:
         self._names = (f"{prefix}.{number}" for number in itertools.count())
         self._kept: list[tuple[Named, bool]] = []
         self._publish_after = 0.0
+        recorder.do("open", shortcuts.open_onlooker, _actor_id, actor=shortcuts.ONLOOKER)
 
     def step(self) -> None:
         weights = {
@@ -69,6 +74,10 @@ class Workload:
             self.stream: 0.7,
             self.cancellation: 0.7,
             self.overlapping_calls: 0.7,
+            self.brood: 1.5,
+            self.sprint: 1.5,
+            self.ended_sprint: 0.7,
+            self.reused_name: 0.3,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
@@ -146,12 +155,38 @@ class Workload:
         ledger = self.recorder.do("create", send, actor=name)
         steps = self.random.randint(*LOCK_STEPS)
         rollout = self._submit_rollout(name, ledger, {"deterministic": True}, steps, steps, races=False)
-        calls = []
-        while not upwell.wait([rollout.ref], timeout=self.random.uniform(*INTERRUPTION_GAP_S))[0]:
-            calls += self._calls(name, ledger, at_most=1)
-        for named in [rollout, *calls]:
-            self.recorder.read(named)
-        read_history(self.recorder, next(self._names), name, ledger)
+        self._interrupt(rollout, name, ledger)
+
+    def sprint(self) -> None:
+        """As in lock step, but quicker, and with replies that escape from the rollout."""
+        ledger_name, name, size, folder = (
+            next(self._names),
+            next(self._names),
+            self._size(),
+            self.recorder.writer.folder,
+        )
+        send = shortcuts.QuickLedger.options(deterministic=True, scheduling_strategy="SPREAD").remote
+        ledger, steps = self.recorder.do("create", send, actor=ledger_name), self.random.randint(*SPRINT_STEPS)
+        arguments = name, size, ledger, folder, steps, False
+        spec = {"ledger": ledger_name, "steps": steps, "seeded_steps": steps, "races": False, "deterministic": True}
+        rollout = self.recorder.submit(name, "rollout", lambda: shortcuts.sprint.remote(*arguments), size=size, **spec)
+        self._interrupt(rollout, ledger_name, ledger)
+        self._follow_escapes(rollout)
+
+    def ended_sprint(self) -> None:
+        name, folder = next(self._names), self.recorder.writer.folder
+        plan = {"name": name, "pause_s": self.random.uniform(0, 0.3), "how": self.random.choice(SPRINT_ENDINGS)}
+        act = functools.partial(shortcuts.end_a_sprint, folder=folder, **plan)
+        self.recorder.do("end-a-sprint", act, dict, **plan)
+
+    def brood(self) -> None:
+        name, size, send = next(self._names), self._size(), shortcuts.brood.options(scheduling_strategy="SPREAD").remote
+        arguments = name, size, self.recorder.writer.folder, self.random.randint(*LITTERS)
+        self._follow_escapes(self.recorder.submit(name, "brood", lambda: send(*arguments), size=size))
+
+    def reused_name(self) -> None:
+        name = next(self._names)
+        self.recorder.do("reuse-a-name", lambda: shortcuts.reuse_a_name(name), dict, name=name)
 
     def names(self) -> None:
         name, do = next(self._names), self.recorder.do
@@ -211,6 +246,20 @@ class Workload:
             for (named,) in wave:
                 self.recorder.read(named)
         read_history(self.recorder, next(self._names), name, ledger)
+
+    def _interrupt(self, rollout: Named, name: str, ledger) -> None:
+        calls = []
+        while not upwell.wait([rollout.ref], timeout=self.random.uniform(*INTERRUPTION_GAP_S))[0]:
+            calls += self._calls(name, ledger, at_most=1)
+        for named in [rollout, *calls]:
+            self.recorder.read(named)
+        read_history(self.recorder, next(self._names), name, ledger)
+
+    def _follow_escapes(self, named: Named) -> None:
+        if value := self.recorder.read(named):
+            folder = self.recorder.writer.folder
+            self.recorder.do("follow", lambda: shortcuts.look_at_returned(folder, value), name=named.name)
+            self._keep(named, may_be_input=True)
 
     def _use_ledger(self, name: str, ledger) -> None:
         """Rollouts, this driver and perhaps another actor all call it at once."""

@@ -81,6 +81,9 @@ class Node:
                 return [root, *root.children(recursive=True)]
         return []
 
+    def is_frozen(self) -> bool:
+        return self.running() and psutil.Process(self._process.pid).status() == psutil.STATUS_STOPPED
+
     def reap(self) -> None:
         """After a signal that ends it."""
         if self._process:

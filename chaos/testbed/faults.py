@@ -7,10 +7,13 @@ import time
 
 import psutil
 
+from chaos import record
 from chaos.testbed.cluster import Cluster, Node, send
 
 # How long a node may take to leave after SIGTERM.
 LEAVE_LIMIT_S = 60
+# How long a fault waits for a worker to take its cue.
+CUE_LIMIT_S = 2
 
 
 class Faults:
@@ -25,6 +28,7 @@ class Faults:
             *(self.kill_everything, self.terminate_node, self.kill_driver, self.freeze_node, self.freeze_leader),
             *(self.freeze_driver, self.minority_partition, self.one_way_partition, self.partial_partition),
             *(self.flapping_partition, self.packet_loss, self.connection_resets, self.slow_link),
+            self.kill_on_cue,
         ]
 
     def touching_disks(self) -> list:
@@ -76,6 +80,23 @@ class Faults:
             self.cluster.start([node])
             time.sleep(self.random.uniform(0, 0.5))
         yield copies
+
+    def kill_on_cue(self):
+        """A worker that is ahead of the log freezes its node, and runs on. The node wakes cut off, and then dies."""
+        (self.cluster.folder / record.CUE).touch()
+        for name in (record.CUE, record.TAKEN_CUE):
+            cue, deadline = self.cluster.folder / name, time.monotonic() + CUE_LIMIT_S
+            while cue.exists() and time.monotonic() < deadline:
+                time.sleep(0.01)
+            cue.unlink(missing_ok=True)
+        time.sleep(0.2)
+        frozen = [node for node in self.cluster.nodes if node.is_frozen()]
+        for node in frozen:
+            with self.network.one_way([node.host], self.network.hosts):
+                send(node.family()[:1], signal.SIGCONT)
+                time.sleep(self.random.choice([0, 0.2]))
+                self.cluster.kill([node])
+        yield from self._dead(frozen)
 
     def terminate_node(self):
         node = self._any_node()

@@ -1,0 +1,47 @@
+"""P2 for values that were shown before they were saved: wherever one has escaped to, it is the same."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from chaos.checker.history import History, Op, Violation, digest
+
+FAILING_TWISTS = {"raises": "RayTaskError(KeyError)", "crashes": "WorkerCrashedError"}
+
+
+def check(history: History) -> Iterator[Violation]:
+    by_name = defaultdict(list)
+    for note in history.noted("saw"):
+        by_name[note["name"]].append(note)
+    for name, sightings in by_name.items():
+        yield from _sightings_agree(name, sightings)
+    for note in history.noted("litter"):
+        if note["wrong"]:
+            yield Violation("P2", "a parent was shown a wrong value", str(note))
+    judges = {"end-a-sprint": _steps_stand, "reuse-a-name": _lookups_are_fresh}
+    for op in history.ops:
+        if op.asked["f"] in judges and op.outcome == "ok":
+            yield from judges[op.asked["f"]](op)
+
+
+def _steps_stand(op: Op) -> Iterator[Violation]:
+    steps = [int(entry.split()[1]) for entry in op.answer["entries"]]
+    if steps != list(range(len(steps))):
+        yield Violation("P3", "a cancelled rollout stepped twice or out of order", str(op))
+
+
+def _lookups_are_fresh(op: Op) -> Iterator[Violation]:
+    if any(set(found) != {holder} for holder, found in op.answer["rounds"]):
+        yield Violation("P3", "a lookup was out of date", str(op))
+
+
+def _sightings_agree(name: str, sightings: list[dict]) -> Iterator[Violation]:
+    first = sightings[0]
+    for note in sightings:
+        if note["value"] != first["value"]:
+            yield Violation("P2", "a value changed after it had escaped", f"{first}, but {note}")
+            return
+        if "twist" in note and note["value"] != FAILING_TWISTS.get(note["twist"], digest(name)):
+            yield Violation("P2", "a parent was shown a wrong value", str(note))
+            return
+    if any("id" in note for note in sightings) and not any(note["by"] == "reader" for note in sightings):
+        yield Violation("P1", "an ID that was written down gave nothing", str(first))
