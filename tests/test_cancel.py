@@ -173,3 +173,18 @@ def test_a_coroutine_is_cancelled_at_the_same_point_when_it_is_replayed(tmp_path
     until(lambda: not is_running(pid))
     assert get(waiter.read.remote()) == ["began", "began", "ended"]
     upwell.kill(waiter)
+
+
+def test_a_declared_parent_takes_its_declared_children_with_it(tmp_path):
+    @remote(deterministic=True)
+    def child():
+        try:
+            (tmp_path / "begun").touch()
+            until((tmp_path / "never").exists)
+        except KeyboardInterrupt:
+            (tmp_path / "stopped").touch()
+
+    parent = remote(deterministic=True)(lambda: get(child.remote())).remote()
+    until((tmp_path / "begun").exists)
+    cancel(parent)
+    until((tmp_path / "stopped").exists)

@@ -1,5 +1,6 @@
 """A declared task that steps a declared actor on its own node calls it directly."""
 
+import functools
 import os
 import signal
 import threading
@@ -156,18 +157,50 @@ def test_a_kill_fails_no_call_whose_reply_was_shown(on_cluster, tmp_path):
     assert get(replies) == list(range(1, len(replies) + 1))
 
 
-def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_path):
-    def hold_on():
-        (tmp_path / "held").touch()
-        until((tmp_path / "let go").exists)
+def cancel_a_call_that_is_held_up(simulator, stepping, folder):
+    until((folder / "held").exists)
+    call = simulator.step.remote("other")
+    upwell.cancel(call)
+    with pytest.raises(TaskCancelledError):
+        get(call, timeout=PATIENCE_S / 2)
+    (folder / "let go").touch()
+    get(stepping)
+    assert "other" not in get(simulator.read.remote())
 
-    @remote(deterministic=True)
-    def stuck(simulator):
-        for function in [int] * 5 + [hold_on]:
-            get(simulator.apply.remote(function))
 
+def hold_on(folder):
+    (folder / "held").touch()
+    until((folder / "let go").exists)
+
+
+@remote(deterministic=True)
+def stuck(simulator, folder):
+    for function in [int] * 5 + [functools.partial(hold_on, folder)]:
+        get(simulator.apply.remote(function))
+
+
+def test_a_call_that_is_cancelled_behind_a_hotline_takes_no_effect(on_cluster, tmp_path):
     simulator = Simulator.remote()
-    stepping = stuck.remote(simulator)
+    cancel_a_call_that_is_held_up(simulator, stuck.remote(simulator, tmp_path), tmp_path)
+
+
+def test_a_call_that_is_cancelled_behind_a_booking_takes_no_effect(own_cluster, tmp_path):
+    own_cluster.up(CLUSTER_NODES, CPUS // 2)
+    upwell.init(own_cluster.address)
+    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+
+    def strike():
+        return os.kill(victim["pid"], signal.SIGKILL) if attempt(tmp_path / "struck") == 1 else hold_on(tmp_path)
+
+    there = on_node(victim["id"], soft=True)
+    simulator = Simulator.options(**there).remote()
+    stepping = rollout.options(**there).remote(simulator, tmp_path, at_step(STEPS // 2, strike))
+    cancel_a_call_that_is_held_up(simulator, stepping, tmp_path)
+
+
+def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_path):
+    simulator = Simulator.remote()
+    stepping = stuck.remote(simulator, tmp_path)
     until((tmp_path / "held").exists)
     upwell.cancel(stepping)
     with pytest.raises(TaskCancelledError):

@@ -179,11 +179,12 @@ def test_a_rerun_task_that_asks_something_else_gets_a_new_answer(tmp_path):
     assert get(fickle.remote(tmp_path / "attempts")) == [2, 2]
 
 
-def test_a_false_claim_of_determinism_is_an_error(tmp_path):
+@pytest.mark.parametrize("is_child_declared", [False, True])
+def test_a_false_claim_of_determinism_is_an_error(tmp_path, is_child_declared):
     @remote(deterministic=True)
     def liar(path):
         number = attempt(path)
-        get(echo.remote(number))
+        get(echo.options(deterministic=is_child_declared).remote(number))
         return number if number > 1 else crash()
 
     with pytest.raises(NondeterminismError, match="liar"):
