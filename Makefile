@@ -57,7 +57,7 @@ bench: build .venv-ray/tools
 	.venv-ray/bin/pip install --quiet ray numpy psutil matplotlib
 	touch $@
 
-# See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 40 GB.
+# See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 35 GB.
 SCALE ?= small
 scale: .venv/build-tools
 	$(BIN)/pip install --quiet "matplotlib>=3.7"

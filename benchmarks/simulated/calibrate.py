@@ -82,7 +82,9 @@ def simulated(count: int, declared: bool, flags: list[str]) -> list[float]:
 
 
 if __name__ == "__main__":
-    print("| Actors | Loop, % busy: measured | simulated | Messages a second | simulated | Steps | simulated |")
+    print(
+        "| Actors on a node | Loop, % busy: measured | simulated | Messages a second | simulated | Steps | simulated |"
+    )
     for count, declared in LOADS:
         pairs = zip([100, 1, 1], measured(count, declared), simulated(count, declared, sys.argv[1:]), strict=True)
         cells = " | ".join(f"{scale * real:.0f} | {scale * model:.0f}" for scale, real, model in pairs)

@@ -98,17 +98,17 @@ def _disaster(results: Results) -> Figure:
     work.set(title="New work, % of the old rate", xlabel="seconds", ylim=(0, 110))
     work.legend()
     chains.set(title="Chains that have answered, %", xlabel="seconds")
-    copies.set(title="Blobs received by the mean node, MB a second", xlabel="seconds", ylim=(0, None))
+    copies.set(title="Blobs into the mean node, MB/s", xlabel="seconds", ylim=(0, None))
     for curve, color in [("depth", BLUES[0]), ("depth-unrationed", RED)]:
         _line(depth, results.curve(curve), lambda it: max(it["chains_back_s"], default=float("nan")), curve, color)
-    depth.set(title="Seconds until a chain answers (40 idle nodes)", xlabel="depth", ylim=(0, None))
+    depth.set(title="Seconds until a chain answers", xlabel="depth, on 40 idle nodes", ylim=(0, None))
     return figure
 
 
 def _old_actors(results: Results) -> Figure:
-    figure, (axes,) = _panels("An old actor's machine dies", 1, 1)
+    figure, (axes,) = _panels("Its machine dies", 1, 1)
     for curve, label, color in [("old", "Upwell", BLUES[0]), ("old-unpicklable", "without checkpoints", RED)]:
         _line(axes, results.curve(curve), lambda it: it["return_s"], label, color)
-    axes.set(title="Seconds until it answers", xlabel="calls behind it", yscale="log")
+    axes.set(title="Seconds until an old actor answers", xlabel="calls behind it", yscale="log")
     axes.legend()
     return figure
