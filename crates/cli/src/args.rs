@@ -9,7 +9,7 @@ use upwell_protocol::{NodeId, ObjectId};
 
 use crate::cluster::Cluster;
 use crate::error::{At, Error};
-use crate::machine;
+use crate::{machine, slurm::Slurm};
 
 /// Runs Python tasks and actors on a cluster that keeps its answers right when machines die.
 #[derive(Parser)]
@@ -43,6 +43,9 @@ pub enum Verb {
     DeclareLost(Subject),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
+    /// Under `srun`: start a node on each allocated machine, run a script on them, and clear up
+    #[command(after_help = "Example:\n  srun --nodes 4 --exclusive upwell slurm train.py --epochs 3")]
+    Slurm(Slurm),
     /// Print a script that makes a shell complete these commands
     #[command(after_help = "Example:\n  source <(upwell completion bash)")]
     Completion { shell: clap_complete::Shell },

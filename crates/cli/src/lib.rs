@@ -11,6 +11,7 @@ mod ports;
 mod process;
 mod readiness;
 mod rotation;
+mod slurm;
 mod status;
 mod table;
 mod up;
@@ -56,6 +57,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Drain(args) => operator::drain(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),
         Verb::Node(args) => node::node(*args, python),
+        Verb::Slurm(args) => slurm::launch(&args, python),
         Verb::Completion { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "upwell", &mut script);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Resources, UNIT};
 
 use crate::args::{Amounts, Size};
+use crate::slurm;
 
 /// The upper end is what the store's allocator can address.
 pub const STORE_BYTES: RangeInclusive<u64> = 1 << 20..=200 << 30;
@@ -29,7 +30,8 @@ impl Share {
     pub fn new(size: &Size, nodes: u16) -> Self {
         // This respects both the process's affinity and its cgroup's quota.
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let memory_bytes = memory_bytes() / u64::from(nodes);
+        let cores = cores.min(slurm::allocated_cores().unwrap_or(usize::MAX));
+        let memory_bytes = memory_bytes().min(slurm::allocated_memory_bytes().unwrap_or(u64::MAX)) / u64::from(nodes);
         let usual_store_bytes = memory_bytes / 100 * STORE_PERCENT_OF_MEMORY;
         let mut resources = size.resources.clone().unwrap_or_default();
         resources.entry("memory".to_owned()).or_insert((memory_bytes - usual_store_bytes) as f64);
