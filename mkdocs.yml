@@ -1,0 +1,53 @@
+site_name: Upwell
+# `make site` copies the repository there, so that links mean the same on the site as in the source.
+docs_dir: build/pages
+site_dir: build/site
+use_directory_urls: false
+
+theme:
+  name: material
+  font: false
+  features: [navigation.sections, content.code.copy]
+
+nav:
+  - Upwell: README.md
+  - Using it:
+      - docs/tutorial.md
+      - docs/from-ray.md
+      - Placement: docs/placement.md
+      - docs/compatibility.md
+      - docs/api.md
+  - Running it:
+      - docs/operating.md
+      - docs/slurm.md
+      - docs/kubernetes.md
+  - Trusting it:
+      - Guarantees: docs/guarantees.md
+      - Audit: docs/audit.md
+      - docs/performance.md
+      - docs/long-runs.md
+      - ARCHITECTURE.md
+
+markdown_extensions:
+  - pymdownx.highlight
+  - pymdownx.superfences
+  - toc: {permalink: true}
+
+plugins:
+  - search
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [python]
+          options:
+            docstring_options: {warnings: false}
+            filters: ["!^_"]
+            members_order: source
+            separate_signature: true
+            show_if_no_docstring: true
+            show_root_heading: true
+            show_source: false
+
+not_in_nav: "*.md"
+validation:
+  links: {anchors: warn}
