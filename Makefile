@@ -13,12 +13,13 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools system-tools
+.PHONY: wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
 
-test: lint test-rust test-python chaos
+test: lint test-rust test-python test-deployment test-wheel site chaos
 
 lint: .venv/dev-tools rust-tools
 	cargo fmt --all --check
@@ -33,6 +34,16 @@ test-rust: .venv/build-tools
 test-python: build .venv/dev-tools system-tools
 	$(BIN)/python -m pytest -ra
 
+# Slurm, and Kubernetes' manifests. It needs root, and installs Slurm if that is missing.
+test-deployment: build .venv/dev-tools
+	tests/deployment/run tests/deployment
+
+# For .venv's Python only, and this machine's C library, which spares it a second build.
+test-wheel: build
+	rm -rf build/wheel
+	$(BIN)/maturin build --release --locked --out build/wheel
+	deploy/try-wheel $(BIN)/python build/wheel
+
 # Apart from the rest, because PyTorch's wheels take gigabytes.
 test-torch: build .venv/dev-tools
 	$(BIN)/pip install --quiet torch
@@ -43,6 +54,20 @@ CHAOS_SECONDS ?= 180
 CHAOS_SEED ?= 1
 chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
+
+# A wheel in dist/ for each of PYTHONS, tried on it. Zig links them for any Linux with glibc 2.28 or later.
+PYTHONS ?= $(PYTHON)
+wheel: .venv/build-tools
+	$(BIN)/pip install --quiet "ziglang>=0.13"
+	env -u PYO3_PYTHON $(BIN)/maturin build --release --locked --strip --zig --compatibility manylinux_2_28 \
+		--out dist --interpreter $(PYTHONS)
+	for python in $(PYTHONS); do deploy/try-wheel $$python dist || exit; done
+
+# The documents, in build/site. A broken link fails it.
+site: .venv/dev-tools
+	rm -rf build/pages && mkdir -p build/pages
+	git ls-files --cached --others --exclude-standard | xargs cp --parents --target-directory build/pages
+	NO_MKDOCS_2_WARNING=1 $(BIN)/mkdocs build --strict
 
 demo: build
 	$(BIN)/python -m benchmarks.training --nodes 4 --seconds 45 --kill any --dashboard

@@ -1,0 +1,224 @@
+"""`upwell slurm`, under a real Slurm with a daemon on each of five hosts."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from chaos.testbed.network import SUBNET
+from chaos.testbed.sandbox import sh
+from documents import commands
+from support import PATIENCE_S, until
+
+FOLDER = Path("/run/slurm-test")
+UPWELL = Path(sys.executable).with_name("upwell")
+TESTS = str(Path(__file__).parent.parent)
+MIB = 1 << 20
+SETTINGS = f"""
+ClusterName=test
+SlurmctldHost=controller({SUBNET}.254)
+SlurmUser=root
+AuthInfo=socket={FOLDER}/munge.socket
+StateSaveLocation={FOLDER}/state
+SlurmdSpoolDir={FOLDER}/spool-%n
+SlurmctldPidFile={FOLDER}/controller.pid
+SlurmdPidFile={FOLDER}/%n.pid
+SlurmdParameters=config_overrides
+MailProg=/bin/true
+MpiDefault=none
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+DefMemPerCPU=500
+PreemptType=preempt/partition_prio
+PreemptMode=CANCEL
+SchedulerParameters=sched_interval=1,sched_min_interval=0,batch_sched_delay=0
+NodeName=host[1-5] NodeAddr={SUBNET}.[1-5] CPUs=4 RealMemory=4000
+PartitionName=steady Nodes=host[1-3] PriorityTier=2 Default=YES
+PartitionName=spare Nodes=host[4-5] PriorityTier=1 GraceTime=60
+PartitionName=urgent Nodes=host[4-5] PriorityTier=2
+"""
+
+
+def output(*command):
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S).stdout.strip()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _slurm(hosts):
+    FOLDER.mkdir()
+    (FOLDER / "slurm.conf").write_text(SETTINGS)
+    os.environ["SLURM_CONF"] = str(FOLDER / "slurm.conf")
+    socket.sethostname("controller")
+    sh("mungekey", "--create", f"--keyfile={FOLDER}/munge.key")
+    files = [f"--{kind}-file={FOLDER}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
+    sh("munged", "--force", f"--socket={FOLDER}/munge.socket", *files)
+    commands = [["slurmctld", "-D"], *(host.command("slurmd", "-D", "-N", host.name) for host in hosts)]
+    daemons = [subprocess.Popen(command) for command in commands]
+    until(lambda: set(output("sinfo", "--noheader", "--format=%t").split()) == {"idle"})
+    yield
+    for daemon in daemons:
+        daemon.kill()
+        daemon.wait()
+
+
+@pytest.fixture
+def srun(tmp_path):
+    """Starts `upwell slurm` in the test's folder, with a script if given its source."""
+    started = []
+    (tmp_path / "scratch").mkdir()
+
+    def start(allocation, *arguments, source=None):
+        if source:
+            (tmp_path / "main.py").write_text(textwrap.dedent(source))
+        command = ["srun", "--unbuffered", *allocation.split(), UPWELL, "slurm", "--scratch=scratch", *arguments]
+        variables = os.environ | {"PYTHONPATH": TESTS}
+        started.append(subprocess.Popen(command, cwd=tmp_path, env=variables, stdout=subprocess.PIPE, text=True))
+        return started[-1]
+
+    yield start
+    sh("scancel", "--user=root")
+    for process in started:
+        process.communicate(timeout=PATIENCE_S)
+
+
+def leftovers(tmp_path):
+    return [*(tmp_path / "scratch").iterdir(), *(tmp_path / "home").glob("*/*")]
+
+
+def test_one_line_runs_a_script_on_what_was_allocated_and_clears_up(srun, tmp_path):
+    source = """
+        import json, sys, ray
+        ray.init()
+        print(json.dumps({node["NodeManagerHostname"]: node["Resources"] for node in ray.nodes()}))
+        sys.exit(ray.get(ray.remote(lambda text: int(text)).remote(sys.argv[2])))
+    """
+    job = srun("--nodes 3 --cpus-per-task 2 --mem 1500M", "main.py", "--status", "7", source=source)
+    machines = json.loads(job.communicate(timeout=PATIENCE_S)[0])
+    assert job.returncode == 7
+    sizes = {name: (has["CPU"], has["memory"] + has["object_store_memory"]) for name, has in machines.items()}
+    assert sizes == dict.fromkeys(["host1", "host2", "host3"], (2, 1500 * MIB))
+    assert leftovers(tmp_path) == []
+
+
+def test_two_jobs_on_one_machine_get_ports_and_memory_of_their_own(srun, tmp_path):
+    source = """
+        import pathlib, sys, upwell
+        from support import until
+        [node] = upwell.nodes()
+        pathlib.Path(sys.argv[1]).touch()
+        until(pathlib.Path(sys.argv[2]).exists)
+        print(node["NodeManagerPort"], int(node["Resources"]["memory"] + node["Resources"]["object_store_memory"]))
+    """
+    (tmp_path / "main.py").write_text(textwrap.dedent(source))
+    jobs = [srun("--nodelist host1 --cpus-per-task 2", "main.py", *names) for names in ("ab", "ba")]
+    ports, memories = zip(*(job.communicate(timeout=PATIENCE_S)[0].split() for job in jobs), strict=True)
+    assert len(set(ports)) == 2 and set(memories) == {str(1000 * MIB)}
+
+
+def test_a_script_carries_on_when_one_of_its_nodes_is_killed(srun):
+    source = """
+        import os, psutil, upwell
+        from support import Counter, on_node
+        victim = upwell.nodes()[-1]["NodeID"]
+        counter = Counter.options(**on_node(victim, soft=True)).remote()
+        counts = [upwell.get(counter.add.remote())]
+        psutil.Process(upwell.get(counter.pid.remote())).parents()[1].kill()
+        print(*counts, upwell.get(counter.add.remote()), sum(node["Alive"] for node in upwell.nodes()))
+    """
+    job = srun("--nodes 3 --cpus-per-task 2", "main.py", source=source)
+    assert (job.communicate(timeout=PATIENCE_S)[0].split(), job.returncode) == (["1", "2", "2"], 0)
+
+
+def test_preempted_machines_finish_their_tasks_and_hand_over_their_actors(srun, tmp_path, capfd):
+    source = """
+        import os, pathlib, upwell
+        from support import Counter, attempt, on_node, until
+
+        @upwell.remote
+        def slow(folder):
+            attempt(folder / "attempts")
+            until((folder / "preempted").exists)
+
+        print(os.environ["SLURM_JOB_ID"])
+        until(lambda: upwell.cluster_resources()["CPU"] == 3 * 2 + 2 * 4)
+        lent = [node["NodeID"] for node in upwell.nodes() if node["NodeManagerHostname"] > "host3"]
+        counter = Counter.options(**on_node(lent[0], soft=True)).remote()
+        upwell.get(counter.add.remote())
+        upwell.get(slow.options(**on_node(lent[1], soft=True)).remote(pathlib.Path.cwd()))
+        until(lambda: sum(node["Alive"] for node in upwell.nodes()) == 3)
+        print(upwell.get(counter.add.remote()))
+    """
+    job = srun("--nodes 3 --cpus-per-task 2", "main.py", source=source)
+    job_id = job.stdout.readline().strip()
+    srun("--partition spare --nodes 2 --exclusive", "--join", job_id)
+    until((tmp_path / "attempts").exists)
+    urgent = subprocess.Popen(["srun", "--partition=urgent", "--nodes=2", "--exclusive", "true"])
+    address = next((tmp_path / "home/slurm").iterdir()).read_text()
+    until(lambda: output(UPWELL, "status", "--address", address).count("ready") == 3)
+    (tmp_path / "preempted").touch()
+
+    assert job.communicate(timeout=PATIENCE_S)[0].split() == ["2"]
+    assert urgent.wait(PATIENCE_S) == 0
+    assert (tmp_path / "attempts").read_text() == "."
+    assert capfd.readouterr().err.count("it has handed everything over") == 2
+    assert leftovers(tmp_path) == []
+
+
+def test_a_cancelled_script_can_still_ask_its_actors_for_their_state(srun, tmp_path):
+    source = """
+        import os, signal, subprocess, upwell
+        from support import Counter
+
+        @upwell.remote
+        def end_a_child():
+            child = subprocess.Popen(["sleep", "600"])
+            child.terminate()
+            return child.wait()
+
+        assert upwell.get(end_a_child.remote()) == -signal.SIGTERM
+        counters = [Counter.options(max_restarts=0, scheduling_strategy="SPREAD").remote(n) for n in range(3)]
+        upwell.get([counter.add.remote() for counter in counters])
+
+        def save(*_):
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            with open("saved", "w") as file:
+                print(*upwell.get([counter.add.remote() for counter in counters]), file=file)
+            raise SystemExit
+
+        signal.signal(signal.SIGTERM, save)
+        print(os.environ["SLURM_JOB_ID"])
+        while True:
+            signal.pause()
+    """
+    job = srun("--nodes 3 --cpus-per-task 2", "main.py", source=source)
+    sh("scancel", job.stdout.readline().strip())
+    job.communicate(timeout=PATIENCE_S)
+    assert (tmp_path / "saved").read_text().split() == ["2", "3", "4"]
+    until(lambda: leftovers(tmp_path) == [])
+
+
+def test_the_documented_lines_work_and_lent_machines_leave_with_the_script(tmp_path):
+    source = """
+        import os, ray
+        from support import until
+        print(os.environ["SLURM_JOB_ID"], flush=True)
+        until(lambda: ray.cluster_resources()["CPU"] == 5 * 4)
+    """
+    (tmp_path / "train.py").write_text(textwrap.dedent(source))
+    variables = os.environ | {"PATH": f"{UPWELL.parent}:{os.environ['PATH']}", "PYTHONPATH": TESTS}
+    running, lending = commands("docs/slurm.md")
+    with subprocess.Popen(running.split(), cwd=tmp_path, env=variables, stdout=subprocess.PIPE, text=True) as job:
+        lending = lending.replace("JOB", job.stdout.readline())
+        subprocess.run(lending.split(), env=variables, check=True, timeout=PATIENCE_S)
+    assert job.returncode == 0
+
+
+def test_several_tasks_on_a_machine_are_refused_with_advice(srun, capfd):
+    assert srun("--nodes 1 --ntasks 2", "main.py").wait(PATIENCE_S) == 1
+    assert "--ntasks-per-node 1" in capfd.readouterr().err

@@ -1,0 +1,65 @@
+"""The documents' examples work. Those that need Slurm are run by deployment/test_slurm.py."""
+
+import functools
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from documents import PAGES, ROOT, Example, commands, examples
+from support import LocalCluster
+
+# The commands of other pages are benchmarks, or stand for a user's own files and machines.
+WALKTHROUGHS = ["docs/tutorial.md", "docs/from-ray.md", "docs/operating.md"]
+
+
+@pytest.fixture
+def run(tmp_path):
+    """Runs a program as a new user would, in an empty home."""
+
+    def run(interpreter, blocks):
+        (tmp_path / "example").write_text("\n".join(block.text for block in blocks if not block.excuse))
+        variables = {"HOME": str(tmp_path), "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+        subprocess.run([*interpreter, "example"], cwd=tmp_path, env=variables, check=True)
+
+    yield run
+    for settings in tmp_path.rglob("cluster.json"):
+        LocalCluster(settings.parent).down()
+
+
+@functools.cache
+def help_of(verb):
+    return subprocess.check_output([sys.executable, "-m", "upwell", verb, "--help"], text=True)
+
+
+@pytest.mark.parametrize("page", [page for page in PAGES if any(not it.file_name for it in examples(page, "python"))])
+def test_the_python_of_a_page_runs_from_top_to_bottom(page, run):
+    run([sys.executable], [example for example in examples(page, "python") if not example.file_name])
+
+
+@pytest.mark.parametrize("page", WALKTHROUGHS)
+def test_the_commands_of_a_walkthrough_run_with_its_files(page, run, tmp_path):
+    for example in examples(page, "python"):
+        if example.file_name:
+            (tmp_path / example.file_name).write_text(example.text)
+    run(["sh", "-eux"], examples(page, "sh"))
+
+
+def test_the_readmes_local_commands_run_its_example(run, tmp_path):
+    (tmp_path / "train.py").write_text(examples("README.md", "python")[0].text)
+    local = [line for line in commands("README.md") if re.match(r"upwell (run|up|submit) ", line)]
+    run(["sh", "-eux"], [Example("", "sh", "", "\n".join(local))])
+
+
+@pytest.mark.parametrize("page", [page for page in PAGES if commands(page)])
+def test_every_verb_flag_and_target_that_a_page_shows_exists(page):
+    for line in commands(page):
+        # What follows a script's name is the script's.
+        line = re.split(r" #|\.py\b|\|", line)[0]
+        if use := re.search(r"(?:^|(?<!--tag) |/)upwell ([a-z-]+)(.*)", line):
+            assert set(re.findall(r"--[a-z-]+", use[2])) <= set(re.findall(r"--[a-z-]+", help_of(use[1]))), line
+        if use := re.match(r"make ([a-z-]+)", line):
+            assert f"\n{use[1]}:" in (ROOT / "Makefile").read_text(), line
