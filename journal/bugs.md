@@ -183,3 +183,9 @@ A shard that learns an ID from outside, or by a name, borrows it from its owner.
 the handle on. The actor then moved to that second shard, which gave back the actor's own hold, since it had one already.
 That release reached the owner before the borrow did. A letter now says which of its holds are not sure yet, and the
 receiver borrows those for itself. Found by the audit's record of a chaos run.
+
+## A kill after a crash failed a call whose reply had been acted on
+
+A rollout on a hotline had passed a reply on to a child, and that submission was saved, but the reply was not. After the
+crash a kill reached the actor before the call had run again. The audit saw that a kill did not wait for a booking, and
+that was first judged harmless and documented. Then the simulator showed the saved child. A kill now waits.

@@ -100,7 +100,7 @@ BUGS = {
         "Service::Hotline { task, .. } if *task == caller => Some(spec)",
         "Service::Hotline { .. } => Some(spec)",
     ),
-    "kill-across-a-hotline": ("store/src/tables/booking.rs", "= self { Some(kills) }", "= self { None }"),
+    "kill-across-a-hotline": ("store/src/tables/delivery.rs", "|it| it.service.is_exclusive()", "|_| false"),
     "drop-what-a-dead-actor-answered": (
         "node/src/shard/mod.rs",
         "Standing::Early => caller.closed = Some(for_good)",

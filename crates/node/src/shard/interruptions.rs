@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Duration, Failure, SessionId, Time};
+use upwell_protocol::{ActorId, Duration, Failure, SessionId, Time};
 use upwell_store::tables::{Record, StepId};
 
 use super::executor::{Executor, Whereabouts};
@@ -12,6 +12,8 @@ use crate::context::Context;
 
 /// How long an actor whose last handle has gone may take to clean up.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A kill may be meant for a call that hangs, and then the booking that it waits for would never end.
+const KILL_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Interruptions {
@@ -21,11 +23,17 @@ pub(super) struct Interruptions {
     retiring: BTreeSet<SessionId>,
     /// Workers whose actors have ended, and when they go if they have not by themselves.
     departing: BTreeMap<SessionId, Time>,
+    /// Actors for which a kill may still be waiting, and when it stops.
+    condemned: BTreeMap<ActorId, Time>,
 }
 
 impl Interruptions {
     pub fn cancel(&mut self, step: StepId) {
         self.cancelled.entry(step).or_default();
+    }
+
+    pub fn condemn(&mut self, now: Time, actor: ActorId) {
+        self.condemned.insert(actor, now + KILL_PATIENCE);
     }
 
     pub fn retire(&mut self, executor: &mut Executor, worker: SessionId) {
@@ -53,6 +61,12 @@ impl Interruptions {
 
     /// Call this before starting jobs, so that a cancelled step is not run again. Returns a worker that must go.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
+        let now = cx.now;
+        for (actor, _) in self.condemned.extract_if(.., |_, at| *at <= now) {
+            if ledger.tables().awaits_kill(actor) {
+                ledger.commit(cx, Record::BreakBooking(actor));
+            }
+        }
         let mut doomed = None;
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
@@ -88,6 +102,6 @@ impl Interruptions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.departing.values().min().copied()
+        self.departing.values().chain(self.condemned.values()).min().copied()
     }
 }

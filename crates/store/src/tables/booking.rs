@@ -6,6 +6,8 @@
 //! until the task's re-run has made every call that the lost end of the log could have held.
 //!
 //! A streak may go on by a [`upwell_protocol::hotline`]. The actor then runs ahead of the log, so others wait too.
+//!
+//! So does a kill, in both cases. It might otherwise fail a call whose reply the task has seen, and acted on.
 
 use std::sync::Arc;
 
@@ -14,7 +16,7 @@ use upwell_protocol::hotline::MAX_UNSAVED_CALLS;
 use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 
 use super::delivery::Delivery;
-use super::job::Job;
+use super::job::{Actor, Job};
 use super::record::Errand;
 use super::{Effect, Tables};
 
@@ -29,13 +31,12 @@ pub(super) enum Service {
         #[serde(skip)]
         since: Lsn,
     },
-    /// Only this task's, until the actor hangs up. A kill must wait as well, or it might fail a call that was answered.
+    /// Only this task's, until the actor hangs up.
     Hotline {
         task: TaskId,
         #[serde(skip)]
         since: Lsn,
         waiting: Vec<Arc<Spec>>,
-        kills: Vec<Errand>,
     },
     /// Only this task's, until it has made `until` of them.
     Booked { task: TaskId, calls: u32, until: u32, waiting: Vec<Arc<Spec>> },
@@ -108,24 +109,24 @@ impl Service {
         }
     }
 
-    /// `None` unless the actor is on a hotline.
-    pub fn queue(&self) -> Option<Queue> {
-        let Service::Hotline { waiting, kills, .. } = self else { return None };
-        Some(match (waiting.is_empty(), kills.is_empty()) {
-            (_, false) => Queue::Killers,
-            (false, true) => Queue::Callers,
-            (true, true) => Queue::Nobody,
-        })
+    /// Whether the actor may have answered calls that the log shows as open.
+    pub fn is_exclusive(&self) -> bool {
+        matches!(self, Service::Hotline { .. } | Service::Booked { .. })
     }
 
-    /// Where kills wait, if they must.
-    pub fn kills(&mut self) -> Option<&mut Vec<Errand>> {
-        if let Service::Hotline { kills, .. } = self { Some(kills) } else { None }
+    pub fn is_booked(&self) -> bool {
+        matches!(self, Service::Booked { .. })
     }
+}
 
-    pub fn take_kills(&mut self) -> Vec<Errand> {
-        self.kills().map(std::mem::take).unwrap_or_default()
-    }
+/// `None` unless the actor is on a hotline.
+pub(super) fn queue(actor: &Actor) -> Option<Queue> {
+    let Service::Hotline { waiting, .. } = &actor.service else { return None };
+    Some(match (waiting.is_empty(), actor.kills.is_empty()) {
+        (_, false) => Queue::Killers,
+        (false, true) => Queue::Callers,
+        (true, true) => Queue::Nobody,
+    })
 }
 
 impl Partner {
@@ -177,35 +178,51 @@ pub(super) fn call(d: &mut Delivery, caller: TaskId, actor: ActorId, spec: &Spec
 pub(super) fn open_hotline(tables: &mut Tables, actor: ActorId) {
     let service = service(tables, actor).expect("a record names only jobs that are here");
     let (task, since) = service.streak().expect("only a streak is given a hotline");
-    *service = Service::Hotline { task, since, waiting: Vec::new(), kills: Vec::new() };
+    *service = Service::Hotline { task, since, waiting: Vec::new() };
 }
 
 /// Lets in those that were waiting. If nobody was, the streak goes on.
 pub(super) fn hang_up(d: &mut Delivery, actor: ActorId) {
     let Some(service) = service(d.tables, actor) else { return };
     let Service::Hotline { task, since, .. } = *service else { return };
-    let (kills, waiting) = (service.take_kills(), service.end());
+    let waiting = service.end();
     if waiting.is_empty() {
         *service = Service::Streak { task, since };
     }
     d.tables.jobs.get_mut(&actor.task).expect("it has a service").append(waiting, d.lsn);
     d.effects.push(Effect::Called(actor.task));
-    kills.into_iter().for_each(|kill| d.send_to_actor(actor, kill));
+    release_kills(d, actor);
+}
+
+/// Carries out the kills that were waiting, unless they still must.
+pub(super) fn release_kills(d: &mut Delivery, id: ActorId) {
+    let actor = d.tables.jobs.get_mut(&id.task).and_then(|job| job.actor.as_mut());
+    let kills = actor.filter(|actor| !actor.service.is_exclusive()).map(|actor| std::mem::take(&mut actor.kills));
+    kills.into_iter().flatten().for_each(|kill| d.send_to_actor(id, kill));
+}
+
+/// Ends the actor's booking, if it has one, however far the task has got.
+pub(super) fn break_off(d: &mut Delivery, actor: ActorId) {
+    let Some(waiting) = service(d.tables, actor).filter(|service| service.is_booked()).map(Service::end) else {
+        return;
+    };
+    d.tables.jobs.get_mut(&actor.task).expect("it has a service").append(waiting, d.lsn);
+    d.effects.push(Effect::Called(actor.task));
+    release_kills(d, actor);
+}
+
+fn actors_where(tables: &Tables, test: impl Fn(&Actor) -> bool) -> Vec<ActorId> {
+    let found = tables.jobs.open().filter(|(_, job)| job.actor.as_deref().is_some_and(&test));
+    let mut actors: Vec<_> = found.map(|(job, _)| job.actor()).collect();
+    actors.sort_unstable();
+    actors
 }
 
 /// The log may have lost its end, so every streak that was under way becomes a booking, and hotlines are gone.
 pub(super) fn resume(d: &mut Delivery) {
-    let on_hotline =
-        d.tables.jobs.open().map(|(job, _)| job.actor()).filter(|actor| d.tables.hotline(*actor).is_some());
-    let mut actors: Vec<_> = on_hotline.collect();
-    actors.sort_unstable();
-    let take_kills = |actor: &ActorId| service(d.tables, *actor).map(Service::take_kills).unwrap_or_default();
-    let kills: Vec<_> = actors.iter().map(take_kills).collect();
     book_streaks(d.tables);
-    for (actor, kills) in actors.into_iter().zip(kills) {
-        hang_up(d, actor);
-        kills.into_iter().for_each(|kill| d.send_to_actor(actor, kill));
-    }
+    actors_where(d.tables, |actor| queue(actor).is_some()).into_iter().for_each(|actor| hang_up(d, actor));
+    d.effects.extend(actors_where(d.tables, |actor| !actor.kills.is_empty()).into_iter().map(Effect::KillWaits));
 }
 
 fn book_streaks(tables: &mut Tables) {
@@ -238,15 +255,11 @@ pub(super) fn unbook(d: &mut Delivery, actor: ActorId, by: TaskId, calls: u32) {
         let waiting = service.end_if_over();
         job.append(waiting, d.lsn);
         d.effects.push(Effect::Called(actor.task));
+        release_kills(d, actor);
     }
 }
 
 /// A task that was lost for good would never end its booking, and nothing here says where a task is.
 pub(super) fn end_all(d: &mut Delivery) {
-    for (id, job) in d.tables.jobs.open_mut() {
-        let service = job.actor.as_mut().map(|actor| &mut actor.service).filter(|service| service.queue().is_none());
-        let waiting = service.map(Service::end).unwrap_or_default();
-        d.effects.extend(waiting.first().map(|_| Effect::Called(*id)));
-        job.append(waiting, d.lsn);
-    }
+    actors_where(d.tables, |actor| actor.service.is_booked()).into_iter().for_each(|actor| break_off(d, actor));
 }

@@ -44,7 +44,7 @@ pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
         return d.tables.objects.release_all(call.holds());
     }
     let Some(here) = d.tables.job(job).filter(|here| here.actor.is_none() || job != cancel.task) else { return };
-    if d.tables.hotline(job.actor()).is_some() {
+    if here.actor.as_ref().is_some_and(|actor| actor.service.is_exclusive()) {
         // The reply may have been shown already.
         return;
     }

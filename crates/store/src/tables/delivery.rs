@@ -82,6 +82,7 @@ impl Delivery<'_> {
                 self.effects.push(Effect::Ready(id));
                 if is_actor {
                     tables.forwards.remove(&id.actor());
+                    self.effects.extend(tables.awaits_kill(id.actor()).then_some(Effect::KillWaits(id.actor())));
                     self.send(id.owner(), Letter::Hosting(id.actor()));
                     loss::bury_if_cut_off(self, id);
                 } else if id.owner() == tables.shard {
@@ -184,11 +185,13 @@ impl Delivery<'_> {
             let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
             return self.turn_away(actor, errand, &death);
         };
-        if let (Errand::Kill { .. }, Some(kills)) = (&errand, job.actor.as_mut().and_then(|it| it.service.kills())) {
-            kills.push(errand);
-            return self.effects.push(Effect::Called(actor.task));
+        if let (Errand::Kill { .. }, Some(state)) = (&errand, job.actor.as_mut().filter(|it| it.service.is_exclusive()))
+        {
+            state.kills.push(errand);
+            return self.effects.extend([Effect::Called(actor.task), Effect::KillWaits(actor)]);
         }
         let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
+        let has_kills = !state.kills.is_empty();
         match (errand, state.death.clone()) {
             (Errand::End, _) => {
                 let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
@@ -209,6 +212,9 @@ impl Delivery<'_> {
                 self.tables.objects.hold_all(call.spec.holds());
                 job.accept(call, self.lsn);
                 self.effects.push(Effect::Called(actor.task));
+                if has_kills {
+                    booking::release_kills(self, actor);
+                }
             }
             (Errand::Cancel(it), None) => cancel::arrive(self, actor.task, it),
             (Errand::Unbook { task, calls }, None) => booking::unbook(self, actor, task, calls),
@@ -243,7 +249,7 @@ impl Delivery<'_> {
         let Some(job) = self.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
         let holds: Vec<_> = job.holds().collect();
         let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
-        let kills = job.actor.as_mut().map(|actor| actor.service.take_kills()).unwrap_or_default();
+        let kills = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.kills)).unwrap_or_default();
         job.bury(death.clone()).iter().for_each(|call| self.fail(call, &death));
         self.tables.lacking.remove(&id);
         self.tables.objects.release_all(holds);

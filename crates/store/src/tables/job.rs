@@ -11,7 +11,7 @@ use upwell_protocol::{
 
 use super::annex::Annex;
 use super::booking::{Partner, Service};
-use super::record::{MoveReason, Slot};
+use super::record::{Errand, MoveReason, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -89,6 +89,8 @@ pub struct Actor {
     /// Calls that overtook an earlier one, because the route to the actor changed.
     early: BTreeMap<(ShardId, Turn), Call>,
     pub(super) service: Service,
+    /// Those that wait for the service to stop being exclusive.
+    pub(super) kills: Vec<Errand>,
     /// The shards that forward letters to this actor.
     pub(super) trail: Vec<ShardId>,
 }
@@ -308,6 +310,7 @@ impl Actor {
             due: BTreeMap::new(),
             early: BTreeMap::new(),
             service: Service::Anyone,
+            kills: Vec::new(),
             trail: Vec::new(),
         }
     }

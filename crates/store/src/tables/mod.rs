@@ -76,6 +76,8 @@ pub enum Effect {
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),
     Cancelled(StepId),
+    /// A kill is waiting for the actor's hotline or booking to end.
+    KillWaits(ActorId),
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
     BlobFreed(BlobId),
@@ -235,7 +237,11 @@ impl Tables {
 
     /// `None` unless the actor is here, and on a hotline.
     pub fn hotline(&self, actor: ActorId) -> Option<Queue> {
-        self.jobs.get(&actor.task)?.actor.as_ref()?.service.queue()
+        booking::queue(self.jobs.get(&actor.task)?.actor.as_ref()?)
+    }
+
+    pub fn awaits_kill(&self, actor: ActorId) -> bool {
+        self.jobs.get(&actor.task).and_then(|job| job.actor.as_ref()).is_some_and(|actor| !actor.kills.is_empty())
     }
 
     /// This shard's best guess at where the actor is.
