@@ -5,6 +5,7 @@ import concurrent.futures
 import multiprocessing
 import os
 import threading
+import time
 
 import dask
 import joblib
@@ -126,8 +127,8 @@ def test_a_cancelled_future_never_runs(on_cluster, tmp_path):
 def test_tasks_that_hold_every_core_can_each_use_an_executor(on_cluster):
     @upwell.remote
     def outer():
-        with Executor(2) as executor:
-            return list(executor.map(inverse, [1, 2, 4]))
+        with Executor(1) as executor:
+            return list(executor.map(lambda number: time.sleep(0.02) or 1 / number, [1, 2, 4]))
 
     count = 2 * int(upwell.cluster_resources()["CPU"])
     assert upwell.get([outer.remote() for _ in range(count)]) == [[1, 0.5, 0.25]] * count

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from upwell._cluster import cluster_resources
 from upwell._code import name_of
 from upwell._decorator import remote
+from upwell._process import process
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef
@@ -37,6 +38,8 @@ class Executor(concurrent.futures.Executor):
 
     At most `max_workers` calls are tasks at once: by default two for each CPU of the cluster. The others wait in this
     process, where they can be cancelled and are not yet saved. An argument that is a ref is replaced by its value.
+
+    Inside a task or an actor, its calls hold no CPU by default, and a replay may make them again.
     """
 
     def __init__(self, max_workers: int | None = None, **options: Any) -> None:
@@ -44,6 +47,9 @@ class Executor(concurrent.futures.Executor):
             raise ValueError("max_workers must be greater than 0")
         if options.get("num_returns", 1) != 1:
             raise ValueError("A future has one result, so num_returns cannot be set.")
+        if process.is_worker:
+            # A task that waits on a plain future keeps its CPU, so such tasks could hold every one between them.
+            options = {"num_cpus": 0, "scheduling_strategy": "SPREAD"} | options
         task: Any = remote(_apply).options(**options)
         self._task_named = functools.lru_cache(_REMEMBERED_NAMES)(
             lambda name: task.options(name=options.get("name", name))
