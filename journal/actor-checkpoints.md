@@ -14,6 +14,6 @@
 - An unpicklable actor is replayed from its constructor, so the generators are seeded first. The seed mixes the actor's
   ID with a random token of the driver's, because an embedded cluster may give the same IDs on every run.
 
-**Not held.** Module globals, class attributes, other libraries' generators, and the sharing of memory between NumPy
+**Not held.** Module globals, class attributes, the generators of libraries other than PyTorch, and the sharing of memory between NumPy
 views. Nothing detects this: after a recovery, changes to them made before the last checkpoint are silently gone. An
 actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.

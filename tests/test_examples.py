@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,8 @@ EXAMPLES = Path(__file__).parent.parent / "examples"
 
 def run_example(name, *arguments, **variables):
     command = [sys.executable, EXAMPLES / name, *map(str, arguments)]
-    done = subprocess.run(command, capture_output=True, text=True, env=os.environ | variables)
+    with tempfile.TemporaryDirectory() as folder:  # MuJoCo leaves a log where it runs.
+        done = subprocess.run(command, capture_output=True, text=True, env=os.environ | variables, cwd=folder)
     assert done.returncode == 0, done.stderr
     return done.stdout
 
