@@ -30,7 +30,7 @@ The first five rows are counted from the code. The times are those of one call i
 - **Spinning** (`link/spinner.rs`), by nodes and by callers, only after a run of short waits and while half the cores are
   idle. Without the callers' part the `memory` loop made 7,600 calls a second, against 13,200. Without yielding the core
   between looks it made 10,800. On a busy machine spinning loses: see below.
-- **A submission shares its result's save** (`node/shard/pairing.rs`) if its caller has a habit of reading at once. This
+- **A submission shares its result's save** (`node/shard/sessions/pairing.rs`) if its caller has a habit of reading at once. This
   alone took `get(actor.f.remote())` from 585 to 859 a second.
 - **The table of descriptors is grown at the start.** While actors started, `accept` and `pidfd_open` stopped the loop for
   20 to 36 ms at a time: Linux waits for an RCU grace period whenever a threaded process's table doubles. With that and

@@ -4,9 +4,9 @@ use upwell_protocol::watch::{Account, JobReport, Outcome, Query, State, Vitals};
 use upwell_protocol::{Body, ObjectId, Spec, TaskId, Time};
 use upwell_store::tables::{Job, Progress, Step};
 
-use super::executor::Executor;
-use super::ledger::Ledger;
-use super::reads::Reads;
+use super::execution::Executor;
+use super::log::Ledger;
+use super::sessions::Reads;
 use crate::blobs::Blobs;
 
 /// The node's loop waits for an answer to be made, so it lists no more jobs than this...

@@ -2,34 +2,12 @@
 //!
 //! The [`Ledger`] holds all that is durable. Every other part here can be rebuilt from it, and is, on promotion.
 
-mod actor;
-mod attempt;
-mod bundle;
-mod callers;
-mod census;
-mod drain;
-mod executor;
-mod hotline;
+mod execution;
 mod inspection;
-mod intake;
-mod interruptions;
-mod keeper;
-mod ledger;
-mod lookout;
-mod mailer;
-mod name_route;
-mod pairing;
-mod placer;
-mod planner;
-mod reads;
-mod requests;
-mod reruns;
-mod seats;
-mod snapshots;
-mod stopwatch;
-mod streak;
-mod surveys;
-mod vitals;
+mod log;
+mod placement;
+mod sessions;
+mod upkeep;
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
@@ -41,26 +19,12 @@ use upwell_protocol::{
 };
 use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
 
-use self::callers::Callers;
-use self::census::Census;
-use self::drain::Drain;
-use self::executor::Executor;
-use self::hotline::Standing;
+use self::execution::{Executor, Interruptions, Standing, hotline};
 use self::inspection::Inspection;
-use self::intake::Intake;
-use self::interruptions::Interruptions;
-use self::keeper::Keeper;
-use self::ledger::{Deferred, Ledger, Waiter};
-use self::lookout::Lookout;
-use self::mailer::Mailer;
-use self::pairing::Pairing;
-use self::placer::Placer;
-use self::planner::Planner;
-use self::reads::Reads;
-use self::requests::Desk;
-use self::seats::Seats;
-use self::snapshots::Snapshots;
-use self::surveys::Surveys;
+use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Waiter};
+use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
+use self::sessions::{Callers, Census, Desk, Pairing, Reads};
+use self::upkeep::Keeper;
 use crate::Output;
 use crate::blobs::Blobs;
 use crate::context::Context;

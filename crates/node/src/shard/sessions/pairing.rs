@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use upwell_protocol::{Duration, Map, ObjectId, SessionId, Set, Spec, Time};
 
-use super::ledger::Ledger;
+use crate::shard::log::Ledger;
 
 /// The longest that a save is held back.
 const HOLD_LIMIT: Duration = Duration::from_millis(1);
@@ -21,7 +21,7 @@ const RECENT_RESULTS: usize = 3;
 const CALLEES_PER_SESSION: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Pairing {
+pub(crate) struct Pairing {
     habits: Map<SessionId, Habits>,
     /// Results that are not sealed yet, and will probably be read soon.
     expected: Set<ObjectId>,

@@ -11,10 +11,10 @@ use upwell_protocol::{
 use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
-use super::Ticket;
-use super::executor::{Executor, shape_of};
-use super::ledger::Ledger;
 use crate::context::Context;
+use crate::shard::Ticket;
+use crate::shard::execution::{Executor, shape_of};
+use crate::shard::log::Ledger;
 
 /// Stale load reports cannot start a storm, because a job that has moved this often is slow to move again.
 const MAX_MOVES: u8 = 2;
@@ -27,7 +27,7 @@ const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
 const RECENT_ARGUMENTS: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Placer {
+pub(crate) struct Placer {
     /// Jobs that wait for a global scheduler to say where they go.
     outbound: BTreeMap<Shape, VecDeque<TaskId>>,
     /// Jobs that wait for one particular node: until when, and since when.
@@ -50,7 +50,7 @@ enum Destination {
 }
 
 /// How readily the job leaves the shard `here`. A wish for some other node is no reason to stay.
-pub(super) fn mobility_of(job: &Job, here: ShardId) -> Mobility {
+pub(crate) fn mobility_of(job: &Job, here: ShardId) -> Mobility {
     let waits = job.demand().terms.when_busy == WhenBusy::Wait;
     match job.demand().placement {
         Placement::Node { soft: false, .. } => Mobility::Pinned,

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 
 use upwell_protocol::{Duration, Lsn, TaskId, Time};
 
-use super::ledger::Ledger;
+use crate::shard::log::Ledger;
 
 const PAUSE: Duration = Duration::from_millis(1);
 
-pub(super) struct Intake {
+pub(crate) struct Intake {
     waiting: VecDeque<TaskId>,
     jobs_per_turn: usize,
     /// The time of the latest turn, and how many jobs were placed in it.

@@ -21,7 +21,7 @@ const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
 const MAX_EARLY_MAILS: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Mailer {
+pub(crate) struct Mailer {
     routes: Map<ShardId, Route>,
     /// The routes that have something to send or a timer running.
     busy: BTreeSet<ShardId>,

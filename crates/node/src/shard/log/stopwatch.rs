@@ -7,7 +7,7 @@ const LONGEST_SAMPLE: Duration = Duration::from_millis(10);
 
 /// Times one save at a time.
 #[derive(Default)]
-pub(super) struct Stopwatch {
+pub(crate) struct Stopwatch {
     running: Option<(Lsn, Time)>,
     mean: Duration,
 }

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use upwell_protocol::session::{NodeReport, Reply};
 use upwell_protocol::{Duration, GroupId, Map, Member, Message, NodeId, PlacementMessage, Resources, ShardId, Time};
 
-use super::Ticket;
-use super::reads::ReadId;
 use crate::context::Context;
+use crate::shard::Ticket;
+use crate::shard::sessions::ReadId;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-pub(super) struct Surveys {
+pub(crate) struct Surveys {
     open: BTreeMap<u32, Survey>,
     last_number: u32,
 }

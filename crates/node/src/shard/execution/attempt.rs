@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
 use upwell_store::tables::{Answer, By, Progress, Slot, Step, StepId};
 
-use super::ledger::Ledger;
 use super::streak::Streak;
+use crate::shard::log::Ledger;
 
-pub(super) struct Attempt {
+pub(crate) struct Attempt {
     pub step: StepId,
     pub session: SessionId,
     pub started_at: Time,
@@ -32,7 +32,7 @@ pub(super) struct Attempt {
     children: usize,
 }
 
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     /// The same was asked at this position before.
     Known(Answer),
     /// The request is new, and is to be recorded as this.

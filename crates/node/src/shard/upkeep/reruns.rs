@@ -6,15 +6,15 @@ use upwell_protocol::{BlobId, CallerId, Duration, Map, Message, PlacementMessage
 use upwell_scheduler::{LaneLimits, RecoveryLane, Schedulers};
 use upwell_store::tables::{By, Custody, Objects, Record};
 
-use super::ledger::Ledger;
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 /// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
-pub(super) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
+pub(crate) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
 /// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
-pub(super) const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
+pub(crate) const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
 
-pub(super) struct Reruns {
+pub(crate) struct Reruns {
     /// By the task that first made the blobs. Its lost results share one re-run.
     open: Map<TaskId, Rerun>,
     makers: Map<BlobId, TaskId>,
@@ -31,7 +31,7 @@ struct Rerun {
 }
 
 /// What recomputing a task's large inputs would cost.
-pub(super) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
+pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
     let inputs = spec.holds().filter_map(|id| objects.value(id)?.0.blob());
     Duration::from_micros(inputs.map(|input| u64::from(input.rebuild_us)).sum())
 }

@@ -8,14 +8,14 @@ use std::collections::VecDeque;
 use upwell_protocol::hotline::{HEAD_START, MAX_PAUSE, MAX_UNSAVED_CALLS};
 use upwell_protocol::{ActorId, Duration, Lsn, ObjectId, TaskId, Time};
 
-use super::ledger::Sight;
+use crate::shard::log::Sight;
 
 /// A pause of [`MAX_PAUSE`] ends a streak, so a re-run that pauses for this long has caught up too. It may be waiting for
 /// something that the node cannot see, such as a thread of its own, and must not keep other callers waiting for ever.
-pub(super) const BOOKING_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const BOOKING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Streak {
+pub(crate) struct Streak {
     last_call: Option<(ActorId, TaskId)>,
     last_call_at: Time,
     /// The end of the log at the last call.

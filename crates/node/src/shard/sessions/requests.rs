@@ -6,17 +6,13 @@ use upwell_protocol::session::{Child, Notice, Op, Reply, Request, Stage};
 use upwell_protocol::{CallerId, Digest, Duration, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
-use super::attempt::Verdict;
-use super::executor::Executor;
-use super::hotline;
-use super::interruptions::Interruptions;
-use super::keeper::Keeper;
-use super::ledger::{Deferred, Ledger, Sight};
-use super::name_route;
 use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
-use super::surveys::Surveys;
 use crate::context::Context;
+use crate::shard::execution::{Executor, Interruptions, Verdict, hotline};
+use crate::shard::log::{Deferred, Ledger, Sight, name_route};
+use crate::shard::placement::Surveys;
+use crate::shard::upkeep::Keeper;
 
 /// Some tens of megabytes, and some seconds to replay.
 const LONG_HISTORY: usize = 100_000;
@@ -29,7 +25,7 @@ fn long_history(function: &str) -> Notice {
 }
 
 /// The parts of a shard that serve requests.
-pub(super) struct Desk<'a> {
+pub(crate) struct Desk<'a> {
     pub ledger: &'a mut Ledger,
     pub executor: &'a mut Executor,
     pub interruptions: &'a mut Interruptions,

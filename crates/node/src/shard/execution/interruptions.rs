@@ -7,8 +7,8 @@ use upwell_protocol::{ActorId, Duration, Failure, SessionId, Time};
 use upwell_store::tables::{Record, StepId};
 
 use super::executor::{Executor, Whereabouts};
-use super::ledger::Ledger;
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 /// How long an actor whose last handle has gone may take to clean up.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -16,7 +16,7 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
 const KILL_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Interruptions {
+pub(crate) struct Interruptions {
     /// Cancelled steps that may still be open, each with the worker that has been told.
     cancelled: BTreeMap<StepId, Option<SessionId>>,
     /// Workers that go once their tasks have finished.

@@ -6,11 +6,11 @@ use upwell_protocol::{Failure, GroupId, Resources, Seat};
 use upwell_scheduler::Local;
 use upwell_store::tables::{Decision, Job, Record, Reservation, Round, Stage};
 
-use super::ledger::Ledger;
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 #[derive(Default)]
-pub(super) struct Seats {
+pub(crate) struct Seats {
     /// What has been taken from the local scheduler.
     held: BTreeMap<GroupId, BTreeMap<Round, Reservation>>,
     /// The groups whose owners will say when they end.
@@ -22,7 +22,7 @@ fn seats(group: GroupId, reservation: &Reservation) -> impl Iterator<Item = (Sea
 }
 
 /// How a job ends when its group does.
-pub(super) fn eviction(job: &Job) -> Failure {
+pub(crate) fn eviction(job: &Job) -> Failure {
     match &job.actor {
         Some(actor) if job.has_state() => actor.died("its placement group was removed"),
         actor => Failure::GroupRemoved { function: job.spec().label.clone(), is_actor: actor.is_some() },

@@ -6,9 +6,9 @@ use upwell_protocol::{Duration, GroupId, Map, NodeId, Resources, Time};
 use upwell_scheduler::{Room, arrange};
 use upwell_store::tables::{Decision, Record};
 
-use super::ledger::Ledger;
 use super::surveys::Surveys;
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 /// The pause before another look for room doubles from this...
 const MIN_PAUSE: Duration = Duration::from_millis(2);
@@ -19,7 +19,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Planner {
+pub(crate) struct Planner {
     /// Groups that may have vacant bundles.
     waiting: BTreeSet<GroupId>,
     /// Those of them that hold bundles and would fit an empty cluster, and since when.

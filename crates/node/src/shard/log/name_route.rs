@@ -9,7 +9,7 @@ use super::ledger::Ledger;
 use crate::context::Context;
 
 /// Call before a lookup is submitted. A route stays for as long as all of its shards are saving.
-pub(super) fn review(cx: &mut Context, ledger: &mut Ledger) {
+pub(crate) fn review(cx: &mut Context, ledger: &mut Ledger) {
     let (view, fan_out, current) = (cx.view, cx.copies.limits().name_fan_out, ledger.tables().name_route());
     let is_sound = !current.is_empty() && current.iter().all(|shard| Outage::of(view, *shard).is_none());
     if !is_sound && view.members.len() > fan_out * fan_out {

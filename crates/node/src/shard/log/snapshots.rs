@@ -15,7 +15,7 @@ const TIDY_GAP: Duration = Duration::from_secs(5);
 /// No entry is encoded in less.
 const LEAST_ENTRY_BYTES: usize = 16;
 
-pub(super) struct Snapshots {
+pub(crate) struct Snapshots {
     epoch: Epoch,
     /// How many entries the last snapshot has.
     entries: usize,

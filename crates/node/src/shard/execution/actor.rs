@@ -7,10 +7,10 @@ use upwell_protocol::{BlobId, Body, Duration, Failure, SessionId, TaskId, Time, 
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::hotline::Hotline;
-use super::keeper::Keeper;
-use super::ledger::{Ledger, Sight, Waiter};
 use super::vitals::Vitals;
 use crate::context::Context;
+use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::upkeep::Keeper;
 
 /// About the most that a replay should take.
 const REPLAY_BUDGET: Duration = Duration::from_millis(2500);
@@ -32,7 +32,7 @@ const WORK_IN_FLIGHT: Duration = Duration::from_millis(250);
 const MIN_STEPS_IN_FLIGHT: usize = 2;
 const TURN_PIECES_PER_ORDER: usize = 16;
 
-pub(super) struct Host {
+pub(crate) struct Host {
     job: TaskId,
     pub session: SessionId,
     gpus: Vec<u32>,
@@ -80,7 +80,7 @@ enum Checkpoint {
 
 /// Ends an actor whose replay of a finished step meets a loss where the first run may have had a value. It would
 /// otherwise go on from a state that contradicts its earlier replies. Returns whether it did.
-pub(super) fn end_if_replay_is_lost(cx: &mut Context, ledger: &mut Ledger, step: StepId, values: &[Value]) -> bool {
+pub(crate) fn end_if_replay_is_lost(cx: &mut Context, ledger: &mut Ledger, step: StepId, values: &[Value]) -> bool {
     let is_lost = values.iter().any(|value| matches!(value.body, Body::Failure(Failure::Lost)))
         && ledger.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
     if is_lost {

@@ -6,16 +6,15 @@ use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::{Cause, Duration, Lsn, Outage, SessionId, Time, View};
 use upwell_store::tables::Record;
 
-use super::callers::Callers;
 use super::ledger::Ledger;
-use super::reads::{ReadId, Reads};
 use crate::context::Context;
+use crate::shard::sessions::{Callers, ReadId, Reads};
 
 /// Only what two looks in a row have seen is worth a warning, so an ordinary failover causes none.
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Lookout {
+pub(crate) struct Lookout {
     view: Option<View>,
     /// Of other shards, as the view shows them.
     outages: Vec<Outage>,

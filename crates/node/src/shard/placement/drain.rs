@@ -2,16 +2,16 @@
 
 use upwell_protocol::{BlobId, Duration, Lsn, SessionId, Time};
 
-use super::executor::Executor;
-use super::keeper::Keeper;
-use super::ledger::Ledger;
 use super::placer::Placer;
 use crate::context::Context;
+use crate::shard::execution::Executor;
+use crate::shard::log::Ledger;
+use crate::shard::upkeep::Keeper;
 
 /// How long running steps get to finish. Those that need longer are replayed elsewhere, as after a crash.
 const GRACE: Duration = Duration::from_secs(20);
 
-pub(super) struct Drain {
+pub(crate) struct Drain {
     /// `None` once it is over.
     grace_until: Option<Time>,
     /// Blobs that are on this node alone. The executor makes no more of them.

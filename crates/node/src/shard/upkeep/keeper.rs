@@ -4,12 +4,12 @@ use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Value};
 use upwell_store::tables::{Custody, Record};
 
-use super::ledger::{Deferred, Ledger, Sight, Waiter};
 use super::reruns::Reruns;
 use crate::Output;
 use crate::context::Context;
+use crate::shard::log::{Deferred, Ledger, Sight, Waiter};
 
-pub(super) struct Keeper {
+pub(crate) struct Keeper {
     /// Blobs on their way to the shard's copies that no record names yet, and whether they have arrived.
     copying: Map<BlobId, bool>,
     pub reruns: Reruns,

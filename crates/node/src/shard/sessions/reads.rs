@@ -7,11 +7,9 @@ use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, 
 use upwell_store::tables::{Answer, Record};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::actor::end_if_replay_is_lost;
-use super::attempt::Verdict;
-use super::executor::Executor;
-use super::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
 use crate::context::Context;
+use crate::shard::execution::{Executor, Verdict, end_if_replay_is_lost};
+use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,13 +20,13 @@ const ALL_PREVIEWS_BYTES: usize = 256 << 10;
 const MAX_OBJECTS_INSPECTED: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ReadId {
+pub(crate) struct ReadId {
     pub session: SessionId,
     pub number: u64,
 }
 
 #[derive(Default)]
-pub(super) struct Reads {
+pub(crate) struct Reads {
     open: BTreeMap<ReadId, Read>,
     timeouts: BTreeSet<(Time, ReadId)>,
     /// Those that wait for room, by the backlog that each must see the shard fall below.
@@ -44,7 +42,7 @@ struct Read {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Reader {
+pub(crate) struct Reader {
     pub task: Option<TaskId>,
     pub sight: Sight,
 }
@@ -223,7 +221,7 @@ impl Reads {
     }
 }
 
-pub(super) struct Wait {
+pub(crate) struct Wait {
     pub objects: Vec<ObjectId>,
     pub count: usize,
     pub timeout: Option<Duration>,

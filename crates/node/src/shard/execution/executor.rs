@@ -11,17 +11,16 @@ use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
-use super::keeper::Keeper;
-use super::ledger::{Ledger, Sight, Waiter};
-use super::placer::mobility_of;
-use super::reruns::{REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
 use super::streak::BOOKING_PATIENCE;
 use super::vitals::Vitals;
 use super::{bundle, hotline};
 use crate::Output;
 use crate::context::Context;
+use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::placement::mobility_of;
+use crate::shard::upkeep::{Keeper, REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
 
-pub(super) struct Executor {
+pub(crate) struct Executor {
     pub local: Local,
     pool: Pool,
     pub run_times: RunTimes,
@@ -48,14 +47,14 @@ pub(super) struct Executor {
 }
 
 /// How far an open step has got.
-pub(super) enum Whereabouts {
+pub(crate) enum Whereabouts {
     Queued,
     /// A worker has it, behind the task that it is running.
     Bundled,
     Sent(SessionId),
 }
 
-pub(super) fn shape_of(job: &Job) -> Shape {
+pub(crate) fn shape_of(job: &Job) -> Shape {
     let class = match &job.actor {
         None => Class::Task,
         Some(_) if job.has_state() => Class::DisplacedActor,

@@ -9,8 +9,8 @@ use upwell_protocol::{CallerId, Duration, ShardId, Time};
 use upwell_store::tables::Record;
 use upwell_store::tables::estates::{self, Poll, Ruling};
 
-use super::ledger::Ledger;
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 /// Long enough for the actors that can end by themselves to do so. The pause between polls doubles from this...
 const MIN_PAUSE: Duration = Duration::from_millis(500);
@@ -18,7 +18,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
-pub(super) struct Census {
+pub(crate) struct Census {
     inquiries: BTreeMap<CallerId, Inquiry>,
 }
 

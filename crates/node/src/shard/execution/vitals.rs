@@ -7,7 +7,7 @@ use upwell_store::tables::{Job, Progress};
 use crate::context::Context;
 
 #[derive(Default)]
-pub(super) struct Vitals {
+pub(crate) struct Vitals {
     checkpointed_at: Option<Time>,
     /// How long the steps since then took.
     uncovered_us: u64,

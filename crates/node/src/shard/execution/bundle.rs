@@ -6,13 +6,13 @@ use upwell_scheduler::Local;
 use upwell_store::tables::{Job, Progress, StepId};
 
 use super::executor::shape_of;
-use super::ledger::{Ledger, Sight, Waiter};
 use crate::context::Context;
+use crate::shard::log::{Ledger, Sight, Waiter};
 
 /// A bundle takes no more tasks once their arguments come to this, since they are copied while other workers wait.
 const MAX_BUNDLE_BYTES: usize = 64 << 10;
 
-pub(super) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u32>) -> Run {
+pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u32>) -> Run {
     let job = ledger.tables().job(id.job).expect("a step is run from the tables");
     let step = job.step(id.index).expect("a step is run from the tables");
     Run {
@@ -27,7 +27,7 @@ pub(super) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u
 }
 
 /// Takes queued tasks that can follow `first`, up to `size` in all, and returns the orders for the whole bundle.
-pub(super) fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
+pub(crate) fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
     let shape = shape_of(ledger.tables().job(first.spec.id).expect("a step is run from the tables"));
     // Code that may be shown to a declared task may not yet be shown to others.
     let likeness = (first.spec.code(), first.spec.driver, first.spec.deterministic);

@@ -8,17 +8,17 @@ use upwell_store::tables::{Queue, Record, StepId};
 use super::attempt::Attempt;
 use super::bundle;
 use super::executor::Executor;
-use super::ledger::{Ledger, Sight, Waiter};
-use super::reads::ReadId;
 use crate::Output;
 use crate::context::Context;
+use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::sessions::ReadId;
 
 /// A hotline that carried fewer calls than this cost more than it saved...
 const WORTHWHILE_CALLS: u64 = 3;
 /// ...so its actor has no other for this long.
 const REST: Duration = Duration::from_millis(100);
 
-pub(super) struct Hotline {
+pub(crate) struct Hotline {
     task: TaskId,
     /// The task's worker.
     session: SessionId,
@@ -37,7 +37,7 @@ pub(super) struct Hotline {
 
 /// Whether a request of a worker's can be served yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     Known,
     /// It belongs to a call that the node has yet to read from the caller.
     Early,
@@ -47,7 +47,7 @@ pub(super) enum Standing {
 
 /// Opens a hotline for a task that is in step with the actor, and is reading its latest reply, if nothing is in the way.
 /// Returns how soon that reply may then be shown.
-pub(super) fn offer(
+pub(crate) fn offer(
     cx: &mut Context,
     ledger: &mut Ledger,
     executor: &mut Executor,
@@ -79,7 +79,7 @@ pub(super) fn offer(
 }
 
 /// Counts a call that has just been submitted as sent. One that comes after the actor has hung up is like any other.
-pub(super) fn follow(
+pub(crate) fn follow(
     now: Time,
     ledger: &mut Ledger,
     executor: &mut Executor,
@@ -103,7 +103,7 @@ pub(super) fn follow(
 }
 
 /// If the request is early, its session is tried again later.
-pub(super) fn standing(
+pub(crate) fn standing(
     ledger: &mut Ledger,
     executor: &Executor,
     session: SessionId,
@@ -123,7 +123,7 @@ pub(super) fn standing(
 }
 
 /// Asks the actor to hang up, if it is wanted for anything else. Returns whether it is on a hotline.
-pub(super) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) -> bool {
+pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) -> bool {
     let Some(host) = executor.hosts.get_mut(&actor).filter(|host| host.hotline.is_some()) else { return false };
     let (Some(job), Some(queue)) = (ledger.tables().job(actor), ledger.tables().hotline(actor.actor())) else {
         return true;
@@ -150,7 +150,7 @@ pub(super) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
 }
 
 /// The actor has finished all that it took from its hotline, so any other call that counted as sent is sent now.
-pub(super) fn handle_hang_up(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
+pub(crate) fn handle_hang_up(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
     let Some(actor) = executor.actor_on(session) else { return };
     let Some(first) = close(cx, ledger, executor, actor) else { return };
     let untaken = executor.hosts[&actor].in_flight.iter().filter(|step| step.index >= first);
@@ -160,7 +160,7 @@ pub(super) fn handle_hang_up(cx: &mut Context, ledger: &mut Ledger, executor: &m
 }
 
 /// Ends the actor's hotline, if it has one, and returns the index of the first call that it could have carried.
-pub(super) fn close(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) -> Option<u64> {
+pub(crate) fn close(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) -> Option<u64> {
     let host = executor.hosts.get_mut(&actor)?;
     let hotline = host.hotline.take()?;
     if host.next < Some(hotline.first + WORTHWHILE_CALLS) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use upwell_protocol::session::Request;
 use upwell_protocol::{CallerId, Lsn, Map, SessionId, Time};
 
-pub(super) struct Callers {
+pub(crate) struct Callers {
     /// The last ID given out.
     last: CallerId,
     sessions: Map<SessionId, Caller>,
@@ -14,7 +14,7 @@ pub(super) struct Callers {
     absent: BTreeMap<CallerId, Time>,
 }
 
-pub(super) struct Caller {
+pub(crate) struct Caller {
     pub id: CallerId,
     pub driver: bool,
     /// Its welcome, which nothing may overtake, waits for the log to be saved this far.

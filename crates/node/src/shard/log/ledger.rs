@@ -8,15 +8,15 @@ use upwell_protocol::{
 };
 use upwell_store::tables::{Effect, Marks, Record, Tables};
 
-use super::reads::ReadId;
 use super::snapshots::Snapshots;
 use super::stopwatch::Stopwatch;
 use crate::context::Context;
+use crate::shard::sessions::ReadId;
 
 /// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
 const LAZY_FLUSH: Duration = Duration::from_millis(16);
 
-pub(super) struct Ledger {
+pub(crate) struct Ledger {
     pub shard: ShardId,
     tables: Tables,
     /// The end of the log that this primary started from. Other copies may lack some of it at first.
@@ -40,7 +40,7 @@ pub(super) struct Ledger {
 
 /// Something that is tried again whenever what it lacked may have come. A needless try does no harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Waiter {
+pub(crate) enum Waiter {
     Read(ReadId),
     Job(TaskId),
     Session(SessionId),
@@ -48,7 +48,7 @@ pub(super) enum Waiter {
 }
 
 #[derive(Debug)]
-pub(super) enum Deferred {
+pub(crate) enum Deferred {
     Effect(Effect),
     Retry(Waiter),
     Saved(SessionId, u64),
@@ -62,7 +62,7 @@ pub(super) enum Deferred {
 
 /// How soon a reader may be shown a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Sight {
+pub(crate) enum Sight {
     /// Once it is copied.
     Undeclared,
     /// Once it can be reproduced.
@@ -87,7 +87,7 @@ impl Sight {
 
 /// Why values cannot be shown yet. The waiter will be retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Lack {
+pub(crate) enum Lack {
     /// The value at this index is not sealed.
     Value(usize),
     Blob,

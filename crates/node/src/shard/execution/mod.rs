@@ -1,0 +1,16 @@
+//! Running jobs on this node's workers.
+
+mod actor;
+mod attempt;
+mod bundle;
+mod executor;
+pub(crate) mod hotline;
+mod interruptions;
+mod streak;
+mod vitals;
+
+pub(crate) use self::actor::end_if_replay_is_lost;
+pub(crate) use self::attempt::Verdict;
+pub(crate) use self::executor::{Executor, shape_of};
+pub(crate) use self::hotline::Standing;
+pub(crate) use self::interruptions::Interruptions;

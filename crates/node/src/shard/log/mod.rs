@@ -1,0 +1,13 @@
+//! The shard's log: what it holds, how much of it is saved, and the letters that follow from it.
+
+mod ledger;
+mod lookout;
+mod mailer;
+pub(crate) mod name_route;
+mod snapshots;
+mod stopwatch;
+
+pub(crate) use self::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
+pub(crate) use self::lookout::Lookout;
+pub(crate) use self::mailer::Mailer;
+pub(crate) use self::snapshots::Snapshots;

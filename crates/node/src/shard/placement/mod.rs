@@ -1,0 +1,15 @@
+//! Where jobs and placement groups go.
+
+mod drain;
+mod intake;
+mod placer;
+mod planner;
+pub(crate) mod seats;
+mod surveys;
+
+pub(crate) use self::drain::Drain;
+pub(crate) use self::intake::Intake;
+pub(crate) use self::placer::{Placer, mobility_of};
+pub(crate) use self::planner::Planner;
+pub(crate) use self::seats::Seats;
+pub(crate) use self::surveys::Surveys;

@@ -1,0 +1,13 @@
+//! The drivers and workers that are attached, and the serving of their requests.
+
+mod callers;
+mod census;
+mod pairing;
+mod reads;
+mod requests;
+
+pub(crate) use self::callers::Callers;
+pub(crate) use self::census::Census;
+pub(crate) use self::pairing::Pairing;
+pub(crate) use self::reads::{ReadId, Reads};
+pub(crate) use self::requests::Desk;
