@@ -64,7 +64,7 @@ def test_stopping_a_job_ends_its_script_its_tasks_and_its_actors(shared_cluster,
         "import time, upwell\n"
         "@upwell.remote\nclass Lingerer: pass\n"
         "@upwell.remote\ndef linger(): time.sleep(600)\n"
-        "actor = Lingerer.remote()\nupwell.get(linger.remote())\n"
+        "print('about to linger')\nactor = Lingerer.remote()\nupwell.get(linger.remote())\n"
     )
 
     def lingering():
@@ -74,6 +74,7 @@ def test_stopping_a_job_ends_its_script_its_tasks_and_its_actors(shared_cluster,
     job = shared_cluster.command("submit", tmp_path / "job.py").strip()
     until(lambda: len(lingering()) == 2)
     assert job in [row["id"] for row in ask(shared_cluster, "list", "jobs") if row["kind"] == "script"]
+    until(lambda: "about to linger" in shared_cluster.command("logs"))
     shared_cluster.command("stop", job)
     until(lambda: not lingering())
     assert subprocess.run(shared_cluster.command_line("wait", job), capture_output=True).returncode == 1

@@ -2,17 +2,24 @@
 
 from __future__ import annotations
 
+import ctypes
 import linecache
 import os
 import sys
 import tempfile
+import threading
 import types
 from typing import IO, NamedTuple
 
 from upwell._errors import user_traceback
-from upwell._process import process
+from upwell._process import attached, process
 
 _OUTPUT_LIMIT_BYTES = 16 << 20
+_RELAY_PERIOD_S = 0.5
+_RELAY_LIMIT_BYTES = 16 << 10
+"""In each period. What a script prints beyond that reaches only `upwell wait`."""
+_NO_DRIVER = "0" * 24
+_PUNCH_HOLE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 
 
 class Ending(NamedTuple):
@@ -32,11 +39,46 @@ class SubmittedScript:
         with tempfile.TemporaryFile() as stdout, tempfile.TemporaryFile() as stderr:
             streams = _divert(1, stdout), _divert(2, stderr)
             sys.stdout, sys.stderr = streams
+            relay = _Relay(os.path.basename(path), [stdout, stderr])
             status = _execute(path, source, argv)
             for stream in streams:
                 if not stream.closed:
                     stream.flush()
+            relay.stop()
             return Ending(status, _tail(stdout), _tail(stderr))
+
+
+class _Relay:
+    """Tells the node what the script prints, for `upwell logs`, and frees the disk of what is too old to be kept."""
+
+    def __init__(self, name: str, files: list[IO[bytes]]) -> None:
+        self._session, self._source = attached().session, f"{name} pid={os.getpid()}"
+        self._relayed_bytes = {file.fileno(): 0 for file in files}
+        self._is_over = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="upwell-relay", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        self._is_over.set()
+        self._thread.join()
+
+    def _run(self) -> None:
+        is_last = False
+        while not is_last:
+            is_last = self._is_over.wait(_RELAY_PERIOD_S)
+            for descriptor in self._relayed_bytes:
+                self._relay(descriptor, is_last)
+
+    def _relay(self, descriptor: int, is_last: bool) -> None:
+        size_bytes = os.fstat(descriptor).st_size
+        start = max(self._relayed_bytes[descriptor], size_bytes - _RELAY_LIMIT_BYTES)
+        data = os.pread(descriptor, max(0, size_bytes - start), start)
+        data = data if is_last else data[: max(data.rfind(b"\n"), data.rfind(b"\r")) + 1]
+        self._relayed_bytes[descriptor] = start + len(data)
+        for line in data.decode(errors="replace").splitlines():
+            self._session.notify(_NO_DRIVER, "stdout", self._source, line)
+        if (stale_bytes := size_bytes - _OUTPUT_LIMIT_BYTES) > 0:
+            ctypes.CDLL(None).fallocate(descriptor, _PUNCH_HOLE, ctypes.c_long(0), ctypes.c_long(stale_bytes))
 
 
 def _divert(descriptor: int, file: IO[bytes]) -> IO[str]:

@@ -22,7 +22,7 @@ pub enum Verb {
     /// Say why a task, a call or an actor is waiting, and what has happened to it
     #[command(after_help = "Example:\n  upwell explain $(upwell list tasks --json | jq -r '.[0].id')")]
     Explain(Explain),
-    /// Show what tasks and actors have lately printed
+    /// Show what jobs, tasks and actors have lately printed
     #[command(after_help = "Example:\n  upwell logs --follow --node 00000002")]
     Logs(Logs),
     /// End a job and all that it has submitted, or one task or actor
