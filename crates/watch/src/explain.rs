@@ -90,7 +90,7 @@ fn absent(id: ObjectId, sightings: &[Sighting], view: &View) -> Link {
         Some(Outcome::Pending) => {
             ("moving", "It is on its way to a node or to its actor, or its node is silent.".into())
         }
-        Some(Outcome::Forgotten) => ("forgotten", "Nothing holds it any longer, so it has been forgotten.".into()),
+        Some(Outcome::Forgotten) => ("forgotten", "Nothing holds it any longer, or it is of another cluster.".into()),
         None if view.shards.contains_key(&id.owner()) => {
             ("unknown", upwell_protocol::Outage::observed(view, id.owner()).to_string())
         }

@@ -92,6 +92,8 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
         What::Joined => "joined".into(),
         What::Died => "died".into(),
         What::Left => "left".into(),
+        // A small shard is rebuilt within one turn of the node's loop, during which its clock stands still.
+        What::TakenOver { jobs, took_us: 0 } => format!("was rebuilt on node {on}, with {jobs} job(s)"),
         What::TakenOver { jobs, took_us } => {
             format!("was rebuilt on node {on}, with {jobs} job(s), in {}", duration(*took_us))
         }
@@ -100,6 +102,7 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
         What::Crashed => format!("lost its worker on node {on}"),
         What::Rescued { to } => format!("lost its node, and was sent to node {to}"),
         What::Started => format!("was started on node {on}"),
+        What::Restored { replayed: 0, .. } => format!("was restored on node {on}, with nothing to replay"),
         What::Restored { replayed, took_us } => {
             format!("was restored on node {on}, replaying {replayed} step(s) in {}", duration(*took_us))
         }

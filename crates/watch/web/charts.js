@@ -2,8 +2,8 @@
 
 import { count, element } from "./panels.js";
 
-const [BLUE, ORANGE, GREEN] = ["#2b6cb0", "#dd8a1e", "#2f9e6e"];
-const GOLDEN_ANGLE = 137.5;
+const PALETTE = ["#2b6cb0", "#dd8a1e", "#2f9e6e", "#c9485b", "#9b51b8", "#3fc1d6", "#8a6650", "#e98fc6", "#a9b324", "#394452"];
+const [BLUE, ORANGE, GREEN] = PALETTE;
 const OVERHEAD_AIM_MS = 5;
 const CHART_HEIGHT_PX = 125;
 const LEAST_SPAN_S = 30;
@@ -63,7 +63,7 @@ function makePlot(section, { format, y, series }) {
       { ...axis, size: 50, space: 22, values: (_, values) => values.map(shown) },
     ],
     series: [{}, ...series.map((one) => ({ width: 1.5, points: { show: false }, value: (_, it) => shown(it), ...one }))],
-    padding: [8, 12, 0, 0],
+    padding: [8, 24, 0, 0],
     cursor: { drag: { x: false } },
     hooks: { draw: [markDeaths] },
   };
@@ -83,11 +83,17 @@ export function drawCharts({ points, events }) {
   }
 }
 
-const colours = new Map();
+let colours = new Map();
 
-function colourOf(name) {
-  if (!colours.has(name)) colours.set(name, `hsl(${210 + colours.size * GOLDEN_ANGLE} 62% ${colours.size % 2 ? 56 : 40}%)`);
-  return colours.get(name);
+// A function keeps its colour while it is in sight. The busiest newcomer has first choice.
+function assignColours(spans) {
+  const work = new Map();
+  spans.forEach((span) => work.set(span.function, (work.get(span.function) ?? 0) + span.took_us));
+  colours = new Map([...colours].filter(([name]) => work.has(name)));
+  for (const name of [...work.keys()].filter((name) => !colours.has(name)).sort((a, b) => work.get(b) - work.get(a))) {
+    const taken = [...colours.values()];
+    colours.set(name, PALETTE.find((colour) => !taken.includes(colour)) ?? "#9aa5b1");
+  }
 }
 
 export function drawStream({ spans, at_s }) {
@@ -98,6 +104,7 @@ export function drawStream({ spans, at_s }) {
   pen.scale(devicePixelRatio, devicePixelRatio);
 
   const recent = spans.filter((span) => span.end_s > at_s - STREAM_S);
+  assignColours(recent);
   const laneOf = (span) => `${span.node} ${span.worker}`;
   const lanes = [...new Set(recent.map(laneOf))].sort();
   const laneHeight = Math.min(16, height / lanes.length);
@@ -111,13 +118,13 @@ export function drawStream({ spans, at_s }) {
   }
   for (const span of recent) {
     const [left, right] = [x(span.end_s - span.took_us / 1e6), x(span.end_s)];
-    pen.fillStyle = colourOf(span.function);
+    pen.fillStyle = colours.get(span.function);
     pen.fillRect(left, lanes.indexOf(laneOf(span)) * laneHeight + 1, Math.max(1.5, right - left), Math.max(1, laneHeight - 1));
   }
 
-  const legend = [...new Set(recent.map((span) => span.function))].sort().flatMap((name) => {
+  const legend = [...colours.keys()].sort().flatMap((name) => {
     const swatch = element("i");
-    swatch.style.background = colourOf(name);
+    swatch.style.background = colours.get(name);
     return [swatch, name];
   });
   document.getElementById("functions").replaceChildren(...(legend.length ? legend : ["Nothing has just finished."]));

@@ -97,7 +97,7 @@ function showErrors(errors) {
     details.dataset.key = key;
     details.firstChild.textContent = `${count(error.count)} × ${key} (last at ${clock(error.at_s)}, on ${error.node})`;
     // One that is open may be being read or copied.
-    if (!details.open) details.lastChild.textContent = error.traceback || "There is no traceback.";
+    if (!details.open) details.lastChild.textContent = error.traceback || "A worker that dies leaves no traceback. Look in its node's log for a segfault, an exit or too much memory.";
     known.delete(key);
   });
   known.forEach((details) => details.remove());

@@ -39,19 +39,19 @@ fn or_dash(value: Option<f64>, digits: usize) -> String {
 
 fn screen(mut snapshot: Snapshot) -> String {
     // Whatever is amiss comes first, and then the longest queues.
-    snapshot.nodes.sort_by_key(|node| (node.state == "ready", node.state == "unheard", u32::MAX - node.queued));
+    snapshot.nodes.sort_by_key(|node| (node.state == "unheard", node.state == "ready", u32::MAX - node.queued));
     let Snapshot { nodes, at_s, .. } = &snapshot;
     let up = nodes.iter().filter(|node| node.state != "down").count();
     let mut lines =
         vec![format!("{up} of {} nodes up, {} shard(s) short of copies", nodes.len(), snapshot.shards_short)];
     lines.extend(snapshot.points.last().map(|point| {
-        let [busy, reserved, local] =
-            [Some(point.busy), Some(point.reserved), point.local].map(|it| or_dash(it.map(|it| it * 100.0), 0));
-        let [p50, p99, save] =
-            [point.overhead_p50_ms, point.overhead_p99_ms, point.save_p99_ms].map(|it| or_dash(it, 2));
+        let percent = |share: Option<f64>| share.map_or("-".into(), |share| format!("{:.0}%", share * 100.0));
+        let ms = |ms: Option<f64>| ms.map_or("-".into(), |ms| format!("{ms:.2} ms"));
+        let [busy, reserved, local] = [Some(point.busy), Some(point.reserved), point.local].map(percent);
+        let [p50, p99, save] = [point.overhead_p50_ms, point.overhead_p99_ms, point.save_p99_ms].map(ms);
         format!(
-            "CPUs {busy}% busy, {reserved}% reserved; {:.0} calls/s; {local}% placed locally\n\
-             Overhead p50 {p50} ms, p99 {p99} ms; saves p99 {save} ms",
+            "CPUs busy {busy}, reserved {reserved}; calls/s {:.0}; placed locally {local}\n\
+             Overhead p50 {p50}, p99 {p99}; saves p99 {save}",
             point.calls_per_s
         )
     }));
