@@ -1,4 +1,4 @@
-"""What one round of the dashboard costs each node and the watcher, while the nodes hold a long queue and do nothing else.
+"""What an open dashboard costs each node and the watcher, while the nodes only hold a long queue.
 
 python -m benchmarks.watching
 """
