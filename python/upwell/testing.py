@@ -80,7 +80,8 @@ def check_replay(
 
 def _difference(before: dict[str, Likeness], after: dict[str, Likeness], *, is_call: bool) -> str | None:
     for what in before | after:
-        is_same = what in before and what in after and before[what].digest == after[what].digest
+        # Libraries leave private caches out of their pickles on purpose. If one mattered, later calls will show it.
+        is_same = before[what].digest == after[what].digest if what in before and what in after else "._" in what
         if not is_same and (is_call or not what.startswith(_REPLY)):
             return what
     return None
