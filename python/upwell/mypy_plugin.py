@@ -1,4 +1,4 @@
-"""Has mypy check calls to actors. Turn it on with `plugins = ["upwell.mypy"]`.
+"""Has mypy check calls to actors. Turn it on with `plugins = ["upwell.mypy_plugin"]`.
 
 Tasks need no plugin. But no type can say "the methods of this class, each made remote", and mypy takes no notice of
 what a class's decorator returns.
