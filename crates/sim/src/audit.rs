@@ -65,8 +65,16 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
 }
 
 pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
-    let is_done = |sim: &Simulation| sim.living_drivers().is_empty() && sim.oracle().outstanding().next().is_none();
+    let is_done = |sim: &Simulation| {
+        sim.living_drivers().is_empty() && sim.oracle().outstanding().next().is_none() && !runs_unconfirmed_work(sim)
+    };
     sim.require(Promise::Completion, WORK_LIMIT, is_done)
+}
+
+/// Such as the last submission of a driver that was killed before it heard of the save.
+fn runs_unconfirmed_work(sim: &Simulation) -> bool {
+    let workers = sim.members().flat_map(|host| &host.process).flat_map(|process| process.observe_workers());
+    workers.flat_map(|worker| worker.computing()).any(|task| sim.oracle().may_be_saved(task))
 }
 
 fn retention(sim: &Simulation) -> Duration {

@@ -413,6 +413,10 @@ impl Thread {
         }
     }
 
+    pub fn is_computing(&self) -> bool {
+        matches!(self.awaited, Some(Awaited::Computation))
+    }
+
     pub fn computed(&mut self) {
         self.awaited = None;
     }

@@ -77,6 +77,11 @@ impl Worker {
         steps.map(|step| format!("n{} s{} {}", self.life.host, self.session.0, step.thread.describe()))
     }
 
+    pub fn computing(&self) -> impl Iterator<Item = TaskId> {
+        let steps = self.work.iter().flat_map(|work| &work.steps);
+        steps.filter(|step| step.thread.is_computing()).map(|step| step.run.spec.id)
+    }
+
     pub fn crash(&mut self, cx: &mut Context) {
         self.die(true, cx);
     }

@@ -99,7 +99,7 @@ impl Host {
             "n{id} ready {ready}, leader {leader:?}, view {view:?}: {jobs} jobs, {objects} objects, \
              {blobs} blobs ({stored} stored), {letters} letters, {workers} workers, {disk_bytes} bytes on disk"
         );
-        [summary].into_iter().chain(process.describe_workers()).collect()
+        [summary].into_iter().chain(process.observe_workers().flat_map(|worker| worker.describe())).collect()
     }
 
     pub fn boot(&mut self, cx: &mut Context) {

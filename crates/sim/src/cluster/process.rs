@@ -135,12 +135,11 @@ impl Process {
         })
     }
 
-    pub fn describe_workers(&self) -> impl Iterator<Item = String> {
-        let workers = self.sessions.values().filter_map(|session| match &session.client {
-            Client::Worker(worker) => Some(worker),
+    pub fn observe_workers(&self) -> impl Iterator<Item = &Worker> {
+        self.sessions.values().filter_map(|session| match &session.client {
+            Client::Worker(worker) => Some(&**worker),
             Client::Driver(_) => None,
-        });
-        workers.flat_map(|worker| worker.describe())
+        })
     }
 
     pub fn jump_clock(&mut self, by: Duration, cx: &mut Context) {

@@ -34,7 +34,7 @@ pub struct Entry {
     pub spec: Option<Spec>,
     pub origin: Origin,
     pub products: Vec<Product>,
-    is_saved: bool,
+    pub is_saved: bool,
 }
 
 #[derive(Default)]

@@ -375,6 +375,11 @@ impl Oracle {
         actors.filter(|actor| self.ledger.get(actor.task).is_none_or(|entry| entry.origin.step.is_some())).collect()
     }
 
+    /// Nobody has been told that it is saved, but it may be, and then it has as much right to run as any.
+    pub(crate) fn may_be_saved(&self, task: TaskId) -> bool {
+        self.ledger.get(task).is_some_and(|entry| !entry.is_saved) && !self.is_cancelled(task)
+    }
+
     /// Saved tasks and calls that have not run to their end, and have no excuse.
     pub(crate) fn outstanding(&self) -> impl Iterator<Item = &Spec> {
         // A paced generator waits for a driver that has vanished until the driver's lease ends.
