@@ -114,7 +114,7 @@ BUGS = {
     ),
     "kill-across-a-hotline": ("store/src/tables/delivery.rs", "|it| it.service.is_exclusive()", "|_| false"),
     "drop-what-a-dead-actor-answered": (
-        "node/src/shard/mod.rs",
+        "node/src/shard/sessions/reception.rs",
         "Standing::Early => caller.closed = Some(for_good)",
         "Standing::Early => self.detach(cx, session, for_good)",
     ),
@@ -142,7 +142,7 @@ BUGS = {
         "replace(state).iter().flat_map(Value::holds).take(0)",
     ),
     "remember-a-freed-name": ("store/src/tables/names.rs", "listing.told.insert(shard);", ""),
-    "never-give-holds-back": ("node/src/shard/mod.rs", "if tables.objects().owes() {", "if false {"),
+    "never-give-holds-back": ("node/src/shard/log/sweeper.rs", "if tables.objects().owes() {", "if false {"),
 }
 
 

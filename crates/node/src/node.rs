@@ -109,17 +109,17 @@ impl Node {
             Input::WorkerStarted(session) if self.is_leaving() => self.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session) => {
                 self.sessions.insert(session, home);
-                self.with_shard(now, home, |shard, cx| shard.admit_worker(cx, session));
+                self.with_shard(now, home, |shard, cx| shard.reception().admit_worker(cx, session));
             }
             Input::DriverArrived { session, resume } => self.admit_driver(now, session, resume),
             Input::Request { session, request } => {
                 if let Some(&shard) = self.sessions.get(&session) {
-                    self.with_shard(now, shard, |shard, cx| shard.handle_request(cx, session, request));
+                    self.with_shard(now, shard, |shard, cx| shard.reception().handle_request(cx, session, request));
                 }
             }
             Input::Closed { session, for_good } => {
                 if let Some(shard) = self.sessions.remove(&session) {
-                    self.with_shard(now, shard, |shard, cx| shard.handle_closed(cx, session, for_good));
+                    self.with_shard(now, shard, |shard, cx| shard.reception().handle_closed(cx, session, for_good));
                 }
             }
         }
@@ -208,7 +208,7 @@ impl Node {
                 }
             }
             Message::Notice { driver, notice } => {
-                self.with_shard(now, driver.shard, |shard, cx| shard.handle_notice(cx, driver, notice))
+                self.with_shard(now, driver.shard, |shard, cx| shard.reception().handle_notice(cx, driver, notice))
             }
         }
     }
@@ -255,7 +255,7 @@ impl Node {
         let id = resume.map_or(self.outbox.me.node.shard(), |caller| caller.shard);
         if self.shards.contains_key(&id) {
             self.sessions.insert(session, id);
-            return self.with_shard(now, id, |shard, cx| shard.admit_driver(cx, session, resume));
+            return self.with_shard(now, id, |shard, cx| shard.reception().admit_driver(cx, session, resume));
         }
         let primary = self.view.as_ref().and_then(|view| view.primary(id)).filter(|primary| *primary != self.outbox.me);
         self.outbox.push(Output::Reply { session, reply: Reply::Redirect(primary) });

@@ -1,6 +1,8 @@
 //! A shard, while this node is its primary.
 //!
 //! The [`Ledger`] holds all that is durable. Every other part here can be rebuilt from it, and is, on promotion.
+//! A job comes in through [`sessions`], is recorded in the [`log`], is given a node by [`placement`], and is run by
+//! [`execution`]. Its large results are left to [`upkeep`]. The parts hear of each other's records as [`Effect`]s.
 
 mod execution;
 mod inspection;
@@ -11,27 +13,23 @@ mod upkeep;
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
-use upwell_protocol::session::{Notice, Op, Reply, Request};
+use upwell_protocol::session::Reply;
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Durability, Duration, Duty, Epoch, GroupId, Lsn, Mail, NodeId, Resources, SessionId,
-    ShardId, TaskId, Time, Value, earliest,
+    BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, NodeId, Resources, SessionId, TaskId, Time, earliest,
 };
-use upwell_store::tables::{Effect, RETENTION_TICKS, Record, Tables};
+use upwell_store::tables::{Effect, Record};
 
-use self::execution::{Executor, Interruptions, Standing, hotline};
+use self::execution::{Executor, Interruptions};
 use self::inspection::Inspection;
-use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Waiter};
+use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, retention};
+pub(crate) use self::placement::Ticket;
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
-use self::sessions::{Callers, Census, Desk, Pairing, Reads};
+use self::sessions::{Callers, Census, Desk, Pairing, Reads, Reception};
 use self::upkeep::Keeper;
-use crate::Output;
 use crate::blobs::Blobs;
 use crate::context::Context;
 use crate::replay::Inheritance;
-
-/// Holds are given back to other shards in batches, this often.
-const SETTLE_GAP: Duration = Duration::from_millis(50);
 
 pub(crate) struct Shard {
     ledger: Ledger,
@@ -49,66 +47,8 @@ pub(crate) struct Shard {
     reads: Reads,
     seats: Seats,
     surveys: Surveys,
+    sweeper: Sweeper,
     drain: Option<Drain>,
-    settle_at: Option<Time>,
-    age_at: Option<Time>,
-}
-
-/// Names a question to a global scheduler, so that the answer finds the shard that asked.
-pub(crate) struct Ticket {
-    pub shard: ShardId,
-    pub number: u32,
-}
-
-impl From<Ticket> for u64 {
-    fn from(ticket: Ticket) -> u64 {
-        u64::from(ticket.shard.0) << 32 | u64::from(ticket.number)
-    }
-}
-
-impl From<u64> for Ticket {
-    fn from(ticket: u64) -> Ticket {
-        Ticket { shard: ShardId((ticket >> 32) as u32), number: ticket as u32 }
-    }
-}
-
-fn retention(cx: &Context) -> Duration {
-    Duration::from_secs(cx.view.charter.retention_s.into())
-}
-
-fn welcome(cx: &Context, caller: CallerId, applied: u64) -> Reply {
-    Reply::Welcome { caller, node: cx.me(), applied, saves: cx.view.charter.durability != Durability::None }
-}
-
-/// The values that a request wants recorded before anything after it is served.
-fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
-    let (values, checkpoint) = match &request.op {
-        Op::Put { value, .. } => (std::slice::from_ref(value), None),
-        Op::Yield(yielded) => (yielded.item.as_slice(), None),
-        Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
-        _ => (&[][..], None),
-    };
-    values.iter().chain(checkpoint)
-}
-
-fn blobs_of(request: &Request) -> Vec<BlobId> {
-    values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
-}
-
-/// A kept child may be submitted long after it was named, and its ID may have leaked meanwhile.
-fn is_late_child(request: &Request) -> bool {
-    matches!(request.op, Op::Submit { child: Some(_), .. })
-}
-
-/// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it by
-/// its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
-fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
-    let exists = match &request.op {
-        Op::Submit { spec, .. } => spec.creates().any(|id| tables.objects().contains(id)),
-        Op::Put { id, .. } => tables.objects().contains(id.result(0)),
-        _ => false,
-    };
-    exists && tables.leases().get(caller).is_none_or(|lease| request.number > lease.applied)
 }
 
 impl Shard {
@@ -147,9 +87,8 @@ impl Shard {
             reads: Reads::default(),
             seats: Seats::default(),
             surveys: Surveys::default(),
+            sweeper: Sweeper::default(),
             drain: None,
-            settle_at: None,
-            age_at: None,
         }
     }
 
@@ -157,6 +96,11 @@ impl Shard {
     pub fn act(&mut self, cx: &mut Context, act: impl FnOnce(&mut Shard, &mut Context)) {
         act(self, cx);
         self.follow_up(cx);
+    }
+
+    pub fn reception(&mut self) -> Reception<'_> {
+        let Shard { callers, ledger, executor, interruptions, keeper, pairing, reads, surveys, .. } = self;
+        Reception { callers, desk: Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys } }
     }
 
     fn follow_up(&mut self, cx: &mut Context) -> bool {
@@ -168,7 +112,7 @@ impl Shard {
                 Deferred::Effect(effect) => self.handle_effect(cx, effect),
                 Deferred::Retry(Waiter::Read(read)) => self.reads.retry(cx, ledger, executor, read),
                 Deferred::Retry(Waiter::Job(job)) => executor.retry(cx, ledger, keeper, job),
-                Deferred::Retry(Waiter::Session(session)) => self.serve_backlog(cx, session),
+                Deferred::Retry(Waiter::Session(session)) => self.reception().serve_backlog(cx, session),
                 Deferred::Retry(Waiter::Rebuild(blob)) => keeper.rebuild(cx, ledger, blob),
                 Deferred::Saved(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
                 Deferred::Saved(session, number) => {
@@ -200,7 +144,7 @@ impl Shard {
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => {
                 let worker = executor.worker_of(actor).filter(|worker| !self.interruptions.is_departing(*worker));
-                worker.into_iter().for_each(|worker| self.close(cx, worker))
+                worker.into_iter().for_each(|worker| self.reception().close(cx, worker))
             }
             Effect::Dismissed(actor) => executor
                 .worker_of(actor)
@@ -239,7 +183,7 @@ impl Shard {
     /// Stops the group's jobs that are running here, and returns those and the ones that were queued.
     fn unseat(&mut self, cx: &mut Context, group: GroupId) -> Vec<TaskId> {
         for job in self.ledger.tables().ready_jobs_in(group) {
-            self.executor.worker_of(job).into_iter().for_each(|worker| self.close(cx, worker));
+            self.executor.worker_of(job).into_iter().for_each(|worker| self.reception().close(cx, worker));
         }
         self.executor.unseat(&self.ledger, group)
     }
@@ -268,13 +212,13 @@ impl Shard {
         self.follow_up(cx);
         loop {
             while let Some(worker) = self.interruptions.poll(cx, &mut self.ledger, &self.executor) {
-                self.close(cx, worker);
+                self.reception().close(cx, worker);
             }
             self.poll_drain(cx);
             self.keeper.poll(cx, &mut self.ledger);
             self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
             while let Some(worker) = self.executor.poll_retirement(cx.now) {
-                self.close(cx, worker);
+                self.reception().close(cx, worker);
             }
             self.placer.poll(cx, &mut self.ledger, &mut self.executor);
             self.poll_surveys(cx);
@@ -286,14 +230,7 @@ impl Shard {
         self.pairing.poll(cx.now, &mut self.ledger);
         self.ledger.poll(cx);
         self.lookout.arm(cx.now, &self.ledger);
-
-        let tables = self.ledger.tables();
-        if tables.objects().owes() {
-            self.settle_at.get_or_insert(cx.now + SETTLE_GAP);
-        }
-        if tables.leases().retains_any() {
-            self.age_at.get_or_insert(cx.now + retention(cx) / RETENTION_TICKS.into());
-        }
+        self.sweeper.arm(cx, &self.ledger);
     }
 
     fn poll_surveys(&mut self, cx: &mut Context) {
@@ -308,18 +245,13 @@ impl Shard {
         while let Shard { drain: Some(drain), ledger, executor, keeper, placer, .. } = self
             && let Some(worker) = drain.poll(cx, ledger, executor, keeper, placer)
         {
-            self.close(cx, worker);
+            self.reception().close(cx, worker);
         }
     }
 
     /// Lets go of what only time can tell is no longer needed.
     fn collect(&mut self, cx: &mut Context) {
-        if self.settle_at.take_if(|at| *at <= cx.now).is_some() {
-            self.ledger.commit(cx, Record::Settle);
-        }
-        if self.age_at.take_if(|at| *at <= cx.now).is_some() {
-            self.ledger.commit(cx, Record::Age);
-        }
+        self.sweeper.poll(cx, &mut self.ledger);
         while let Some(driver) = self.callers.poll_departed(cx.now) {
             self.ledger.commit(cx, Record::Leave(driver));
         }
@@ -343,131 +275,8 @@ impl Shard {
             self.reads.deadline(),
             self.surveys.deadline(),
             self.drain.as_ref().and_then(Drain::deadline),
-            self.settle_at,
-            self.age_at,
+            self.sweeper.deadline(),
         ])
-    }
-
-    pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
-        let caller = self.callers.add(session, None, false);
-        cx.reply(session, welcome(cx, caller, 0));
-        self.executor.add_worker(cx.now, session);
-    }
-
-    pub fn admit_driver(&mut self, cx: &mut Context, session: SessionId, resume: Option<CallerId>) {
-        if let Some(earlier) = resume.and_then(|caller| self.callers.session_of(caller)) {
-            self.close(cx, earlier);
-        }
-        let caller = self.callers.add(session, resume, true);
-        let applied = self.ledger.tables().leases().get(caller).map_or(0, |lease| lease.applied);
-        let welcome = welcome(cx, caller, applied);
-        if resume.is_none() {
-            return cx.reply(session, welcome);
-        }
-        // A primary that has been replaced may not know it, and would tell the driver that its saved requests are
-        // gone. Saving any new record proves that this one is current.
-        self.ledger.commit(cx, Record::Settle);
-        let proof = self.ledger.appended();
-        self.callers.get(session).expect("it was just added").welcomed_at = proof;
-        self.ledger.after(proof, Deferred::Reply(session, Box::new(welcome)));
-    }
-
-    pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
-        let Some(caller) = self.callers.get(session) else { return };
-        if let (Op::Put { value, .. }, false) = (&request.op, caller.backlog.is_empty()) {
-            self.keeper.copy_ahead(cx, &self.ledger, value);
-        }
-        caller.backlog.push_back(request);
-        if caller.backlog.len() == 1 {
-            self.serve_backlog(cx, session);
-        }
-    }
-
-    fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
-        self.serve_in_order(cx, session);
-        if let Some(for_good) = self.callers.get(session).and_then(|caller| caller.closed) {
-            self.handle_closed(cx, session, for_good);
-        }
-    }
-
-    fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
-        while let Some(caller) = self.callers.get(session) {
-            let Shard { ledger, executor, interruptions, keeper, pairing, reads, surveys, .. } = self;
-            let Some(request) = caller.backlog.front_mut() else { return };
-            if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
-                cx.outbox.push(Output::Close(session));
-                return self.detach(cx, session, true);
-            }
-            match hotline::standing(ledger, executor, session, request.within) {
-                Standing::Known => {}
-                Standing::Early => return,
-                Standing::Unfounded => return self.close(cx, session),
-            }
-            let blobs = blobs_of(request);
-            if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !ledger.tables().objects().contains(*blob)) {
-                // A driver writes the blob again when it comes back, and a worker's step is run again.
-                return self.close(cx, session);
-            }
-            if let (Op::Finish(finish), false) = (&mut request.op, blobs.is_empty()) {
-                executor.price(cx.now, ledger, session, request.within, &mut finish.results);
-            }
-            if values_of(request).filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value)).count()
-                > 0
-            {
-                return;
-            }
-            let request = caller.backlog.pop_front().expect("it was looked at");
-            Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys }.serve(
-                cx,
-                session,
-                caller.id,
-                caller.driver,
-                request,
-            );
-            blobs.into_iter().for_each(|blob| keeper.let_go(ledger, blob));
-        }
-    }
-
-    /// Ends a session through no fault of its client.
-    fn close(&mut self, cx: &mut Context, session: SessionId) {
-        cx.outbox.push(Output::Close(session));
-        self.detach(cx, session, false);
-    }
-
-    pub fn handle_closed(&mut self, cx: &mut Context, session: SessionId, for_good: bool) {
-        let Some(caller) = self.callers.get(session) else { return };
-        let within = caller.backlog.front().and_then(|request| request.within);
-        match hotline::standing(&mut self.ledger, &self.executor, session, within) {
-            Standing::Early => caller.closed = Some(for_good),
-            // What it was waiting for may have only just come.
-            _ if within.is_some() && caller.closed.replace(for_good).is_none() => self.serve_backlog(cx, session),
-            Standing::Known | Standing::Unfounded => self.detach(cx, session, for_good),
-        }
-    }
-
-    fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
-        self.pairing.forget(session);
-        let Shard { ledger, executor, keeper, reads, .. } = self;
-        let Some(caller) = self.callers.remove(session) else { return };
-        caller.backlog.iter().flat_map(blobs_of).for_each(|blob| keeper.let_go(ledger, blob));
-        if !caller.driver {
-            executor.remove_worker(cx, ledger, keeper, session, died);
-            self.interruptions.remove_worker(session);
-        }
-        reads.of_session(session).into_iter().for_each(|read| reads.close(cx.now, ledger, executor, read));
-        if caller.driver && !died {
-            self.callers.expect_back(caller.id, cx.now + retention(cx));
-        } else if ledger.tables().leases().get(caller.id).is_some() {
-            ledger.commit(cx, Record::Leave(caller.id));
-        }
-    }
-
-    pub fn handle_notice(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
-        if let Some(session) = self.callers.session_of(driver)
-            && self.callers.get(session).is_some_and(|caller| self.ledger.is_saved(caller.welcomed_at))
-        {
-            cx.reply(session, Reply::Notice(notice));
-        }
     }
 
     pub fn handle_view(&mut self, cx: &mut Context) {

@@ -6,8 +6,10 @@ mod mailer;
 pub(crate) mod name_route;
 mod snapshots;
 mod stopwatch;
+mod sweeper;
 
 pub(crate) use self::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
 pub(crate) use self::lookout::Lookout;
 pub(crate) use self::mailer::Mailer;
 pub(crate) use self::snapshots::Snapshots;
+pub(crate) use self::sweeper::{Sweeper, retention};

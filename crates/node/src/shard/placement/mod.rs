@@ -6,6 +6,7 @@ mod placer;
 mod planner;
 pub(crate) mod seats;
 mod surveys;
+mod ticket;
 
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
@@ -13,3 +14,4 @@ pub(crate) use self::placer::{Placer, mobility_of};
 pub(crate) use self::planner::Planner;
 pub(crate) use self::seats::Seats;
 pub(crate) use self::surveys::Surveys;
+pub(crate) use self::ticket::Ticket;

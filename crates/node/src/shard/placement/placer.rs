@@ -11,8 +11,8 @@ use upwell_protocol::{
 use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
+use super::ticket::Ticket;
 use crate::context::Context;
-use crate::shard::Ticket;
 use crate::shard::execution::{Executor, shape_of};
 use crate::shard::log::Ledger;
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use upwell_protocol::session::{NodeReport, Reply};
 use upwell_protocol::{Duration, GroupId, Map, Member, Message, NodeId, PlacementMessage, Resources, ShardId, Time};
 
+use super::ticket::Ticket;
 use crate::context::Context;
-use crate::shard::Ticket;
 use crate::shard::sessions::ReadId;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);

@@ -4,10 +4,12 @@ mod callers;
 mod census;
 mod pairing;
 mod reads;
+mod reception;
 mod requests;
 
 pub(crate) use self::callers::Callers;
 pub(crate) use self::census::Census;
 pub(crate) use self::pairing::Pairing;
 pub(crate) use self::reads::{ReadId, Reads};
+pub(crate) use self::reception::Reception;
 pub(crate) use self::requests::Desk;

@@ -1,0 +1,171 @@
+//! Lets drivers and workers in and out, and passes each one's requests to the desk in order, as they become safe to serve.
+
+use upwell_protocol::session::{Notice, Op, Reply, Request};
+use upwell_protocol::{BlobId, CallerId, Durability, SessionId, Value};
+use upwell_store::tables::{Record, Tables};
+
+use super::callers::Callers;
+use super::requests::Desk;
+use crate::Output;
+use crate::context::Context;
+use crate::shard::execution::{Standing, hotline};
+use crate::shard::log::{Deferred, Waiter, retention};
+
+pub(crate) struct Reception<'a> {
+    pub callers: &'a mut Callers,
+    pub desk: Desk<'a>,
+}
+
+fn welcome(cx: &Context, caller: CallerId, applied: u64) -> Reply {
+    Reply::Welcome { caller, node: cx.me(), applied, saves: cx.view.charter.durability != Durability::None }
+}
+
+/// The values that a request wants recorded before anything after it is served.
+fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
+    let (values, checkpoint) = match &request.op {
+        Op::Put { value, .. } => (std::slice::from_ref(value), None),
+        Op::Yield(yielded) => (yielded.item.as_slice(), None),
+        Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
+        _ => (&[][..], None),
+    };
+    values.iter().chain(checkpoint)
+}
+
+fn blobs_of(request: &Request) -> Vec<BlobId> {
+    values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
+}
+
+/// A kept child may be submitted long after it was named, and its ID may have leaked meanwhile.
+fn is_late_child(request: &Request) -> bool {
+    matches!(request.op, Op::Submit { child: Some(_), .. })
+}
+
+/// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it by
+/// its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
+fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
+    let exists = match &request.op {
+        Op::Submit { spec, .. } => spec.creates().any(|id| tables.objects().contains(id)),
+        Op::Put { id, .. } => tables.objects().contains(id.result(0)),
+        _ => false,
+    };
+    exists && tables.leases().get(caller).is_none_or(|lease| request.number > lease.applied)
+}
+
+impl Reception<'_> {
+    pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
+        let caller = self.callers.add(session, None, false);
+        cx.reply(session, welcome(cx, caller, 0));
+        self.desk.executor.add_worker(cx.now, session);
+    }
+
+    pub fn admit_driver(&mut self, cx: &mut Context, session: SessionId, resume: Option<CallerId>) {
+        if let Some(earlier) = resume.and_then(|caller| self.callers.session_of(caller)) {
+            self.close(cx, earlier);
+        }
+        let caller = self.callers.add(session, resume, true);
+        let applied = self.desk.ledger.tables().leases().get(caller).map_or(0, |lease| lease.applied);
+        let welcome = welcome(cx, caller, applied);
+        if resume.is_none() {
+            return cx.reply(session, welcome);
+        }
+        // A primary that has been replaced may not know it, and would tell the driver that its saved requests are
+        // gone. Saving any new record proves that this one is current.
+        self.desk.ledger.commit(cx, Record::Settle);
+        let proof = self.desk.ledger.appended();
+        self.callers.get(session).expect("it was just added").welcomed_at = proof;
+        self.desk.ledger.after(proof, Deferred::Reply(session, Box::new(welcome)));
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
+        let Some(caller) = self.callers.get(session) else { return };
+        if let (Op::Put { value, .. }, false) = (&request.op, caller.backlog.is_empty()) {
+            self.desk.keeper.copy_ahead(cx, self.desk.ledger, value);
+        }
+        caller.backlog.push_back(request);
+        if caller.backlog.len() == 1 {
+            self.serve_backlog(cx, session);
+        }
+    }
+
+    pub fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
+        self.serve_in_order(cx, session);
+        if let Some(for_good) = self.callers.get(session).and_then(|caller| caller.closed) {
+            self.handle_closed(cx, session, for_good);
+        }
+    }
+
+    fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
+        while let Some(caller) = self.callers.get(session) {
+            let Desk { ledger, executor, keeper, .. } = &mut self.desk;
+            let Some(request) = caller.backlog.front_mut() else { return };
+            if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
+                cx.outbox.push(Output::Close(session));
+                return self.detach(cx, session, true);
+            }
+            match hotline::standing(ledger, executor, session, request.within) {
+                Standing::Known => {}
+                Standing::Early => return,
+                Standing::Unfounded => return self.close(cx, session),
+            }
+            let blobs = blobs_of(request);
+            if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !ledger.tables().objects().contains(*blob)) {
+                // A driver writes the blob again when it comes back, and a worker's step is run again.
+                return self.close(cx, session);
+            }
+            if let (Op::Finish(finish), false) = (&mut request.op, blobs.is_empty()) {
+                executor.price(cx.now, ledger, session, request.within, &mut finish.results);
+            }
+            // Every value is tried, so that their copies are made side by side.
+            let uncopied =
+                values_of(request).filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value));
+            if uncopied.count() > 0 {
+                return;
+            }
+            let request = caller.backlog.pop_front().expect("it was looked at");
+            self.desk.serve(cx, session, caller.id, caller.driver, request);
+            blobs.into_iter().for_each(|blob| self.desk.keeper.let_go(self.desk.ledger, blob));
+        }
+    }
+
+    /// Ends a session through no fault of its client.
+    pub fn close(&mut self, cx: &mut Context, session: SessionId) {
+        cx.outbox.push(Output::Close(session));
+        self.detach(cx, session, false);
+    }
+
+    pub fn handle_closed(&mut self, cx: &mut Context, session: SessionId, for_good: bool) {
+        let Some(caller) = self.callers.get(session) else { return };
+        let within = caller.backlog.front().and_then(|request| request.within);
+        match hotline::standing(self.desk.ledger, self.desk.executor, session, within) {
+            Standing::Early => caller.closed = Some(for_good),
+            // What it was waiting for may have only just come.
+            _ if within.is_some() && caller.closed.replace(for_good).is_none() => self.serve_backlog(cx, session),
+            Standing::Known | Standing::Unfounded => self.detach(cx, session, for_good),
+        }
+    }
+
+    fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
+        self.desk.pairing.forget(session);
+        let Desk { ledger, executor, interruptions, keeper, reads, .. } = &mut self.desk;
+        let Some(caller) = self.callers.remove(session) else { return };
+        caller.backlog.iter().flat_map(blobs_of).for_each(|blob| keeper.let_go(ledger, blob));
+        if !caller.driver {
+            executor.remove_worker(cx, ledger, keeper, session, died);
+            interruptions.remove_worker(session);
+        }
+        reads.of_session(session).into_iter().for_each(|read| reads.close(cx.now, ledger, executor, read));
+        if caller.driver && !died {
+            self.callers.expect_back(caller.id, cx.now + retention(cx));
+        } else if ledger.tables().leases().get(caller.id).is_some() {
+            ledger.commit(cx, Record::Leave(caller.id));
+        }
+    }
+
+    pub fn handle_notice(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
+        if let Some(session) = self.callers.session_of(driver)
+            && self.callers.get(session).is_some_and(|caller| self.desk.ledger.is_saved(caller.welcomed_at))
+        {
+            cx.reply(session, Reply::Notice(notice));
+        }
+    }
+}
