@@ -33,7 +33,7 @@ ENGINES = {
     ],
     # Lineage is never cut, and neither recomputing nor the restoring of copies is rationed.
     "unrationed": [
-        Cut("node/src/shard/upkeep/reruns.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
+        Cut("node/src/shard/upkeep/pricing.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
         Cut("node/src/shard/upkeep/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, ledger.shard));", ""),
         Cut("store/src/copies/primary/pace.rs", "self.unfinished.len() < self.window", "true"),
     ],

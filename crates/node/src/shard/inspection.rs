@@ -25,8 +25,8 @@ pub(super) struct Inspection<'a> {
 impl Inspection<'_> {
     pub fn answer(&self, query: &Query, account: &mut Account) {
         let (tables, executor) = (self.ledger.tables(), self.executor);
-        account.free.add(&executor.local.load().free);
-        account.queued += executor.local.load().queued;
+        account.free.add(&executor.staffing.local.load().free);
+        account.queued += executor.staffing.local.load().queued;
         account.running += executor.attempts.len() as u32;
         account.actor_count += executor.hosts.len() as u32;
 
@@ -104,7 +104,7 @@ impl Inspection<'_> {
         match spec.needs.iter().find(|id| objects.is_pending(**id)) {
             Some(argument) => State::AwaitingArgument(*argument),
             None if spec.callee().is_some() => State::Behind(ahead),
-            None if self.executor.has_started(spec.id) => State::AwaitingWorker,
+            None if self.executor.staffing.has_started(spec.id) => State::AwaitingWorker,
             None => match spec.needs.iter().find(is_being_fetched) {
                 Some(argument) => State::FetchingArgument(*argument),
                 None => State::Queued,

@@ -175,7 +175,7 @@ impl Shard {
 
     fn settle_seats(&mut self, cx: &mut Context, group: GroupId) {
         let unseated = if self.seats.are_closing(&self.ledger, group) { self.unseat(cx, group) } else { Vec::new() };
-        self.seats.settle(cx, &mut self.ledger, &mut self.executor.local, group);
+        self.seats.settle(cx, &mut self.ledger, &mut self.executor.staffing.local, group);
         self.placer.handle_group(cx, &mut self.ledger, &mut self.executor, group);
         unseated.into_iter().for_each(|job| self.place(cx, job));
     }
@@ -185,7 +185,7 @@ impl Shard {
         for job in self.ledger.tables().ready_jobs_in(group) {
             self.executor.worker_of(job).into_iter().for_each(|worker| self.reception().close(cx, worker));
         }
-        self.executor.unseat(&self.ledger, group)
+        self.executor.staffing.unseat(&self.ledger, group)
     }
 
     fn disband(&mut self, cx: &mut Context, group: GroupId) {
@@ -217,7 +217,7 @@ impl Shard {
             self.poll_drain(cx);
             self.keeper.poll(cx, &mut self.ledger);
             self.executor.poll(cx, &mut self.ledger, &mut self.keeper);
-            while let Some(worker) = self.executor.poll_retirement(cx.now) {
+            while let Some(worker) = self.executor.staffing.poll_retirement(cx.now) {
                 self.reception().close(cx, worker);
             }
             self.placer.poll(cx, &mut self.ledger, &mut self.executor);
@@ -236,7 +236,7 @@ impl Shard {
     fn poll_surveys(&mut self, cx: &mut Context) {
         self.planner.poll(cx, &self.ledger, &mut self.surveys);
         let at_home = self.ledger.shard.home() == cx.me();
-        if let Some(free) = self.surveys.poll(cx, at_home.then(|| &self.executor.local.load().free)) {
+        if let Some(free) = self.surveys.poll(cx, at_home.then(|| &self.executor.staffing.local.load().free)) {
             self.planner.handle_survey(cx, &mut self.ledger, &free);
         }
     }

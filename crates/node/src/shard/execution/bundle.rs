@@ -1,13 +1,15 @@
 //! Orders for workers: one step, or a bundle of brief tasks that run one after another on a single grant.
 
-use upwell_protocol::session::Run;
+use std::collections::VecDeque;
+
+use upwell_protocol::session::{Reply, Run};
 use upwell_protocol::{TaskId, Value};
-use upwell_scheduler::Local;
+use upwell_scheduler::{Local, RunTimes};
 use upwell_store::tables::{Job, Progress, StepId};
 
-use super::executor::shape_of;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::placement::shape_of;
 
 /// A bundle takes no more tasks once their arguments come to this, since they are copied while other workers wait.
 const MAX_BUNDLE_BYTES: usize = 64 << 10;
@@ -26,8 +28,25 @@ pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u
     }
 }
 
+/// Orders `run`, with as many queued tasks behind it as its function's briefness warrants. Returns those too.
+pub(crate) fn lead(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    local: &mut Local,
+    run_times: &RunTimes,
+    run: Run,
+) -> (Reply, VecDeque<TaskId>) {
+    let code = run.spec.code().filter(|_| local.load().queued > 0);
+    let Some(size @ 2..) = code.map(|code| run_times.bundle_size(code, local.even_share())) else {
+        return (Reply::Run(run), VecDeque::new());
+    };
+    let runs = fill(cx, ledger, local, run, size);
+    let followers = runs[1..].iter().map(|run| run.spec.id).collect();
+    (Reply::Bundle(runs), followers)
+}
+
 /// Takes queued tasks that can follow `first`, up to `size` in all, and returns the orders for the whole bundle.
-pub(crate) fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
+fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
     let shape = shape_of(ledger.tables().job(first.spec.id).expect("a step is run from the tables"));
     // Code that may be shown to a declared task may not yet be shown to others.
     let likeness = (first.spec.code(), first.spec.driver, first.spec.deterministic);

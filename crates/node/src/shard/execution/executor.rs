@@ -2,45 +2,38 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use upwell_protocol::session::{BUNDLE_LIFE, Finish, Notice, Reply};
-use upwell_protocol::{
-    Body, Class, Duration, Failure, GroupId, Map, Resources, SessionId, Set, Shape, TaskId, Time, UNIT, Value, earliest,
-};
-use upwell_scheduler::{Local, MOST_KEPT_WORK, Mobility, Pool, RunTimes};
+use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
+use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
+use upwell_scheduler::{MOST_KEPT_WORK, Mobility, RunTimes};
 use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
-use super::streak::BOOKING_PATIENCE;
+use super::booking::{self, BOOKING_PATIENCE};
+use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, hotline};
+use super::{bundle, hotline, outcome};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
-use crate::shard::placement::mobility_of;
-use crate::shard::upkeep::{Keeper, REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
+use crate::shard::placement::{is_pinned, mobility_of, shape_of};
+use crate::shard::upkeep::Keeper;
 
 pub(crate) struct Executor {
-    pub local: Local,
-    pool: Pool,
+    pub staffing: Staffing,
     pub run_times: RunTimes,
-    /// What each started job has taken from `local`.
-    taken: Map<TaskId, Shape>,
-    /// Started jobs that lack only a worker.
-    unstaffed: Vec<TaskId>,
     /// By the ID of the step's own spec, which is what a worker quotes.
     pub attempts: Map<TaskId, Attempt>,
     pub hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
-    /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
-    spent: Vec<SessionId>,
     /// Workers that may be running kept children, which the node does not see.
     nurseries: Set<SessionId>,
     /// Kept children that have only just been submitted, and need no placing.
     pub adopted: Set<TaskId>,
     /// When to look at a job again, for the sake of an actor's checkpoint or hotline, or a task's booking.
     pub alarms: BTreeSet<(Time, TaskId)>,
-    is_draining: bool,
+    /// Large results are always copied, and actors take no more calls unless they cannot move.
+    pub is_draining: bool,
     pub started_where_made: u64,
     pub started_for_others: u64,
     pub most_moves: u8,
@@ -54,34 +47,14 @@ pub(crate) enum Whereabouts {
     Sent(SessionId),
 }
 
-pub(crate) fn shape_of(job: &Job) -> Shape {
-    let class = match &job.actor {
-        None => Class::Task,
-        Some(_) if job.has_state() => Class::DisplacedActor,
-        Some(_) => Class::Actor,
-    };
-    // Whoever would free a core may be waiting for the actor that the task has booked.
-    let resources = if job.has_booking() { Resources::default() } else { job.demand().resources.clone() };
-    let terms = job.demand().terms.clone();
-    Shape { class, resources: terms.seat.map(|seat| seat.needs(&resources)).unwrap_or(resources), terms }
-}
-
-fn is_pinned(ledger: &Ledger, job: TaskId) -> bool {
-    ledger.tables().job(job).is_some_and(|job| mobility_of(job, ledger.shard) == Mobility::Pinned)
-}
-
 impl Executor {
     pub fn new(resources: Resources) -> Self {
         Executor {
-            pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
-            local: Local::new(resources),
+            staffing: Staffing::new(resources),
             run_times: RunTimes::default(),
-            taken: Map::default(),
-            unstaffed: Vec::new(),
             attempts: Map::default(),
             hosts: Map::default(),
             hosted_by: Map::default(),
-            spent: Vec::new(),
             nurseries: Set::default(),
             adopted: Set::default(),
             alarms: BTreeSet::new(),
@@ -94,17 +67,13 @@ impl Executor {
 
     pub fn enqueue(&mut self, now: Time, job: &Job, mobility: Mobility) {
         let (shape, code) = (shape_of(job), job.spec().code());
-        let is_shut_out = mobility == Mobility::Free && self.local.shuts_out(&shape);
+        let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&shape);
         let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
         let mobility = if is_guest { Mobility::Guest } else { mobility };
-        self.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.expected(code));
+        self.staffing.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.expected(code));
         if job.last_move == Some(MoveReason::Overflow) {
-            self.local.note_visitor(shape_of(job));
+            self.staffing.local.note_visitor(shape_of(job));
         }
-    }
-
-    pub fn add_worker(&mut self, now: Time, session: SessionId) {
-        self.pool.add(now, session);
     }
 
     /// The attempt that a worker means, unless that is over.
@@ -131,18 +100,8 @@ impl Executor {
         }
     }
 
-    /// Whether the job has been given its resources.
-    pub fn has_started(&self, job: TaskId) -> bool {
-        self.taken.contains_key(&job)
-    }
-
     pub fn is_busy(&self, worker: SessionId) -> bool {
         self.attempts.values().any(|attempt| attempt.session == worker)
-    }
-
-    /// Gives the worker no more tasks.
-    pub fn withhold(&mut self, worker: SessionId) {
-        self.pool.remove(worker);
     }
 
     pub fn host_on(&mut self, worker: SessionId) -> Option<&mut Host> {
@@ -154,52 +113,30 @@ impl Executor {
         while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
             self.alarms.pop_first();
             self.pump(cx, ledger, keeper, job);
-            self.watch_booking(cx, ledger, job);
+            let look_at = self.attempts.get_mut(&job).and_then(|attempt| booking::watch(cx, ledger, attempt));
+            self.alarms.extend(look_at.map(|at| (at, job)));
         }
         loop {
-            let mut waiting = std::mem::take(&mut self.unstaffed).into_iter();
-            while let Some(job) = waiting.next().or_else(|| self.start_next(cx.now)) {
+            let mut waiting = self.staffing.take_unstaffed().into_iter();
+            while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now)) {
                 if !self.staff(cx, ledger, keeper, job) {
-                    self.unstaffed.push(job);
+                    self.staffing.await_worker(job);
                 }
             }
-            match self.pool.poll_starts(self.unstaffed.len()) {
+            match self.staffing.poll_starts() {
                 0 => return,
                 starts => (0..starts).for_each(|_| cx.outbox.push(Output::StartWorker)),
             }
         }
     }
 
-    /// A worker that is no longer needed.
-    pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
-        self.spent.pop().or_else(|| self.pool.poll_retirement(now))
-    }
-
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.alarms.first().map(|(at, _)| *at), self.pool.deadline()])
+        earliest([self.alarms.first().map(|(at, _)| *at), self.staffing.deadline()])
     }
 
-    /// From now on, large results are always copied, and actors take no more calls unless they cannot move.
     pub fn drain(&mut self) {
         self.is_draining = true;
         self.alarms.extend(self.hosts.keys().map(|actor| (Time(0), *actor)));
-    }
-
-    /// Gives up every job that has no worker and could run elsewhere.
-    pub fn evict(&mut self, ledger: &Ledger) -> Vec<TaskId> {
-        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., |job| !is_pinned(ledger, *job)).collect();
-        unstaffed.iter().for_each(|job| self.release(*job));
-        [unstaffed, self.local.surrender_all()].concat()
-    }
-
-    /// Gives up the jobs of a placement group that have no worker.
-    pub fn unseat(&mut self, ledger: &Ledger, group: GroupId) -> Vec<TaskId> {
-        let is_member =
-            |job: &mut TaskId| ledger.tables().job(*job).is_some_and(|job| job.spec().group() == Some(group));
-        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., is_member).collect();
-        unstaffed.iter().for_each(|job| self.release(*job));
-        let queued = self.local.surrender_where(|shape, _| shape.terms.seat.is_some_and(|seat| seat.group == group));
-        [unstaffed, queued].concat()
     }
 
     /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.
@@ -210,29 +147,20 @@ impl Executor {
 
     /// Whether nothing is running or about to, and only actors that cannot move are left.
     pub fn is_spent(&self, ledger: &Ledger) -> bool {
-        let is_idle = self.attempts.is_empty() && self.unstaffed.is_empty() && self.local.load().queued == 0;
+        let is_idle = self.attempts.is_empty() && self.staffing.has_no_queue();
         is_idle && self.hosts.keys().all(|actor| is_pinned(ledger, *actor))
-    }
-
-    fn start_next(&mut self, now: Time) -> Option<TaskId> {
-        let (job, taken) = self.local.start(now)?;
-        self.taken.insert(job, taken);
-        Some(job)
     }
 
     /// Returns false if the job must go on waiting for a worker.
     fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
         let Some(job) = ledger.tables().job(id) else {
-            self.release(id);
+            self.staffing.release(id);
             return true;
         };
-        let (environment, gpus) = (job.demand().terms.environment, self.local.gpus_of(id));
-        let driver = (job.spec().driver, environment);
+        let (environment, gpus) = (job.demand().terms.environment, self.staffing.local.gpus_of(id));
+        let tenant = (job.spec().driver, environment);
         if job.actor.is_some() {
-            // Libraries read their variables as they load.
-            let takes_any = gpus.is_empty() && environment == 0;
-            let session = if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() };
-            let Some(session) = session else { return false };
+            let Some(session) = self.staffing.claim_for_actor(&gpus, environment) else { return false };
             let mut host = Host::new(cx.now, id, session, gpus);
             host.vitals = Vitals::begin(cx, job);
             if job.spec().is_concurrent() {
@@ -245,21 +173,15 @@ impl Executor {
         }
         let (needs, sight) = (job.spec().needs.clone(), Sight::of(job.spec()));
         let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, sight) else {
-            self.release(id);
+            self.staffing.release(id);
             return true;
         };
-        let session = if gpus.is_empty() { self.pool.claim_for_task(cx.now, driver) } else { self.pool.claim_unused() };
-        let Some(session) = session else { return false };
+        let Some(session) = self.staffing.claim_for_task(cx.now, &gpus, tenant) else { return false };
         let run = bundle::order(ledger, StepId { job: id, index: 0 }, values, gpus);
-        let may_lead = run.unhurried && run.gpus.is_empty() && self.pool.has_one_task(session);
-        let code = run.spec.code().filter(|_| may_lead && self.local.load().queued > 0);
-        let (reply, followers) = match code.map(|code| self.run_times.bundle_size(code, self.local.even_share())) {
-            Some(size @ 2..) => {
-                let runs = bundle::fill(cx, ledger, &mut self.local, run, size);
-                let followers = runs[1..].iter().map(|run| run.spec.id).collect();
-                (Reply::Bundle(runs), followers)
-            }
-            _ => (Reply::Run(run), VecDeque::new()),
+        let may_lead = run.unhurried && run.gpus.is_empty() && self.staffing.has_one_task(session);
+        let (reply, followers) = match may_lead {
+            true => bundle::lead(cx, ledger, &mut self.staffing.local, &self.run_times, run),
+            false => (Reply::Run(run), VecDeque::new()),
         };
         cx.reply(session, reply);
         let is_alone = followers.is_empty();
@@ -293,41 +215,20 @@ impl Executor {
     pub fn adopt(&mut self, now: Time, ledger: &Ledger, session: SessionId, parent: Option<TaskId>, id: TaskId) {
         let Some(shape) = ledger.tables().job(id).map(shape_of) else { return };
         parent.into_iter().for_each(|parent| self.set_blocked(now, session, parent, true));
-        self.local.unblock(&shape);
-        self.taken.insert(id, shape);
-        self.pool.join(now, session);
+        self.staffing.squeeze_in(now, session, id, shape);
         self.adopted.insert(id);
         self.begin_task(now, ledger, id, session, VecDeque::new());
         self.attempts.entry(id).and_modify(|attempt| attempt.parent = parent);
-    }
-
-    fn watch_booking(&mut self, cx: &mut Context, ledger: &mut Ledger, task: TaskId) {
-        let job = ledger.tables().job(task).filter(|job| job.has_booking());
-        let Some((attempt, step)) = self.attempts.get_mut(&task).zip(job.and_then(|job| job.step(0))) else { return };
-        let is_waiting = attempt.blocked > 0
-            || !attempt.is_past(step)
-            || !ledger.is_saved(attempt.streak.log_end.max(attempt.began));
-        if attempt.streak.has_stalled(is_waiting) {
-            ledger.commit(cx, Record::Unbook(task));
-        } else {
-            self.alarms.insert((cx.now + BOOKING_PATIENCE, task));
-        }
     }
 
     /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.
     pub fn take_back(&mut self, now: Time, ledger: &Ledger, task: TaskId) {
         let followers = self.attempts.get_mut(&task).map(|attempt| std::mem::take(&mut attempt.followers));
         for job in followers.into_iter().flatten().rev().filter_map(|id| ledger.tables().job(id)) {
-            self.local.put_back(now, job.spec().id, shape_of(job), job.depth, mobility_of(job, ledger.shard));
+            self.staffing.local.put_back(now, job.spec().id, shape_of(job), job.depth, mobility_of(job, ledger.shard));
         }
         if let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) {
             self.run_times.note(code, BUNDLE_LIFE);
-        }
-    }
-
-    fn release(&mut self, job: TaskId) {
-        if let Some(taken) = self.taken.remove(&job) {
-            self.local.stop(job, &taken);
         }
     }
 
@@ -354,7 +255,7 @@ impl Executor {
             return;
         }
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
-            let gpus = if step.index == 0 { self.local.gpus_of(actor) } else { Vec::new() };
+            let gpus = if step.index == 0 { self.staffing.local.gpus_of(actor) } else { Vec::new() };
             let run = bundle::order(ledger, step, values, gpus);
             let mut attempt = Attempt::new(ledger, step, session, cx.now);
             attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
@@ -387,103 +288,18 @@ impl Executor {
         let Some(attempt) = self.attempt(session, Some(task)) else { return };
         attempt.blocked = if blocked { attempt.blocked + 1 } else { attempt.blocked.saturating_sub(1) };
         if attempt.blocked == u32::from(blocked) && !self.hosted_by.contains_key(&session) {
-            self.lend(now, session, task, blocked);
-        }
-    }
-
-    fn lend(&mut self, now: Time, session: SessionId, task: TaskId, blocked: bool) {
-        if blocked {
-            self.local.block(&self.taken[&task]);
-            self.pool.block(now, session);
-        } else {
-            self.local.unblock(&self.taken[&task]);
-            self.pool.unblock(now, session);
-        }
-    }
-
-    /// Takes a running task's CPU from it, whether it is blocked or not, and returns how much that was.
-    pub fn lend_cpu(&mut self, task: TaskId) -> i64 {
-        let taken = self.taken.get_mut(&task).expect("a running task has started");
-        if self.attempts[&task].blocked == 0 {
-            self.local.block(taken);
-        }
-        std::mem::take(&mut taken.resources.cpu)
-    }
-
-    pub fn reclaim_cpu(&mut self, task: TaskId, cpu: i64) {
-        let taken = self.taken.get_mut(&task).expect("a running task has started");
-        taken.resources.cpu += cpu;
-        if self.attempts[&task].blocked == 0 {
-            self.local.unblock(&Shape { resources: Resources { cpu, ..Resources::default() }, ..taken.clone() });
-        }
-    }
-
-    /// Marks the large results that lineage can bring back cheaply enough, which are then not copied.
-    pub fn price(
-        &mut self,
-        now: Time,
-        ledger: &Ledger,
-        session: SessionId,
-        task: Option<TaskId>,
-        results: &mut [Value],
-    ) {
-        let is_staying = !self.is_draining;
-        let (tables, Some(attempt)) = (ledger.tables(), self.attempt(session, task)) else { return };
-        // A task that may run on one node only could not run again once that node is gone.
-        let is_free = |job: &Job| {
-            job.actor.is_none()
-                && job.spec().extras.is_none()
-                && job.demand().terms.allow_any_node()
-                && mobility_of(job, ledger.shard) != Mobility::Pinned
-        };
-        let can_rerun = is_staying && tables.job(attempt.step.job).is_some_and(is_free);
-        // Running a step that has a history again would need that history, which ends with the step.
-        let step = tables.step(attempt.step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
-        let Some(step) = step else { return };
-        for value in results {
-            let Body::Blob(blob) = &mut value.body else { continue };
-            let cost = now - attempt.started_at + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
-            if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id) {
-                blob.rebuild_us = cost.as_micros() as u32;
-            }
+            self.staffing.lend(now, session, task, blocked);
         }
     }
 
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId, finish: Finish) {
         let attempt = self.end_attempt(cx.now, ledger, task);
-        let (id, tables) = (attempt.step, ledger.tables());
-        let (Some(job), Some(step)) = (tables.job(id.job), tables.step(id)) else { return };
-        let (is_new, faithful) = (step.progress == Progress::Open, attempt.was_faithful(step, finish.digest));
+        let id = attempt.step;
+        let Some(step) = ledger.tables().step(id) else { return };
         if let Some(code) = step.spec.code() {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
         }
-        cx.chronicle.note_step(cx.now, &step.spec, attempt.session, finish.took_us);
-        if attempt.is_timed {
-            cx.chronicle
-                .totals
-                .overhead
-                .note(cx.now - (attempt.started_at + Duration::from_micros(finish.took_us.into())));
-        }
-        let divergence = || Failure::Diverged { function: step.spec.label.clone() };
-        let mut must_repeat = step.spec.deterministic;
-        if let Some(host) = self.hosts.get_mut(&id.job) {
-            must_repeat |= host.is_unsure;
-            let took = Duration::from_micros(finish.took_us.into());
-            host.vitals.note_step(cx, job, finish.took_us, is_new);
-            host.handle_finished(cx.now, id, took, is_new && finish.checkpoint.is_some());
-            if !faithful && !must_repeat && !std::mem::replace(&mut host.warned, true) {
-                let class = &job.spec().label;
-                let text = format!("{class} was restored, but {}. Its state may differ from before.", divergence());
-                cx.notify(step.spec.driver, Notice::Warning(text + " Use checkpoint=\"every_call\" to prevent this."));
-            }
-        }
-        // A step that was interrupted has not had the chance to repeat itself.
-        if !faithful && must_repeat && (job.actor.is_some() || tables.cancellation(id).is_none()) {
-            let failure = job.actor.as_ref().map_or_else(divergence, |actor| actor.died(divergence().to_string()));
-            ledger.commit(cx, Record::Fail { job: id.job, failure });
-        } else if is_new {
-            ledger.commit(cx, Record::Finish { step: id, finish });
-        }
+        outcome::record(cx, ledger, &attempt, self.hosts.get_mut(&id.job), finish);
         self.pump(cx, ledger, keeper, id.job);
     }
 
@@ -503,18 +319,15 @@ impl Executor {
         let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
         if !self.hosts.contains_key(&attempt.step.job) {
             if attempt.blocked > 0 {
-                self.lend(now, attempt.session, task, false);
+                self.staffing.lend(now, attempt.session, task, false);
             }
             attempt.parent.into_iter().for_each(|parent| self.set_blocked(now, attempt.session, parent, false));
             if let Some(next) = attempt.followers.pop_front() {
-                let taken = self.taken.remove(&task).expect("a running task has started");
-                self.taken.insert(next, taken);
+                self.staffing.pass_on(task, next);
                 self.begin_task(now, ledger, next, attempt.session, std::mem::take(&mut attempt.followers));
                 return attempt;
             }
-            self.pool.finish(now, attempt.session);
-            self.spent.extend(self.local.gpus_of(task).first().map(|_| attempt.session));
-            self.release(task);
+            self.staffing.finish(now, attempt.session, task);
         }
         attempt
     }
@@ -533,7 +346,7 @@ impl Executor {
         session: SessionId,
         crashed: bool,
     ) {
-        self.pool.remove(session);
+        self.staffing.withhold(session);
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let tasks: BTreeMap<_, _> = on_worker.map(|(task, attempt)| (*task, attempt.blocked > 0)).collect();
         let mut bundled: Vec<TaskId> = Vec::new();
@@ -545,7 +358,7 @@ impl Executor {
             self.take_back(cx.now, ledger, *task);
             self.end_attempt(cx.now, ledger, *task);
         }
-        self.spent.retain(|spent| *spent != session);
+        self.staffing.forget(session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
             hotline::close(cx, ledger, self, actor);
@@ -554,7 +367,7 @@ impl Executor {
             if crashed && ledger.tables().job(actor).is_some() {
                 ledger.commit(cx, Record::Crash { job: actor, during: host.in_flight.front().map(|step| step.index) });
             }
-            return self.unstaffed.push(actor);
+            return self.staffing.await_worker(actor);
         }
         if crashed {
             // The worker may have got further than it said. Run singly, the culprit will give itself away.

@@ -66,7 +66,7 @@ pub(crate) fn offer(
     if !is_free || !is_sturdy || tables.streak(actor).is_none_or(|(holder, _)| holder != task) {
         return None;
     }
-    let (lent_cpu, look_at) = (executor.lend_cpu(task), cx.now + MAX_PAUSE);
+    let (lent_cpu, look_at) = (executor.staffing.lend_cpu(&executor.attempts[&task]), cx.now + MAX_PAUSE);
     let hotline =
         Hotline { task, session, lent_cpu, first, look_at, is_quiet: true, is_broken: false, closing_for: None };
     executor.hosts.entry(actor.task).and_modify(|host| host.hotline = Some(hotline));
@@ -167,7 +167,7 @@ pub(crate) fn close(cx: &mut Context, ledger: &mut Ledger, executor: &mut Execut
         host.rests_until = cx.now + REST;
     }
     if hotline.has_caller(executor) {
-        executor.reclaim_cpu(hotline.task, hotline.lent_cpu);
+        executor.staffing.reclaim_cpu(&executor.attempts[&hotline.task], hotline.lent_cpu);
     }
     ledger.wake(actor.actor());
     ledger.commit(cx, Record::HangUp(actor.actor()));

@@ -37,7 +37,7 @@ impl Interruptions {
     }
 
     pub fn retire(&mut self, executor: &mut Executor, worker: SessionId) {
-        executor.withhold(worker);
+        executor.staffing.withhold(worker);
         self.retiring.insert(worker);
     }
 

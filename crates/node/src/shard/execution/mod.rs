@@ -2,15 +2,18 @@
 
 mod actor;
 mod attempt;
+mod booking;
 mod bundle;
 mod executor;
 pub(crate) mod hotline;
 mod interruptions;
+mod outcome;
+mod staffing;
 mod streak;
 mod vitals;
 
 pub(crate) use self::actor::end_if_replay_is_lost;
 pub(crate) use self::attempt::Verdict;
-pub(crate) use self::executor::{Executor, shape_of};
+pub(crate) use self::executor::Executor;
 pub(crate) use self::hotline::Standing;
 pub(crate) use self::interruptions::Interruptions;

@@ -6,13 +6,9 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::hotline::{HEAD_START, MAX_PAUSE, MAX_UNSAVED_CALLS};
-use upwell_protocol::{ActorId, Duration, Lsn, ObjectId, TaskId, Time};
+use upwell_protocol::{ActorId, Lsn, ObjectId, TaskId, Time};
 
 use crate::shard::log::Sight;
-
-/// A pause of [`MAX_PAUSE`] ends a streak, so a re-run that pauses for this long has caught up too. It may be waiting for
-/// something that the node cannot see, such as a thread of its own, and must not keep other callers waiting for ever.
-pub(crate) const BOOKING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Streak {
@@ -71,7 +67,7 @@ impl Streak {
         self.last_call.filter(|_| self.is_in_step).map(|(actor, _)| actor)
     }
 
-    /// Asked once in each [`BOOKING_PATIENCE`]. Time spent waiting for the engine, or for the actor, is no pause.
+    /// Asked once in each [`super::booking::BOOKING_PATIENCE`]. Time spent waiting for the engine, or for the actor, is no pause.
     pub fn has_stalled(&mut self, is_waiting: bool) -> bool {
         std::mem::replace(&mut self.is_quiet, !is_waiting) && !is_waiting
     }

@@ -39,7 +39,7 @@ impl Drain {
         if let Some(worker) = executor.packed_actor(ledger) {
             return Some(worker);
         }
-        executor.evict(ledger).into_iter().for_each(|job| placer.place(cx, ledger, executor, job));
+        executor.staffing.evict(ledger).into_iter().for_each(|job| placer.place(cx, ledger, executor, job));
         self.uncopied.retain(|blob| !keeper.preserve(cx, ledger, *blob));
         if self.uncopied.is_empty() && (self.grace_until.is_none() || executor.is_spent(ledger)) {
             ledger.hasten(*self.emptied_at.get_or_insert(ledger.appended()));

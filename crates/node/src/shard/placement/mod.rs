@@ -1,5 +1,6 @@
 //! Where jobs and placement groups go.
 
+mod demand;
 mod drain;
 mod intake;
 mod placer;
@@ -8,9 +9,10 @@ pub(crate) mod seats;
 mod surveys;
 mod ticket;
 
+pub(crate) use self::demand::{is_pinned, mobility_of, shape_of};
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
-pub(crate) use self::placer::{Placer, mobility_of};
+pub(crate) use self::placer::Placer;
 pub(crate) use self::planner::Planner;
 pub(crate) use self::seats::Seats;
 pub(crate) use self::surveys::Surveys;

@@ -6,18 +6,17 @@ use std::ops::Bound::{Excluded, Unbounded};
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Message, NodeId, NodeInfo, Placement, PlacementMessage,
-    Resources, Shape, ShardId, TaskId, Time, Want, WhenBusy, earliest,
+    Resources, Shape, TaskId, Time, Want, WhenBusy, earliest,
 };
-use upwell_scheduler::{Asker, Local, Mobility, Reach, Reporter, Schedulers};
+use upwell_scheduler::{Asker, Local, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
+use super::demand::{MAX_MOVES, mobility_of, shape_of};
 use super::ticket::Ticket;
 use crate::context::Context;
-use crate::shard::execution::{Executor, shape_of};
+use crate::shard::execution::Executor;
 use crate::shard::log::Ledger;
 
-/// Stale load reports cannot start a storm, because a job that has moved this often is slow to move again.
-const MAX_MOVES: u8 = 2;
 /// A job that may run only on a dead node waits this long for it to return, since it may be restarting.
 const AFFINITY_GRACE: Duration = Duration::from_secs(10);
 /// One that has never been heard of gets only the time that news of its joining could take.
@@ -49,17 +48,6 @@ enum Destination {
     Nowhere(String),
 }
 
-/// How readily the job leaves the shard `here`. A wish for some other node is no reason to stay.
-pub(crate) fn mobility_of(job: &Job, here: ShardId) -> Mobility {
-    let waits = job.demand().terms.when_busy == WhenBusy::Wait;
-    match job.demand().placement {
-        Placement::Node { soft: false, .. } => Mobility::Pinned,
-        Placement::Node { node, soft: true } if waits && node.shard() == here => Mobility::Settled,
-        _ if job.moves >= MAX_MOVES => Mobility::Reluctant,
-        _ => Mobility::Free,
-    }
-}
-
 /// Whether the job may run only on this node, which is draining and can still take it.
 fn is_bound_here(cx: &Context, job: &Job) -> bool {
     let Demand { placement, resources, .. } = job.demand();
@@ -86,7 +74,7 @@ impl Placer {
         // A node that is draining keeps only what cannot run anywhere else.
         let at_home =
             ledger.shard.home() == cx.me() && (cx.view.duty(cx.me()) == Duty::Working || is_bound_here(cx, job));
-        match self.choose(cx, ledger.tables(), &executor.local, job, at_home, since) {
+        match self.choose(cx, ledger.tables(), &executor.staffing.local, job, at_home, since) {
             Destination::Node(node) if node.shard() != ledger.shard => {
                 let reason = if at_home { MoveReason::Preference } else { MoveReason::Rescue };
                 ledger.commit(cx, Record::Move { job: id, to: node.shard(), reason });
@@ -257,13 +245,13 @@ impl Placer {
             return false;
         }
         let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
-        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.local.surrender(cx.now, want))?) else {
+        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.staffing.local.surrender(cx.now, want))?) else {
             return false;
         };
         match ledger.tables().job(id) {
             Some(job) if stays => executor.enqueue(cx.now, job, mobility_of(job, ledger.shard)),
             Some(job) => {
-                if let Some(code) = job.spec().code().filter(|_| executor.local.shuts_out(shape)) {
+                if let Some(code) = job.spec().code().filter(|_| executor.staffing.local.shuts_out(shape)) {
                     executor.run_times.note_shut_out(code);
                 }
                 ledger.commit(cx, Record::Move { job: id, to: to.shard(), reason: MoveReason::Overflow });
@@ -278,8 +266,8 @@ impl Placer {
             self.stranded.pop_first();
             self.place_since(cx, ledger, executor, job, since);
         }
-        executor.local.set_save_time(ledger.stopwatch.mean());
-        let load = executor.local.load();
+        executor.staffing.local.set_save_time(ledger.stopwatch.mean());
+        let load = executor.staffing.local.load();
         if self.reporter.deadline(load) <= cx.now {
             for scheduler in self.reporter.report(cx.now, load, Schedulers::of(cx.view, cx.me())) {
                 if ledger.shard.home() == cx.me() {
@@ -297,9 +285,9 @@ impl Placer {
                 count: jobs.len() as u32,
                 may_queue: true,
             });
-            let wants: Vec<_> = outbound.chain(executor.local.surplus(cx.now)).collect();
+            let wants: Vec<_> = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
             self.asked.clone_from(&wants);
-            let reach = match executor.local.surplus_at().filter(|_| self.outbound.is_empty()) {
+            let reach = match executor.staffing.local.surplus_at().filter(|_| self.outbound.is_empty()) {
                 Some(since) => {
                     Reach::Nearby { jobs: wants.iter().map(|want| want.count).sum(), waited: cx.now - since }
                 }
@@ -313,12 +301,12 @@ impl Placer {
     }
 
     fn ask_at(&self, executor: &Executor) -> Option<Time> {
-        let wanted_at = if self.outbound.is_empty() { executor.local.surplus_at()? } else { Time(0) };
+        let wanted_at = if self.outbound.is_empty() { executor.staffing.local.surplus_at()? } else { Time(0) };
         Some(wanted_at.max(self.asker.next_at()))
     }
 
     pub fn deadline(&self, executor: &Executor) -> Option<Time> {
         let stranded = self.stranded.first().map(|(until, ..)| *until);
-        earliest([stranded, self.ask_at(executor), Some(self.reporter.deadline(executor.local.load()))])
+        earliest([stranded, self.ask_at(executor), Some(self.reporter.deadline(executor.staffing.local.load()))])
     }
 }

@@ -10,6 +10,7 @@ use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Standing, hotline};
 use crate::shard::log::{Deferred, Waiter, retention};
+use crate::shard::upkeep::price;
 
 pub(crate) struct Reception<'a> {
     pub callers: &'a mut Callers,
@@ -55,7 +56,7 @@ impl Reception<'_> {
     pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
         let caller = self.callers.add(session, None, false);
         cx.reply(session, welcome(cx, caller, 0));
-        self.desk.executor.add_worker(cx.now, session);
+        self.desk.executor.staffing.add_worker(cx.now, session);
     }
 
     pub fn admit_driver(&mut self, cx: &mut Context, session: SessionId, resume: Option<CallerId>) {
@@ -112,8 +113,12 @@ impl Reception<'_> {
                 // A driver writes the blob again when it comes back, and a worker's step is run again.
                 return self.close(cx, session);
             }
-            if let (Op::Finish(finish), false) = (&mut request.op, blobs.is_empty()) {
-                executor.price(cx.now, ledger, session, request.within, &mut finish.results);
+            if let Op::Finish(finish) = &mut request.op
+                && !blobs.is_empty()
+                && !executor.is_draining
+                && let Some(attempt) = executor.attempt(session, request.within)
+            {
+                price(ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
             }
             // Every value is tried, so that their copies are made side by side.
             let uncopied =

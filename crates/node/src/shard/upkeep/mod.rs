@@ -1,7 +1,8 @@
 //! Seeing to it that large values can be had again, from copies or from lineage.
 
 mod keeper;
+mod pricing;
 mod reruns;
 
 pub(crate) use self::keeper::Keeper;
-pub(crate) use self::reruns::{REBUILD_BUDGET, REBUILD_OVERHEAD, cost_of_inputs};
+pub(crate) use self::pricing::price;

@@ -4,15 +4,11 @@ use std::sync::Arc;
 
 use upwell_protocol::{BlobId, CallerId, Duration, Map, Message, PlacementMessage, ShardId, Spec, TaskId, Time};
 use upwell_scheduler::{LaneLimits, RecoveryLane, Schedulers};
-use upwell_store::tables::{By, Custody, Objects, Record};
+use upwell_store::tables::{By, Custody, Record};
 
+use super::pricing::{REBUILD_OVERHEAD, cost_of_inputs};
 use crate::context::Context;
 use crate::shard::log::Ledger;
-
-/// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
-pub(crate) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
-/// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
-pub(crate) const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
 
 pub(crate) struct Reruns {
     /// By the task that first made the blobs. Its lost results share one re-run.
@@ -28,12 +24,6 @@ struct Rerun {
     /// `None` while it waits in the lane.
     spec: Option<Arc<Spec>>,
     blobs: Vec<BlobId>,
-}
-
-/// What recomputing a task's large inputs would cost.
-pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
-    let inputs = spec.holds().filter_map(|id| objects.value(id)?.0.blob());
-    Duration::from_micros(inputs.map(|input| u64::from(input.rebuild_us)).sum())
 }
 
 fn limits(cx: &Context, shard: ShardId) -> LaneLimits {

@@ -1,0 +1,166 @@
+//! Gives jobs the node's resources, and then worker processes, and takes both back.
+
+use upwell_protocol::{GroupId, Map, Resources, SessionId, Shape, TaskId, Time, UNIT};
+use upwell_scheduler::{Local, Pool, Tenant};
+
+use super::attempt::Attempt;
+use crate::shard::log::Ledger;
+use crate::shard::placement::is_pinned;
+
+pub(crate) struct Staffing {
+    pub local: Local,
+    pool: Pool,
+    /// What each started job has taken from `local`.
+    taken: Map<TaskId, Shape>,
+    /// Started jobs that lack only a worker.
+    unstaffed: Vec<TaskId>,
+    /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
+    spent: Vec<SessionId>,
+}
+
+impl Staffing {
+    pub fn new(resources: Resources) -> Self {
+        Staffing {
+            pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
+            local: Local::new(resources),
+            taken: Map::default(),
+            unstaffed: Vec::new(),
+            spent: Vec::new(),
+        }
+    }
+
+    pub fn add_worker(&mut self, now: Time, session: SessionId) {
+        self.pool.add(now, session);
+    }
+
+    /// Gives the worker no more tasks.
+    pub fn withhold(&mut self, worker: SessionId) {
+        self.pool.remove(worker);
+    }
+
+    /// The worker has gone, and need not be retired.
+    pub fn forget(&mut self, worker: SessionId) {
+        self.spent.retain(|spent| *spent != worker);
+    }
+
+    pub fn has_one_task(&self, worker: SessionId) -> bool {
+        self.pool.has_one_task(worker)
+    }
+
+    /// Whether no job is waiting, for resources or for a worker.
+    pub fn has_no_queue(&self) -> bool {
+        self.unstaffed.is_empty() && self.local.load().queued == 0
+    }
+
+    /// Whether the job has been given its resources.
+    pub fn has_started(&self, job: TaskId) -> bool {
+        self.taken.contains_key(&job)
+    }
+
+    pub fn start_next(&mut self, now: Time) -> Option<TaskId> {
+        let (job, taken) = self.local.start(now)?;
+        self.taken.insert(job, taken);
+        Some(job)
+    }
+
+    pub fn await_worker(&mut self, job: TaskId) {
+        self.unstaffed.push(job);
+    }
+
+    pub fn take_unstaffed(&mut self) -> Vec<TaskId> {
+        std::mem::take(&mut self.unstaffed)
+    }
+
+    pub fn claim_for_actor(&mut self, gpus: &[u32], environment: u64) -> Option<SessionId> {
+        // Libraries read their variables as they load.
+        let takes_any = gpus.is_empty() && environment == 0;
+        if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() }
+    }
+
+    pub fn claim_for_task(&mut self, now: Time, gpus: &[u32], tenant: Tenant) -> Option<SessionId> {
+        if gpus.is_empty() { self.pool.claim_for_task(now, tenant) } else { self.pool.claim_unused() }
+    }
+
+    /// Counts a task that the worker has begun by itself, even if that overcommits the node.
+    pub fn squeeze_in(&mut self, now: Time, worker: SessionId, task: TaskId, shape: Shape) {
+        self.local.unblock(&shape);
+        self.taken.insert(task, shape);
+        self.pool.join(now, worker);
+    }
+
+    /// Gives `next` all that `task` had taken.
+    pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
+        let taken = self.taken.remove(&task).expect("a running task has started");
+        self.taken.insert(next, taken);
+    }
+
+    pub fn finish(&mut self, now: Time, worker: SessionId, task: TaskId) {
+        self.pool.finish(now, worker);
+        self.spent.extend(self.local.gpus_of(task).first().map(|_| worker));
+        self.release(task);
+    }
+
+    pub fn release(&mut self, job: TaskId) {
+        if let Some(taken) = self.taken.remove(&job) {
+            self.local.stop(job, &taken);
+        }
+    }
+
+    pub fn lend(&mut self, now: Time, session: SessionId, task: TaskId, blocked: bool) {
+        if blocked {
+            self.local.block(&self.taken[&task]);
+            self.pool.block(now, session);
+        } else {
+            self.local.unblock(&self.taken[&task]);
+            self.pool.unblock(now, session);
+        }
+    }
+
+    /// Takes a running task's CPU from it, whether it is blocked or not, and returns how much that was.
+    pub fn lend_cpu(&mut self, attempt: &Attempt) -> i64 {
+        let taken = self.taken.get_mut(&attempt.step.job).expect("a running task has started");
+        if attempt.blocked == 0 {
+            self.local.block(taken);
+        }
+        std::mem::take(&mut taken.resources.cpu)
+    }
+
+    pub fn reclaim_cpu(&mut self, attempt: &Attempt, cpu: i64) {
+        let taken = self.taken.get_mut(&attempt.step.job).expect("a running task has started");
+        taken.resources.cpu += cpu;
+        if attempt.blocked == 0 {
+            self.local.unblock(&Shape { resources: Resources { cpu, ..Resources::default() }, ..taken.clone() });
+        }
+    }
+
+    /// Gives up every job that has no worker and could run elsewhere.
+    pub fn evict(&mut self, ledger: &Ledger) -> Vec<TaskId> {
+        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., |job| !is_pinned(ledger, *job)).collect();
+        unstaffed.iter().for_each(|job| self.release(*job));
+        [unstaffed, self.local.surrender_all()].concat()
+    }
+
+    /// Gives up the jobs of a placement group that have no worker.
+    pub fn unseat(&mut self, ledger: &Ledger, group: GroupId) -> Vec<TaskId> {
+        let is_member =
+            |job: &mut TaskId| ledger.tables().job(*job).is_some_and(|job| job.spec().group() == Some(group));
+        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., is_member).collect();
+        unstaffed.iter().for_each(|job| self.release(*job));
+        let queued = self.local.surrender_where(|shape, _| shape.terms.seat.is_some_and(|seat| seat.group == group));
+        [unstaffed, queued].concat()
+    }
+
+    /// How many more workers to start.
+    pub fn poll_starts(&mut self) -> usize {
+        self.pool.poll_starts(self.unstaffed.len())
+    }
+
+    /// A worker that is no longer needed.
+    pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
+        self.spent.pop().or_else(|| self.pool.poll_retirement(now))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.pool.deadline()
+    }
+}

@@ -1,0 +1,42 @@
+//! Decides which large results need no copies, because running their task again is cheap enough.
+
+use upwell_protocol::{Body, Duration, Spec, Value};
+use upwell_scheduler::Mobility;
+use upwell_store::tables::{Job, Objects, StepId};
+
+use crate::shard::log::Ledger;
+use crate::shard::placement::mobility_of;
+
+/// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
+pub(crate) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
+/// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
+pub(crate) const REBUILD_OVERHEAD: Duration = Duration::from_millis(4);
+
+/// What recomputing a task's large inputs would cost.
+pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
+    let inputs = spec.holds().filter_map(|id| objects.value(id)?.0.blob());
+    Duration::from_micros(inputs.map(|input| u64::from(input.rebuild_us)).sum())
+}
+
+/// Marks the large results that lineage can bring back cheaply enough, which are then not copied.
+pub(crate) fn price(ledger: &Ledger, step: StepId, took: Duration, results: &mut [Value]) {
+    let tables = ledger.tables();
+    // A task that may run on one node only could not run again once that node is gone.
+    let is_free = |job: &Job| {
+        job.actor.is_none()
+            && job.spec().extras.is_none()
+            && job.demand().terms.allow_any_node()
+            && mobility_of(job, ledger.shard) != Mobility::Pinned
+    };
+    let can_rerun = tables.job(step.job).is_some_and(is_free);
+    // Running a step that has a history again would need that history, which ends with the step.
+    let step = tables.step(step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
+    let Some(step) = step else { return };
+    for value in results {
+        let Body::Blob(blob) = &mut value.body else { continue };
+        let cost = took + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
+        if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id) {
+            blob.rebuild_us = cost.as_micros() as u32;
+        }
+    }
+}
