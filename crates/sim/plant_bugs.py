@@ -48,7 +48,7 @@ BUGS = {
         "ledger.eventually_after(ledger.appended(), Deferred::Acknowledge",
         "ledger.eventually_after(Default::default(), Deferred::Acknowledge",
     ),
-    "reserve-what-is-taken": ("scheduler/src/local.rs", "!self.load.free.covers(&all) || ", ""),
+    "reserve-what-is-taken": ("scheduler/src/local/mod.rs", "!self.load.free.covers(&all) || ", ""),
     "open-a-bundle-twice": (
         "node/src/shard/placement/seats.rs",
         "=> local.open(seats(group, &due)),",

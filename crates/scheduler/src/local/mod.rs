@@ -1,25 +1,20 @@
 //! One node's resources, and the jobs that wait for them.
 
-use std::collections::{BTreeMap, VecDeque};
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
+use self::queue::{PATIENCE, Queue};
 use crate::gpus::Gpus;
 
-/// How long a job waits here, at least, before another node is worth a move.
-const PATIENCE: Duration = Duration::from_micros(1000);
 /// A job that moves gets its result home about this many saves later than one that starts at once.
 const SAVES_PER_MOVE: u32 = 3;
-/// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
-const BRIEF: Duration = Duration::from_micros(900);
 /// Jobs that have been passed on twice stay, unless none has started for this long. They must not starve beside idle cores.
 const RELUCTANCE: Duration = Duration::from_secs(1);
-/// The longest that a trifle waits here.
-const LONG_PATIENCE: Duration = Duration::from_millis(200);
-/// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
-const TRIFLE: Duration = Duration::from_micros(100);
-/// ...unless none has started for this long, because other work has the cores.
-const STALL: Duration = Duration::from_millis(3);
 /// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
@@ -45,58 +40,6 @@ pub struct Local {
     queues: BTreeMap<(Shape, Mobility), Queue>,
     next_starved_turn: Time,
     move_time: Duration,
-}
-
-/// Jobs by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing on
-/// the shallowest gives another node the most work for one move.
-#[derive(Default)]
-struct Queue {
-    levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
-    len: u32,
-    /// About how long each of the latest jobs will run.
-    run_time: Duration,
-    served_at: Time,
-    /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
-    has_visitors: bool,
-}
-
-impl Queue {
-    fn shallowest_since(&self) -> Time {
-        self.levels.values().next().expect("an empty queue is removed")[0].1
-    }
-
-    /// When a job that is free to leave should, if `cores` serve the queue.
-    fn overflows_at(&self, move_time: Duration, cores: u32) -> Time {
-        let since = self.shallowest_since();
-        match self.run_time {
-            run_time if run_time < TRIFLE => {
-                (since.max(self.served_at) + STALL.max(move_time)).min(since + LONG_PATIENCE)
-            }
-            _ if self.drains_soon(move_time, cores) => since + move_time,
-            _ => since + PATIENCE,
-        }
-    }
-
-    fn drains_soon(&self, move_time: Duration, cores: u32) -> bool {
-        (TRIFLE..BRIEF).contains(&self.run_time)
-            && move_time > PATIENCE
-            && self.run_time * self.len / cores < move_time / 2
-    }
-
-    fn deepest(&self) -> TaskId {
-        self.levels.values().next_back().expect("an empty queue is removed")[0].0
-    }
-
-    fn pop(&mut self, shallowest: bool) -> TaskId {
-        let level = if shallowest { self.levels.first_entry() } else { self.levels.last_entry() };
-        let mut level = level.expect("an empty queue is removed");
-        let (job, _) = level.get_mut().pop_front().expect("an empty level is removed");
-        if level.get().is_empty() {
-            level.remove();
-        }
-        self.len -= 1;
-        job
-    }
 }
 
 impl Local {
@@ -126,11 +69,8 @@ impl Local {
     }
 
     pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility, run_time: Duration) {
-        let queue = self.queues.entry((shape, mobility)).or_insert_with(|| Queue { run_time, ..Queue::default() });
-        queue.has_visitors = false;
-        queue.run_time = (queue.run_time * 15 + run_time) / 16;
-        queue.levels.entry(depth).or_default().push_back((job, now));
-        queue.len += 1;
+        let queue = self.queues.entry((shape, mobility)).or_insert_with(|| Queue::new(run_time));
+        queue.push(now, job, depth, run_time);
         self.load.queued += 1;
     }
 
@@ -183,10 +123,7 @@ impl Local {
 
     /// Returns a job that was taken to the head of its queue.
     pub fn put_back(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility) {
-        let queue = self.queues.entry((shape, mobility)).or_default();
-        let level = queue.levels.entry(depth).or_default();
-        level.push_front((job, level.front().map_or(now, |(_, since)| *since)));
-        queue.len += 1;
+        self.queues.entry((shape, mobility)).or_default().put_back(now, job, depth);
         self.load.queued += 1;
     }
 
@@ -314,8 +251,7 @@ impl Local {
 
     pub fn surrender_where(&mut self, unwanted: impl Fn(&Shape, Mobility) -> bool) -> Vec<TaskId> {
         let queues = self.queues.extract_if(.., |(shape, mobility), _| unwanted(shape, *mobility));
-        let jobs: Vec<_> =
-            queues.flat_map(|(_, queue)| queue.levels.into_values().flatten()).map(|(job, _)| job).collect();
+        let jobs: Vec<_> = queues.flat_map(|(_, queue)| queue.into_jobs()).collect();
         self.load.queued -= jobs.len() as u32;
         jobs
     }
@@ -328,100 +264,5 @@ impl Local {
         }
         self.load.queued -= 1;
         Some(job)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use upwell_protocol::{CallerId, Epoch, ShardId};
-
-    use super::*;
-
-    fn job(position: u64) -> TaskId {
-        TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position }
-    }
-
-    fn want(shape: &Shape, may_queue: bool) -> Want {
-        Want { shape: shape.clone(), count: 1, may_queue }
-    }
-
-    fn one_cpu(class: Class) -> Shape {
-        Shape { class, terms: Default::default(), resources: Resources::cpus(1) }
-    }
-
-    #[test]
-    fn the_deepest_job_runs_here_and_the_shallowest_is_passed_on() {
-        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        for depth in [1, 0, 2] {
-            local.push(Time(0), job(depth.into()), shape.clone(), depth, Mobility::Free, PATIENCE);
-        }
-        assert_eq!(local.start(Time(0)).unwrap().0, job(2));
-        assert_eq!(local.start(Time(0)), None);
-        assert_eq!(local.surplus(Time(0)).count(), 0);
-        assert_eq!(local.surplus(Time(0) + PATIENCE).next().unwrap().count, 2);
-        assert_eq!(local.surrender(Time(0), &want(&shape, true)), Some(job(0)));
-    }
-
-    #[test]
-    fn a_shallow_job_is_not_starved_by_deep_ones() {
-        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, PATIENCE);
-        local.push(Time(0) + STARVATION, job(1), shape, 1, Mobility::Pinned, PATIENCE);
-        assert_eq!(local.start(Time(0) + STARVATION).unwrap().0, job(0));
-    }
-
-    #[test]
-    fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
-        let mut local = Local::new(Resources::cpus(2));
-        for position in 0..3 {
-            local.push(Time(0), job(position), one_cpu(Class::DisplacedActor), 0, Mobility::Settled, PATIENCE);
-        }
-        local.push(Time(0), job(3), one_cpu(Class::Task), 0, Mobility::Free, PATIENCE);
-        assert_eq!(std::iter::from_fn(|| local.start(Time(0))).count(), 4);
-    }
-
-    #[test]
-    fn a_reluctant_job_leaves_only_after_a_long_wait() {
-        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Reluctant, PATIENCE);
-        assert_eq!(local.surrender(Time(0) + PATIENCE, &want(&shape, false)), None);
-        assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, true)), None);
-        assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false)), Some(job(0)));
-    }
-
-    #[test]
-    fn another_nodes_overflow_goes_on_only_to_an_idle_core() {
-        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, PATIENCE);
-        local.note_visitor(shape.clone());
-        assert!(!local.surplus(Time(0) + PATIENCE).next().unwrap().may_queue);
-        assert_eq!(local.surrender(Time(0) + PATIENCE, &want(&shape, true)), None);
-    }
-
-    #[test]
-    fn trifles_leave_only_if_their_queue_stalls() {
-        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        (0..2).for_each(|position| local.push(Time(0), job(position), shape.clone(), 0, Mobility::Free, TRIFLE / 10));
-        local.start(Time(0) + 2 * PATIENCE);
-        assert_eq!(local.surplus_at(), Some(Time(0) + 2 * PATIENCE + STALL));
-    }
-
-    #[test]
-    fn where_saves_are_slow_only_the_brief_jobs_that_would_wait_longer_than_a_move_leave() {
-        let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-        local.set_save_time(4 * PATIENCE);
-        (0..20).for_each(|at| local.push(Time(0), job(at), shape.clone(), 0, Mobility::Free, PATIENCE / 2));
-        assert_eq!(std::iter::from_fn(|| local.surrender(Time(0) + PATIENCE, &want(&shape, true))).count(), 9);
-        assert_eq!(local.surplus_at(), Some(Time(0) + 12 * PATIENCE));
-    }
-
-    #[test]
-    fn a_settled_job_leaves_only_if_actors_hold_its_cores() {
-        let mut local = Local::new(Resources::cpus(1));
-        local.push(Time(0), job(0), one_cpu(Class::Task), 0, Mobility::Settled, PATIENCE);
-        assert_eq!(local.surplus_at(), None);
-        local.push(Time(0), job(1), one_cpu(Class::Actor), 0, Mobility::Settled, PATIENCE);
-        assert_eq!(local.start(Time(0)).unwrap().0, job(1));
-        assert_eq!(local.surplus_at(), Some(Time(0)));
     }
 }

@@ -1,0 +1,89 @@
+//! The waiting jobs of one shape, and when they are better off on another node.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use upwell_protocol::{Duration, TaskId, Time};
+
+/// How long a job waits here, at least, before another node is worth a move.
+pub(super) const PATIENCE: Duration = Duration::from_micros(1000);
+/// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
+const BRIEF: Duration = Duration::from_micros(900);
+/// The longest that a trifle waits here.
+const LONG_PATIENCE: Duration = Duration::from_millis(200);
+/// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
+pub(super) const TRIFLE: Duration = Duration::from_micros(100);
+/// ...unless none has started for this long, because other work has the cores.
+pub(super) const STALL: Duration = Duration::from_millis(3);
+
+/// Jobs by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing on
+/// the shallowest gives another node the most work for one move.
+#[derive(Default)]
+pub(super) struct Queue {
+    levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
+    pub len: u32,
+    /// About how long each of the latest jobs will run.
+    run_time: Duration,
+    pub served_at: Time,
+    /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
+    pub has_visitors: bool,
+}
+
+impl Queue {
+    pub fn new(run_time: Duration) -> Self {
+        Queue { run_time, ..Queue::default() }
+    }
+
+    pub fn push(&mut self, now: Time, job: TaskId, depth: u16, run_time: Duration) {
+        self.has_visitors = false;
+        self.run_time = (self.run_time * 15 + run_time) / 16;
+        self.levels.entry(depth).or_default().push_back((job, now));
+        self.len += 1;
+    }
+
+    pub fn put_back(&mut self, now: Time, job: TaskId, depth: u16) {
+        let level = self.levels.entry(depth).or_default();
+        level.push_front((job, level.front().map_or(now, |(_, since)| *since)));
+        self.len += 1;
+    }
+
+    pub fn into_jobs(self) -> impl Iterator<Item = TaskId> {
+        self.levels.into_values().flatten().map(|(job, _)| job)
+    }
+
+    pub fn shallowest_since(&self) -> Time {
+        self.levels.values().next().expect("an empty queue is removed")[0].1
+    }
+
+    /// When a job that is free to leave should, if `cores` serve the queue.
+    pub fn overflows_at(&self, move_time: Duration, cores: u32) -> Time {
+        let since = self.shallowest_since();
+        match self.run_time {
+            run_time if run_time < TRIFLE => {
+                (since.max(self.served_at) + STALL.max(move_time)).min(since + LONG_PATIENCE)
+            }
+            _ if self.drains_soon(move_time, cores) => since + move_time,
+            _ => since + PATIENCE,
+        }
+    }
+
+    pub fn drains_soon(&self, move_time: Duration, cores: u32) -> bool {
+        (TRIFLE..BRIEF).contains(&self.run_time)
+            && move_time > PATIENCE
+            && self.run_time * self.len / cores < move_time / 2
+    }
+
+    pub fn deepest(&self) -> TaskId {
+        self.levels.values().next_back().expect("an empty queue is removed")[0].0
+    }
+
+    pub fn pop(&mut self, shallowest: bool) -> TaskId {
+        let level = if shallowest { self.levels.first_entry() } else { self.levels.last_entry() };
+        let mut level = level.expect("an empty queue is removed");
+        let (job, _) = level.get_mut().pop_front().expect("an empty level is removed");
+        if level.get().is_empty() {
+            level.remove();
+        }
+        self.len -= 1;
+        job
+    }
+}
