@@ -7,6 +7,8 @@ mod departure;
 mod io;
 mod node;
 mod replay;
+mod retirement;
+mod scheduling;
 mod shard;
 mod spreading;
 

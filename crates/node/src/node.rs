@@ -8,7 +8,7 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::watch::{Account, Query, Subject, What};
 use upwell_protocol::{
     BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Epoch, Lsn, Map, Message, Peer, PlacementMessage,
-    SessionId, ShardChange, ShardId, Status, Time, View, Volume, Want, earliest,
+    SessionId, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -18,8 +18,9 @@ use crate::chronicle::Chronicle;
 use crate::context::{Context, Outbox};
 use crate::departure::{Departure, Step};
 use crate::replay::{Product, Purpose};
+use crate::retirement::{Stage, write_down};
 use crate::shard::{Shard, Ticket};
-use crate::{Config, Input, Legacy, Output, Replay, Replayed};
+use crate::{Config, Input, Legacy, Output, Replay, Replayed, scheduling};
 
 pub struct Node {
     coordinator: Coordinator,
@@ -29,8 +30,8 @@ pub struct Node {
     chronicle: Chronicle,
     /// The shards of which this node is the primary.
     shards: BTreeMap<ShardId, Shard>,
-    /// Those that it has been promoted to, and whose logs are being replayed, with how far each is saved, and since when.
-    promotions: BTreeMap<ShardId, (Epoch, Option<Lsn>, Time)>,
+    /// Those that it has been promoted to, and whose logs are being replayed.
+    promotions: BTreeMap<ShardId, Promotion>,
     sessions: Map<SessionId, ShardId>,
     /// The last view that the other parts were given.
     view: Option<Arc<View>>,
@@ -41,13 +42,11 @@ pub struct Node {
     departure: Option<Departure>,
 }
 
-#[derive(PartialEq)]
-enum Stage {
-    Living,
-    /// This life has drained, or the cluster has moved on without it, for this reason. It does nothing more but finish its writes.
-    Retiring(String),
-    /// The runtime has been told to start another life, or to exit.
-    Over,
+struct Promotion {
+    epoch: Epoch,
+    /// How far the log has been saved meanwhile.
+    saved: Option<Lsn>,
+    since: Time,
 }
 
 impl Node {
@@ -90,8 +89,7 @@ impl Node {
             Input::Replayed(replayed) => self.handle_replayed(now, replayed),
 
             Input::BlobStored(blob) => {
-                let durability = self.view.as_ref().map(|view| view.charter.durability).unwrap_or_default();
-                self.blobs.handle_stored(now, blob, durability, &mut self.outbox);
+                self.blobs.handle_stored(now, blob, self.durability(), &mut self.outbox);
             }
             Input::BlobPersisted(blob) => self.blobs.handle_persisted(blob),
             Input::BlobDamaged(blob) => {
@@ -215,28 +213,7 @@ impl Node {
 
     fn handle_placement(&mut self, now: Time, from: Peer, message: PlacementMessage) {
         let Some(view) = &self.view else { return };
-        let mut answer = |message| self.outbox.send(from.address, Message::Placement(message));
-        let total = |node| view.working(node).filter(|info| info.takes_work()).map(|info| &info.resources);
         match message {
-            PlacementMessage::Report(load) => self.global.handle_report(now, from.node, load),
-            PlacementMessage::Overflow { ticket, wants } => {
-                // A shard that is away from home may well need the node that is asking on its behalf.
-                let asker = Ticket::from(ticket).shard.home();
-                let grant = |want: &Want| {
-                    let filter = want.shape.terms.filter(view, &want.shape.resources);
-                    let suits = |node| want.shape.terms.selectors.is_empty() || view.living(node).is_some_and(&filter);
-                    self.global.grant(now, asker, want, total, suits)
-                };
-                let grants = wants.iter().map(grant).collect();
-                answer(PlacementMessage::Credit { ticket, grants });
-            }
-            PlacementMessage::Survey { ticket, stuck } => {
-                let stuck = self.global.first_stuck(now, stuck);
-                answer(PlacementMessage::Surveyed { ticket, free: self.global.survey(), stuck })
-            }
-            PlacementMessage::Gauge(shard) => {
-                answer(PlacementMessage::Gauged { shard, free_percent: self.global.free_percent(total) })
-            }
             PlacementMessage::Gauged { shard, free_percent } => {
                 self.with_shard(now, shard, |shard, cx| shard.handle_gauge(cx, free_percent));
             }
@@ -247,6 +224,11 @@ impl Node {
             PlacementMessage::Surveyed { ticket, free, stuck } => {
                 let Ticket { shard, number } = ticket.into();
                 self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free, stuck));
+            }
+            message => {
+                if let Some(answer) = scheduling::answer(&mut self.global, now, view, from.node, message) {
+                    self.outbox.send(from.address, Message::Placement(answer));
+                }
             }
         }
     }
@@ -304,17 +286,16 @@ impl Node {
 
     fn handle_replication(&mut self, now: Time, event: copies::Event) -> bool {
         let stirs = !matches!(event, copies::Event::Send { .. } | copies::Event::Disk(_));
-        let view = self.view.as_deref();
         match event {
             copies::Event::Send { to, message } => self.outbox.send(to, Message::Replication(message)),
             copies::Event::Disk(op) => self.outbox.push(Output::Disk(Volume::Log, op)),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
             copies::Event::Promoted { shard, epoch, contents } => {
-                let view = view.expect("only a view promotes");
+                let view = self.view.as_deref().expect("only a view promotes");
                 let (copies, blobs, outbox) = (&mut self.copies, &mut self.blobs, &mut self.outbox);
                 let cx = &Context { now, view, copies, blobs, outbox, chronicle: &mut self.chronicle };
                 let replay = Replay::new(cx, shard, epoch, contents, Purpose::Promotion);
-                self.promotions.insert(shard, (epoch, None, now));
+                self.promotions.insert(shard, Promotion { epoch, saved: None, since: now });
                 match self.copies.is_large(shard) {
                     true => self.outbox.push(Output::Replay(replay)),
                     false => self.handle_replayed(now, replay.run()),
@@ -331,15 +312,14 @@ impl Node {
                 self.blobs.suspect_all(now);
             }
             copies::Event::Saved { shard, through } => {
-                self.promotions.entry(shard).and_modify(|(_, saved, _)| *saved = Some(through));
+                self.promotions.entry(shard).and_modify(|promotion| promotion.saved = Some(through));
                 self.with_shard(now, shard, |shard, _| shard.handle_saved(through))
             }
             copies::Event::BlobCopied(blob) => {
                 self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_copied(blob))
             }
             copies::Event::Keep { blob, from } => {
-                let durability = view.map(|view| view.charter.durability).unwrap_or_default();
-                self.blobs.keep(now, blob, from, durability, &mut self.outbox);
+                self.blobs.keep(now, blob, from, self.durability(), &mut self.outbox);
             }
             copies::Event::Unkeep(blob) => {
                 self.blobs.unkeep(blob);
@@ -356,8 +336,10 @@ impl Node {
                 self.with_shard(now, id, |shard, cx| shard.handle_snapshot(cx, epoch, at, tables))
             }
             Product::Inheritance(inheritance) => {
-                let mut promotion = self.promotions.extract_if(id..=id, |_, (awaited, ..)| *awaited == epoch);
-                let (Some((_, (_, saved, since))), Some(view)) = (promotion.next(), &self.view) else { return };
+                let mut promotion = self.promotions.extract_if(id..=id, |_, awaited| awaited.epoch == epoch);
+                let (Some((_, Promotion { saved, since, .. })), Some(view)) = (promotion.next(), &self.view) else {
+                    return;
+                };
                 if epoch > Epoch(1) {
                     let (jobs, took_us) = (inheritance.tables.job_count() as u64, (now - since).as_micros() as u64);
                     self.chronicle.note(now, Subject::Shard(id), What::TakenOver { jobs, took_us });
@@ -395,6 +377,10 @@ impl Node {
         }
     }
 
+    fn durability(&self) -> Durability {
+        self.view.as_ref().map(|view| view.charter.durability).unwrap_or_default()
+    }
+
     fn is_leaving(&self) -> bool {
         self.departure.is_some()
             && self.view.as_ref().is_some_and(|view| view.duty(self.outbox.me.node) == Duty::Leaving)
@@ -419,21 +405,11 @@ impl Node {
         self.promotions.clear();
     }
 
-    /// Where saved means only in memory, a life writes that down before it ends. Otherwise a partition that fenced
-    /// every copy of a shard would leave its tail as much in doubt as a power loss does.
     fn poll_retirement(&mut self, now: Time) {
+        let is_in_memory = self.durability() == Durability::Memory;
         let Stage::Retiring(reason) = &mut self.stage else { return };
-        if self.view.as_ref().is_some_and(|view| view.charter.durability == Durability::Memory) {
-            let mut events = Vec::new();
-            self.copies.poll(now, &mut events);
-            for event in events {
-                if let copies::Event::Disk(op) = event {
-                    self.outbox.push(Output::Disk(Volume::Log, op));
-                }
-            }
-            if !self.copies.are_on_disk() || !self.blobs.are_persisted() {
-                return;
-            }
+        if is_in_memory && !write_down(now, &mut self.copies, &self.blobs, &mut self.outbox) {
+            return;
         }
         let reason = std::mem::take(reason);
         self.outbox.push(match self.departure {
