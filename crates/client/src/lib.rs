@@ -29,6 +29,7 @@ mod payload;
 mod performer;
 mod readiness;
 mod recipe;
+mod replies;
 mod scout;
 mod session;
 mod state;

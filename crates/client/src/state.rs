@@ -6,33 +6,28 @@ use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
 use upwell_link::Spinner;
-use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply, Run};
+use upwell_protocol::session::{Notice, Op, Run};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, ObjectId, Spec, TaskId, Time};
 use upwell_scheduler::{Newborn, News, Nursery};
 
 use crate::alarm::{Alarm, Bell};
-use crate::children;
-use crate::connection::{Connection, Heard, breach};
-use crate::hotline::{Answering, Calling, answering, calling};
-use crate::ledger::{Answer, Ledger, Ticket};
-use crate::pacing::{BATCH_HINT, Streak, Stride};
+use crate::connection::Connection;
+use crate::hotline::{Answering, Calling};
+use crate::ledger::{Ledger, Ticket};
+use crate::pacing::{BATCH_HINT, Burst, Streak, Stride};
 use crate::readiness::Readiness;
 use crate::tally::Unreported;
 use crate::waiters::{Waiters, Want};
-use crate::work::{Order, Work};
-use crate::{Delivery, Ending, lease::Lease, memory::Memory};
+use crate::work::Work;
+use crate::{Ending, lease::Lease, memory::Memory};
+use crate::{children, replies};
 
-/// Submissions closer together than this are a burst.
-const BURST_GAP: Duration = Duration::from_micros(50);
-/// This many of a burst are written one by one. The rest share writes, within the next two limits.
-const BURST_START: u32 = 8;
+/// The submissions of a burst share writes, within these two limits.
 const COALESCE_DELAY: Duration = Duration::from_micros(200);
 const COALESCE_BYTES: usize = 32 << 10;
 /// A sender waits while more than this is unwritten.
 const BACKLOG_BYTES: usize = 4 << 20;
-/// The oldest notices are dropped if nobody collects them.
-const NOTICE_LIMIT: usize = 1 << 16;
 /// How long a thread may stay awake for an answer. That covers a save on a quick disk.
 const SPIN_WINDOW: Duration = Duration::from_millis(1);
 /// How often the keeper looks in on a driver that is busy.
@@ -82,10 +77,9 @@ pub struct State {
     /// The last request that had blobs, and so may hold up later ones, until an actor has allowed for that.
     pub last_with_blobs: Option<u64>,
     streak: Streak,
-    /// When the last submission was made, and how many came just before it.
-    burst: (Instant, u32),
+    burst: Burst,
     lease: Arc<Lease>,
-    alarm: Arc<Alarm>,
+    pub alarm: Arc<Alarm>,
 }
 
 impl State {
@@ -111,7 +105,7 @@ impl State {
             answering: None,
             last_with_blobs: None,
             streak: Streak::default(),
-            burst: (Instant::now(), 0),
+            burst: Burst::new(Instant::now()),
             lease,
             alarm,
         };
@@ -284,15 +278,12 @@ impl State {
 
     /// Writes now, unless this is the middle of a burst.
     pub fn write_soon(&mut self) {
-        let (now, (last, count)) = (Instant::now(), self.burst);
-        let count = if now - last < BURST_GAP { count.saturating_add(1) } else { 0 };
-        if count < BURST_START || self.unwritten_bytes() >= COALESCE_BYTES {
+        let now = Instant::now();
+        if !self.burst.add(now) || self.unwritten_bytes() >= COALESCE_BYTES {
             self.write();
-            // The write's own time is no gap, or a slow socket would keep every burst from being seen as one.
-            self.burst = (Instant::now(), count);
+            self.burst.handle_written(Instant::now());
         } else {
             self.alarm.ring_within(COALESCE_DELAY);
-            self.burst = (now, count);
         }
     }
 
@@ -317,66 +308,10 @@ impl State {
     pub fn read(&mut self) {
         let Some(connection) = &mut self.connection else { return };
         let outcome = connection.read();
-        match self.hear_all().and(outcome) {
+        match replies::hear_all(self).and(outcome) {
             Ok(()) => self.wake_satisfied(),
             Err(error) => self.disconnect(&error.to_string()),
         }
-    }
-
-    fn hear_all(&mut self) -> Result<(), upwell_link::Error> {
-        while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
-            match heard {
-                Heard::Reply(reply, deliveries) => self.handle(reply, deliveries)?,
-                Heard::Allocated(blob, offset) => _ = self.allocations.entry(blob).and_modify(|it| *it = Some(offset)),
-            }
-        }
-        Ok(())
-    }
-
-    fn handle(&mut self, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), upwell_link::Error> {
-        match reply {
-            Reply::Welcome { .. } | Reply::Redirect(_) => return Err(breach("no longer serves this session")),
-            Reply::Saved(number) => self.ledger.handle_saved(number),
-            Reply::Identity { number, id, replaying } => {
-                if !replaying && let Some(step) = self.ledger.end_replay(number) {
-                    self.work.end_replay(step);
-                }
-                self.ledger.answer(number, Answer::Identity(Some(id)));
-            }
-            Reply::Values { number, .. } => self.ledger.answer(number, Answer::Values(deliveries)),
-            Reply::Ready { number, indices } => self.ledger.answer(number, Answer::Ready(indices)),
-            Reply::Cluster { number, nodes } => self.ledger.answer(number, Answer::Cluster(nodes)),
-            Reply::Notice(notice) => {
-                if self.notices.len() == NOTICE_LIMIT {
-                    self.notices.pop_front();
-                }
-                self.notices.push_back(notice);
-            }
-            Reply::Previews(previews) => self.readiness.handle_previews(previews),
-            Reply::Brief { code, value, takes } => self.nursery.handle_brief(code, value, takes),
-            Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
-            Reply::Bundle(runs) => {
-                self.work.push_bundle(runs, deliveries);
-                self.alarm.ring_within(BUNDLE_LIFE);
-            }
-            Reply::Restore { spec, gpus, .. } => {
-                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
-            }
-            Reply::Checkpoint => self.work.push(Order::Checkpoint),
-            Reply::Hotline { number, task, actor } => calling::handle_offer(self, number, task, actor),
-            Reply::Listen => answering::listen(self),
-            Reply::HangUp => answering::hang_up(self),
-            Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
-            Reply::Farewell => self.work.push(Order::Farewell),
-            Reply::Cancel(step) => {
-                self.calling.take_if(|calling| calling.task == step);
-                if self.work.cancel(step) {
-                    self.send(Some(step), false, Op::Withdraw, Vec::new());
-                    self.write();
-                }
-            }
-        }
-        Ok(())
     }
 
     pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {

@@ -1,0 +1,69 @@
+//! Passes each thing that the node says to the part of the session that it concerns.
+
+use upwell_protocol::session::{BUNDLE_LIFE, Op, Reply};
+
+use crate::Delivery;
+use crate::connection::{Connection, Heard, breach};
+use crate::hotline::{answering, calling};
+use crate::ledger::Answer;
+use crate::state::State;
+use crate::work::Order;
+
+/// The oldest notices are dropped if nobody collects them.
+const NOTICE_LIMIT: usize = 1 << 16;
+
+pub fn hear_all(state: &mut State) -> Result<(), upwell_link::Error> {
+    while let Some(heard) = state.connection.as_mut().map_or(Ok(None), Connection::hear)? {
+        match heard {
+            Heard::Reply(reply, deliveries) => handle(state, reply, deliveries)?,
+            Heard::Allocated(blob, offset) => _ = state.allocations.entry(blob).and_modify(|it| *it = Some(offset)),
+        }
+    }
+    Ok(())
+}
+
+fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), upwell_link::Error> {
+    match reply {
+        Reply::Welcome { .. } | Reply::Redirect(_) => return Err(breach("no longer serves this session")),
+        Reply::Saved(number) => state.ledger.handle_saved(number),
+        Reply::Identity { number, id, replaying } => {
+            if !replaying && let Some(step) = state.ledger.end_replay(number) {
+                state.work.end_replay(step);
+            }
+            state.ledger.answer(number, Answer::Identity(Some(id)));
+        }
+        Reply::Values { number, .. } => state.ledger.answer(number, Answer::Values(deliveries)),
+        Reply::Ready { number, indices } => state.ledger.answer(number, Answer::Ready(indices)),
+        Reply::Cluster { number, nodes } => state.ledger.answer(number, Answer::Cluster(nodes)),
+        Reply::Notice(notice) => {
+            if state.notices.len() == NOTICE_LIMIT {
+                state.notices.pop_front();
+            }
+            state.notices.push_back(notice);
+        }
+        Reply::Previews(previews) => state.readiness.handle_previews(previews),
+        Reply::Brief { code, value, takes } => state.nursery.handle_brief(code, value, takes),
+        Reply::Run(run) => state.work.push(Order::Run(run, deliveries)),
+        Reply::Bundle(runs) => {
+            state.work.push_bundle(runs, deliveries);
+            state.alarm.ring_within(BUNDLE_LIFE);
+        }
+        Reply::Restore { spec, gpus, .. } => {
+            state.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
+        }
+        Reply::Checkpoint => state.work.push(Order::Checkpoint),
+        Reply::Hotline { number, task, actor } => calling::handle_offer(state, number, task, actor),
+        Reply::Listen => answering::listen(state),
+        Reply::HangUp => answering::hang_up(state),
+        Reply::Turns { pieces, skipped } => state.work.push(Order::Turns { pieces, skipped }),
+        Reply::Farewell => state.work.push(Order::Farewell),
+        Reply::Cancel(step) => {
+            state.calling.take_if(|calling| calling.task == step);
+            if state.work.cancel(step) {
+                state.send(Some(step), false, Op::Withdraw, Vec::new());
+                state.write();
+            }
+        }
+    }
+    Ok(())
+}
