@@ -19,6 +19,7 @@ nav:
       - docs/api.md
   - Running it:
       - docs/operating.md
+      - docs/watching.md
       - docs/slurm.md
       - docs/kubernetes.md
   - Trusting it:
