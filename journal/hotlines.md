@@ -18,15 +18,15 @@ waiting in it, such as a future's, could be offered a hotline after the streak w
 ## The budget of a step with its reward
 
 CPU in µs and context switches, from the kernel's scheduling counters in the main job on 32 cores. *Before* is from
-[cost-of-a-step.md](cost-of-a-step.md), which left out the reward's 200 µs; *now* is one run, with a 1.2 ms slice. Both spread
+[cost-of-a-step.md](cost-of-a-step.md), which left out the reward's 200 µs; *now* is the median run below. Both spread
 the work of each episode over its steps.
 
 | | Before | Now |
 |---|---|---|
-| The node's loop | 280, 3.8 | 175, 1.7 |
-| The node's other threads: before only the log's, now those for blobs too | 50, 1.4 | 85, 0.6 |
-| Rollouts, rewards and other workers, less the reward itself | 250, 4.0 | 405, 4.0 |
-| The simulator, less the step itself | 370, 2.3 | 230, 1.9 |
+| The node's loop | 280, 3.8 | 180, 1.7 |
+| The node's other threads: before only the log's, now those for blobs too | 50, 1.4 | 70, 0.5 |
+| Rollouts, rewards and other workers, less the reward itself | 250, 4.0 | 420, 4.0 |
+| The simulator, less the step itself | 370, 2.3 | 240, 2.2 |
 
 The old figure for workers cannot have counted all of the main job's threads: the same probe gave 930 µs and 9.9 switches
 for that row with hotlines off and the old way of timing, on a busier host.
@@ -43,11 +43,24 @@ Allocations were not counted. Shards still save for an episode's other calls, an
 
 ## Both sides
 
-The switches are in `c9dd51a` and its successors (`UPWELL_KNOBS`), and `fbb21d8` removes them.
+The switches (`UPWELL_KNOBS`) are in `b17fa5b`, and `fbb21d8` removes them. This is the main job at that commit, with
+`--nodes 4 --declared --share 0.9`: the median and range of three runs of 5 or 6 s, taken in turn.
 
-In single runs on busy hosts, the main job's utilisation was 0.62 with calls through the node and 0.68 by hotline, both
-with the old way of timing. With the new way it was 0.70 with reports by socket and 0.76 with trays. An actor that slept at
-once between calls gave 0.79 and 0.80, against 0.80 and 0.82 if it stayed awake for 0.5 ms.
+| | Utilisation | Task p99, ms | Actor call p99, ms | The node: µs and switches a step |
+|---|---|---|---|---|
+| As it is | 0.835 (0.829–0.857) | 5.2 | 6.7 | 179, 1.8 |
+| Calls pass through the node | 0.795 (0.764–0.803) | 5.4 | 8.2 | 265, 3.2 |
+| Reports go by socket, not by the ring | 0.834 (0.824–0.848) | 4.6 | 5.7 | 225, 2.8 |
+| The actor sleeps at once, not after 0.5 ms | 0.841 (0.838–0.846) | 5.0 | 6.3 | 168, 1.8 |
+| Calls are timed in the [old way](main-job.md) | 0.815 (0.802–0.835) | 5.2 | 6.8 | not taken |
+
+So of the 13 points gained since `4e56905`, about two are the benchmark's own, and four are hotlines'. The rest came with
+rewards that stay in their rollout, a longer time slice and cheaper saves.
+
+**The ring and staying awake gain nothing here**, although single runs on busy hosts had suggested six points for the ring, and
+the switches were removed on that evidence. Sockets even had the better p99, for a reason that we have not found. The ring
+stays because it spares the node a wake-up a step, and one thread must serve a machine with many more simulators than these
+seven. Staying awake stays for steps much shorter than these. Neither reason has been measured well.
 
 Also tried, in single runs on quiet hosts. These experiments are not in the history.
 
@@ -69,7 +82,7 @@ lazy ones fall behind.
 ## What is left
 
 The main job keeps 83% of the cores useful, and 90% would need a mean overhead of 0.26 ms; Python with no engine has 0.23.
-A step in the middle of an episode has a median of 0.53 ms. The counters show why: the simulator waits about 0.5 ms a step for its
+A step in the middle of an episode has a median of 0.54 ms. The counters show why: the simulator waits 0.44 ms a step for its
 core, which is what its rollout, the reward and the thread that times it take, while 4% of the machine idles. Our guess is
 that the kernel stops looking for an idle core when a machine is this full. Packed perfectly, today's CPU time would allow 88%.
 
