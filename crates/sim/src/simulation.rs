@@ -191,11 +191,11 @@ impl Simulation {
                 }
             }
             Fault::FailDisk(host) => {
-                self.hosts[host].process.iter_mut().for_each(|process| process.set_disk_failing(true))
+                self.hosts[host].process.iter_mut().for_each(|process| process.writer.is_failing = true)
             }
             Fault::FillDisk { host, room_bytes, span } => self.hosts[host].fill_disk(room_bytes, lasting(span)),
             Fault::StallDisk(host, span) => {
-                self.hosts[host].process.iter_mut().for_each(|process| process.stall_disk(lasting(span)));
+                self.hosts[host].process.iter_mut().for_each(|process| process.writer.stall(lasting(span)));
             }
             Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),
             Fault::Freeze(hosts, span) => hosts.into_iter().for_each(|id| self.hosts[id].freeze(lasting(span), cx)),
@@ -229,7 +229,7 @@ impl Simulation {
     /// Runs until every fault so far is over. A failing disk that nothing has written to since is mended.
     pub fn outlast_faults(&mut self) -> Result<(), Violation> {
         self.run_for(self.calm_from - self.now())?;
-        self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.set_disk_failing(false));
+        self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.writer.is_failing = false);
         Ok(())
     }
 

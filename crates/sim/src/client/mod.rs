@@ -1,12 +1,15 @@
 //! Drivers and workers, as [`upwell_protocol::session`] describes them. They share no code with the real ones.
 
 mod caller;
+mod demand;
 mod driver;
 mod hotline;
 mod memory;
 mod pipe;
+mod reader;
 mod thread;
 mod turns;
+mod work;
 mod worker;
 
 pub use driver::{Driver, DriverEvent};

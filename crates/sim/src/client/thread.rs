@@ -1,31 +1,28 @@
 //! The interpreter: one run of one function, on a driver or a worker.
 
-use std::cmp::Ordering;
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Cancel, Conditions, Demand, Digest, Duration, Extras, Flow, Kind, Name, ObjectId,
-    Placement, Resources, Seat, Spec, StreamPart, TaskId, UNIT, Value, Yield,
+    ActorOptions, CallerId, Cancel, Demand, Digest, Duration, Extras, Flow, Kind, Name, ObjectId, Spec, StreamPart,
+    TaskId, UNIT, Value, Yield,
 };
 use upwell_scheduler::Newborn;
 
 use super::caller::{Caller, padded, submission_digest};
+use super::demand::{ACTOR_CPU, demand};
 use super::hotline::Outlook;
 use super::memory::Memory;
 use super::pipe::Delivery;
+use super::reader::{Reader, answers};
 use crate::context::Context;
-use crate::oracle::{Origin, Promise, Reading};
+use crate::oracle::{Origin, Promise};
 use crate::rng::mix;
-use crate::workload::groups::{Wish, desks};
-use crate::workload::{AMPLE_RETRIES, Arguments, Datum, FunctionId, Instruction, Invocation, Outcome, digest_of};
+use crate::workload::groups::Wish;
+use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, digest_of};
 
-/// Small enough that a run's actors can never take the last core from its tasks.
-const ACTOR_CPU: i64 = UNIT / 500;
 const PACE_PERCENT: usize = 30;
-const CRASHER_RETRIES: u32 = 2;
 /// Stands for the number of a get that waits on a hotline, and has not been put to the node.
 const UNASKED: u64 = 0;
 
@@ -61,13 +58,10 @@ pub struct Thread {
     /// `None` for a driver's script.
     pub step: Option<TaskId>,
     pub memory: Memory,
-    /// What a declared step has read. The engine may show it values that are not yet saved.
-    pub readings: Vec<Reading>,
+    pub reader: Reader,
     yielded: Vec<Datum>,
     /// Stands for its refs to kept children.
     kept: Vec<Arc<Spec>>,
-    /// What its open get asks for, with the values that were kept.
-    getting: Vec<(ObjectId, Option<Value>)>,
     driver: CallerId,
     declared: bool,
     implied: bool,
@@ -80,16 +74,15 @@ pub struct Thread {
 
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
-        let (step, readings, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
-        let (yielded, kept, getting, wish) = Default::default();
+        let (step, reader, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
+        let (yielded, kept, wish) = Default::default();
         Thread {
             function,
             step,
             memory,
-            readings,
+            reader,
             yielded,
             kept,
-            getting,
             driver,
             declared,
             implied,
@@ -105,7 +98,7 @@ impl Thread {
         let Run { spec, implied, replaying, .. } = run;
         let (step, declared) = (Some(spec.id), spec.deterministic);
         let script = Thread::script(function, memory, spec.driver);
-        Thread { step, declared, implied: *implied, replaying: *replaying, ..script }
+        Thread { step, declared, reader: Reader::of(spec), implied: *implied, replaying: *replaying, ..script }
     }
 
     pub fn describe(&self) -> String {
@@ -139,14 +132,17 @@ impl Thread {
                 self.put(inner, *large, caller, cx);
             }
             Instruction::Task(invocation, placement) => {
-                let kind = Kind::Task(self.demand(UNIT, *placement, invocation.function, cx));
+                let kind = Kind::Task(demand(self.wish, memory, UNIT, *placement, invocation.function, cx));
                 self.invoke(Some(kind), invocation, cx.library[invocation.function].returns(), caller, cx);
             }
             Instruction::Actor(invocation, placement, name) => {
                 let name = name.clone().map(|key| Name { key, handle: Bytes::new() });
                 let (returns, options) =
                     (u32::from(name.is_some()), ActorOptions { detached: name.is_some(), name, group: None });
-                let kind = Kind::Actor(self.demand(ACTOR_CPU, *placement, invocation.function, cx), Box::new(options));
+                let kind = Kind::Actor(
+                    demand(self.wish, memory, ACTOR_CPU, *placement, invocation.function, cx),
+                    Box::new(options),
+                );
                 self.invoke(Some(kind), invocation, returns, caller, cx);
             }
             Instruction::Call(actor, invocation) => {
@@ -181,7 +177,7 @@ impl Thread {
             }
             Instruction::Open(slot) | Instruction::Next(slot) => match memory.slots[*slot] {
                 Some(object) => {
-                    self.getting = vec![(object, None)];
+                    self.reader.getting = vec![(object, None)];
                     self.ask(Op::Get(vec![object]), true, caller, cx);
                 }
                 None => memory.slots.push(None),
@@ -236,40 +232,18 @@ impl Thread {
             (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
             return Some(Pause::Minding(child.into()));
         }
-        self.getting = objects
+        self.reader.getting = objects
             .iter()
             .map(|id| (*id, caller.nursery.value(self.step, *id).map(|it| Value::inline(it.to_vec()))))
             .collect();
-        let lacking: Vec<_> = self.getting.iter().filter(|(_, kept)| kept.is_none()).map(|(id, _)| *id).collect();
+        let lacking: Vec<_> =
+            self.reader.getting.iter().filter(|(_, kept)| kept.is_none()).map(|(id, _)| *id).collect();
         if lacking.is_empty() {
-            self.end_get(&[], &Delivery::bare(), cx);
+            self.reader.end_get(&mut self.memory, &[], &Delivery::bare(), cx);
         } else {
             self.ask(Op::Get(lacking), false, caller, cx);
         }
         None
-    }
-
-    fn end_get(&mut self, fetched: &[Value], delivery: &Delivery, cx: &mut Context) -> Vec<Outcome> {
-        let (objects, kept): (Vec<_>, Vec<_>) = std::mem::take(&mut self.getting).into_iter().unzip();
-        let mut fetched = fetched.iter().cloned();
-        let mut values: Vec<_> = kept.into_iter().filter_map(|kept| kept.or_else(|| fetched.next())).collect();
-        values.extend(fetched);
-        let outcomes = self.read(&objects, &values, delivery, cx);
-        outcomes.iter().for_each(|outcome| self.memory.learn_outcome(outcome));
-        outcomes
-    }
-
-    fn demand(&self, cpu: i64, placement: Placement, function: FunctionId, cx: &Context) -> Demand {
-        let max_retries = match &cx.library[function] {
-            function if function.crashes() => CRASHER_RETRIES,
-            function if function.retried => AMPLE_RETRIES,
-            _ => cx.library.max_retries,
-        };
-        let seat = self.wish.seat.and_then(|(group, bundle)| Some(Seat { group: self.memory.slots[group]?, bundle }));
-        let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
-        let (priority, selectors) = (Reverse(self.wish.priority), self.wish.selectors());
-        let terms = Conditions { priority, seat, selectors, ..Conditions::default() }.into();
-        Demand { resources, placement, max_retries, terms }
     }
 
     fn token(&self) -> u64 {
@@ -314,7 +288,7 @@ impl Thread {
         let seed = digest_of(&(&kind, function, &needs, &refs, &extras));
 
         // A method's code comes with its actor.
-        if kind_has_code(&kind) {
+        if matches!(kind, Kind::Task(_) | Kind::Actor(..)) {
             needs.insert(0, caller.code(function, cx));
         }
         let id = caller.name();
@@ -445,9 +419,9 @@ impl Thread {
                 Some(Awaited::Answer { number: awaited, question: Op::Get(objects), opens }),
                 Reply::Values { number, values },
             ) if awaited == *number => {
-                let outcomes = self.end_get(values, delivery, cx);
+                let outcomes = self.reader.end_get(&mut self.memory, values, delivery, cx);
                 if opens {
-                    self.take_up(objects[0], &outcomes[0], caller, cx);
+                    self.reader.take_up(&mut self.memory, objects[0], &outcomes[0], caller, cx);
                 }
             }
             (Some(Awaited::Answer { number: awaited, question, .. }), Reply::Ready { number, indices })
@@ -465,56 +439,4 @@ impl Thread {
         }
         true
     }
-
-    pub fn read(
-        &mut self,
-        objects: &[ObjectId],
-        values: &[Value],
-        delivery: &Delivery,
-        cx: &mut Context,
-    ) -> Vec<Outcome> {
-        assert_eq!(objects.len(), values.len(), "the node answered {objects:?} with {values:?}");
-        let read_one = |(object, value): (&ObjectId, &Value)| {
-            let reading = Reading { object: *object, outcome: delivery.outcome(*object, value, &mut cx.oracle) };
-            if self.declared {
-                cx.oracle.glimpsed(&reading);
-                self.step.inspect(|step| cx.oracle.reread(*step, self.readings.len(), &reading));
-                self.readings.push(reading.clone());
-            } else {
-                cx.oracle.shown(&reading);
-            }
-            reading.outcome
-        };
-        objects.iter().zip(values).map(read_one).collect()
-    }
-
-    fn take_up(&mut self, wrapper: ObjectId, outcome: &Outcome, caller: &mut Caller, cx: &mut Context) {
-        let inner = outcome.as_ref().ok().and_then(|datum| datum.inner);
-        self.memory.slots.push(inner);
-        if let Some(StreamPart::Link(index)) = cx.oracle.stream_part(wrapper) {
-            let (task, next) = (wrapper.task, inner.map(|_| wrapper.task.link(index + 1)));
-            self.memory.slots.push(next);
-            if let Some(next) = next.filter(|_| self.step.is_none()) {
-                caller.send(None, false, Op::Hold(vec![next]), cx);
-            }
-            caller.send(None, false, Op::Consume { task, count: index + 1 }, cx);
-        }
-        if let Some(inner) = inner.filter(|_| self.step.is_none() || cx.oracle.is_answered_by_engine(wrapper)) {
-            caller.send(self.step, false, Op::Hold(vec![inner]), cx);
-        }
-    }
-}
-
-fn kind_has_code(kind: &Kind) -> bool {
-    matches!(kind, Kind::Task(_) | Kind::Actor(..))
-}
-
-fn answers(indices: &[u32], question: &Op, is_step: bool) -> bool {
-    let Op::Wait { objects, count, timeout } = question else { return indices.is_empty() };
-    let is_enough = match indices.len().cmp(&(*count as usize)) {
-        Ordering::Less => timeout.is_some(),
-        Ordering::Equal => true,
-        Ordering::Greater => !is_step,
-    };
-    is_enough && indices.is_sorted_by(|a, b| a < b) && indices.iter().all(|index| (*index as usize) < objects.len())
 }

@@ -6,8 +6,9 @@ use upwell_protocol::{
 };
 
 use super::disk::{Damage, Disk};
+use super::events::HostEvent;
 use super::network::{Cargo, Packet, address_of};
-use super::process::{Exit, HostEvent, Process};
+use super::process::{Exit, Process};
 use crate::client::DriverEvent;
 use crate::context::{Context, DriverId, Event, HostId, Life};
 use crate::setup::Setup;
@@ -231,7 +232,7 @@ impl Host {
     fn end_process(&mut self, silence: Duration, cx: &mut Context) {
         (self.frozen, self.legacy, self.leave) = Default::default();
         if let Some(process) = self.process.take() {
-            process.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
+            process.writer.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
             process.end(silence, cx);
         }
     }

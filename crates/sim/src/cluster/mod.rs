@@ -2,12 +2,14 @@
 
 mod blobs;
 mod disk;
+mod events;
 mod host;
 mod network;
 mod process;
 mod watcher;
+mod writer;
 
 pub use disk::Damage;
+pub use events::HostEvent;
 pub use host::Host;
 pub use network::{Cut, Network, Noise, Packet, address_of, host_at};
-pub use process::HostEvent;

@@ -1,19 +1,20 @@
 //! One life of a node: the real [`Node`], and all that the runtime would do for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use upwell_node::{Config, Input, Legacy, Node, Output, Replay};
+use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, CallerId, Command, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time, Volume};
+use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, Time};
 
 use super::blobs::Blobs;
 use super::disk::{Disk, written_bytes};
+use super::events::{HostEvent, tell_input, tell_output};
 use super::network::{Cargo, Packet, address_of, host_at};
+use super::writer::Writer;
 use crate::client::{Delivery, DriverEvent, End, Pipe, Signal, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
 use crate::oracle::Promise;
-use crate::trace::Detail;
 
 /// A node that is overdue this often in a row, with no input, would spin a real core.
 const MAX_IDLE_POLLS: u32 = 1_000;
@@ -21,27 +22,6 @@ const MAX_IDLE_POLLS: u32 = 1_000;
 const LONGEST_SCRUB_MS: usize = 10_000;
 /// Long enough for the shard to have changed hands meanwhile.
 const LONGEST_REPLAY_MS: usize = 400;
-
-pub enum HostEvent {
-    Packet(Packet),
-    Poll,
-    Thaw,
-    Command(Command),
-    Synced(Volume, u64),
-    Replay(Box<Replay>),
-    BlobWritten(BlobId, u64),
-    BlobCopied(BlobId, Bytes),
-    RotFound(BlobId),
-    Dialled(DriverId, Option<CallerId>),
-    WorkerUp,
-    FromClient(SessionId, Upload),
-    ToWorker(SessionId, Delivery),
-    /// To a worker, by the hotline with this number.
-    Hotline(SessionId, u64, Signal),
-    Computed(SessionId, TaskId),
-    /// A worker looks at its kept children.
-    Alarm(SessionId),
-}
 
 enum Client {
     Worker(Box<Worker>),
@@ -79,12 +59,7 @@ pub struct Process {
     idle_polls: u32,
     blobs: Blobs,
     sessions: BTreeMap<SessionId, Session>,
-    /// When each volume's latest sync completes.
-    disk_busy_until: [Time; 2],
-    /// The files that this life found, and those that it has appended to.
-    found: BTreeSet<(Volume, String)>,
-    pub appended: BTreeSet<(Volume, String)>,
-    disk_is_failing: bool,
+    pub writer: Writer,
 }
 
 impl Process {
@@ -94,22 +69,17 @@ impl Process {
             disk.blobs.remove(&blob);
         }
         let image = disk.mount();
-        let volumes = [(Volume::Log, &image.log), (Volume::Coordinator, &image.coordinator)];
-        let found = volumes.iter().flat_map(|(volume, files)| files.keys().map(|name| (*volume, name.clone())));
         let clock_offset = cx.rng.span_ms(1..=1_000_000_000);
         let mut process = Process {
             life,
             peer: config.info.peer,
-            found: found.collect(),
+            writer: Writer::new(cx.now(), life, &image),
             node: Node::new(config, image, cx.now() + clock_offset),
             clock_offset,
             next_poll: None,
             idle_polls: 0,
             blobs: Blobs::default(),
             sessions: BTreeMap::new(),
-            disk_busy_until: [cx.now(); 2],
-            appended: BTreeSet::new(),
-            disk_is_failing: false,
         };
         disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone()));
         for &blob in &disk.rotten {
@@ -147,14 +117,6 @@ impl Process {
         self.poll_by(cx.now(), cx);
     }
 
-    pub fn set_disk_failing(&mut self, is_failing: bool) {
-        self.disk_is_failing = is_failing;
-    }
-
-    pub fn stall_disk(&mut self, until: Time) {
-        self.disk_busy_until = self.disk_busy_until.map(|busy_until| busy_until.max(until));
-    }
-
     /// Drivers find out after `silence`. Workers just vanish.
     pub fn end(self, silence: Duration, cx: &mut Context) {
         for (id, session) in self.sessions {
@@ -170,7 +132,9 @@ impl Process {
             HostEvent::Packet(packet) => self.receive(packet, cx),
             HostEvent::Poll if self.next_poll.is_some_and(|due| due <= cx.now()) => return self.poll(disk, cx),
             HostEvent::Poll | HostEvent::Thaw => {}
-            HostEvent::Synced(..) | HostEvent::BlobWritten(..) if self.disk_is_failing => return Err(Exit::DiskFailed),
+            HostEvent::Synced(..) | HostEvent::BlobWritten(..) if self.writer.is_failing => {
+                return Err(Exit::DiskFailed);
+            }
             HostEvent::Synced(volume, ticket) => {
                 disk.sync(volume);
                 self.input(Input::Synced { volume, ticket }, cx);
@@ -294,19 +258,7 @@ impl Process {
     }
 
     fn input(&mut self, input: Input, cx: &mut Context) {
-        let host = self.life.host;
-        match &input {
-            Input::Message { from, message } => {
-                cx.tell(Detail::Everything, format_args!("n{host} <- n{} {message:?}", from.node.0));
-            }
-            Input::Request { session, request } => {
-                cx.tell(Detail::Sessions, format_args!("n{host} <- s{} {request:?}", session.0));
-            }
-            Input::Synced { .. } | Input::Refused(_) | Input::Disconnected(_) => {
-                cx.tell(Detail::Everything, format_args!("n{host} <- {input:?}"));
-            }
-            _ => cx.tell(Detail::Sessions, format_args!("n{host} <- {input:?}")),
-        }
+        tell_input(self.life.host, &input, cx);
         self.node.handle(cx.now() + self.clock_offset, input);
         self.idle_polls = 0;
         let due = cx.now() + cx.rng.around(cx.costs.turn);
@@ -339,30 +291,18 @@ impl Process {
     }
 
     fn perform(&mut self, output: Output, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
-        let host = self.life.host;
-        match &output {
-            Output::Send { .. } => {}
-            Output::Reply { session, reply } => {
-                cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
-            }
-            Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
-            Output::Exit { outcome } => cx.tell(Detail::Faults, format_args!("n{host} exits: {outcome}")),
-            Output::Restart { reason, .. } => {
-                cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}"))
-            }
-            _ => cx.tell(Detail::Sessions, format_args!("n{host} -> {output:?}")),
-        }
+        tell_output(self.life.host, &output, cx);
         match output {
             Output::Send { to, message } => self.send(host_at(to), Cargo::Message(self.peer, message), cx),
             Output::Disk(volume, op)
                 if let Some(room_bytes) = disk.room_bytes(cx.now()).filter(|room| *room < written_bytes(&op)) =>
             {
                 if let DiskOp::Append { file, bytes } = op {
-                    self.write(volume, DiskOp::Append { file, bytes: bytes.slice(..room_bytes) }, disk, cx);
+                    self.writer.write(volume, DiskOp::Append { file, bytes: bytes.slice(..room_bytes) }, disk, cx);
                 }
                 return Err(Exit::DiskFull);
             }
-            Output::Disk(volume, op) => self.write(volume, op, disk, cx),
+            Output::Disk(volume, op) => self.writer.write(volume, op, disk, cx),
             Output::Replay(replay) => {
                 let done_at = cx.now() + cx.rng.span_ms(1..=LONGEST_REPLAY_MS);
                 cx.agenda.add(done_at, Event::Host(self.life, HostEvent::Replay(replay.into())));
@@ -377,7 +317,7 @@ impl Process {
             }
             Output::PersistBlob(blob) => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
-                let at = self.disk_busy_until[Volume::Log as usize].max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
+                let at = self.writer.log_busy_until().max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
                 let written = HostEvent::BlobWritten(blob, self.blobs.begin_persisting(blob));
                 cx.agenda.add(at, Event::Host(self.life, written));
             }
@@ -411,28 +351,6 @@ impl Process {
             cx.oracle.flag(Promise::Contract, format!("n{to} sent itself {cargo:?}"));
         }
         cx.transmit(Packet { from: self.life.host, to, cargo });
-    }
-
-    fn write(&mut self, volume: Volume, op: DiskOp, disk: &mut Disk, cx: &mut Context) {
-        match &op {
-            DiskOp::Append { file, .. } => {
-                let key = (volume, file.clone());
-                if self.found.contains(&key) {
-                    cx.oracle.flag(Promise::Contract, format!("{file} was found at start-up, and then appended to"));
-                }
-                self.appended.insert(key);
-            }
-            DiskOp::Remove { file } | DiskOp::Replace { file, .. } => {
-                self.found.remove(&(volume, file.clone()));
-                self.appended.remove(&(volume, file.clone()));
-            }
-            DiskOp::Sync { ticket } => {
-                let busy_until = &mut self.disk_busy_until[volume as usize];
-                *busy_until = (cx.now() + cx.rng.around(cx.costs.sync)).max(*busy_until);
-                cx.agenda.add(*busy_until, Event::Host(self.life, HostEvent::Synced(volume, *ticket)));
-            }
-        }
-        disk.write(volume, op);
     }
 
     fn reply(&mut self, id: SessionId, reply: Reply, cx: &mut Context) {

@@ -1,0 +1,34 @@
+//! What a thread asks of the scheduler for each job that it submits.
+
+use std::cmp::Reverse;
+
+use upwell_protocol::{Conditions, Demand, Placement, Resources, Seat, UNIT};
+
+use super::memory::Memory;
+use crate::context::Context;
+use crate::workload::groups::{Wish, desks};
+use crate::workload::{AMPLE_RETRIES, FunctionId};
+
+/// Small enough that a run's actors can never take the last core from its tasks.
+pub const ACTOR_CPU: i64 = UNIT / 500;
+const CRASHER_RETRIES: u32 = 2;
+
+pub fn demand(
+    wish: Wish,
+    memory: &Memory,
+    cpu: i64,
+    placement: Placement,
+    function: FunctionId,
+    cx: &Context,
+) -> Demand {
+    let max_retries = match &cx.library[function] {
+        function if function.crashes() => CRASHER_RETRIES,
+        function if function.retried => AMPLE_RETRIES,
+        _ => cx.library.max_retries,
+    };
+    let seat = wish.seat.and_then(|(group, bundle)| Some(Seat { group: memory.slots[group]?, bundle }));
+    let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
+    let (priority, selectors) = (Reverse(wish.priority), wish.selectors());
+    let terms = Conditions { priority, seat, selectors, ..Conditions::default() }.into();
+    Demand { resources, placement, max_retries, terms }
+}

@@ -1,0 +1,59 @@
+//! What can happen to a host, and how the trace tells what its node hears and does.
+
+use bytes::Bytes;
+use upwell_node::{Input, Output, Replay};
+use upwell_protocol::{BlobId, CallerId, Command, SessionId, TaskId, Volume};
+
+use super::network::Packet;
+use crate::client::{Delivery, Signal, Upload};
+use crate::context::{Context, DriverId};
+use crate::trace::Detail;
+
+pub enum HostEvent {
+    Packet(Packet),
+    Poll,
+    Thaw,
+    Command(Command),
+    Synced(Volume, u64),
+    Replay(Box<Replay>),
+    BlobWritten(BlobId, u64),
+    BlobCopied(BlobId, Bytes),
+    RotFound(BlobId),
+    Dialled(DriverId, Option<CallerId>),
+    WorkerUp,
+    FromClient(SessionId, Upload),
+    ToWorker(SessionId, Delivery),
+    /// To a worker, by the hotline with this number.
+    Hotline(SessionId, u64, Signal),
+    Computed(SessionId, TaskId),
+    /// A worker looks at its kept children.
+    Alarm(SessionId),
+}
+
+pub fn tell_input(host: usize, input: &Input, cx: &mut Context) {
+    match input {
+        Input::Message { from, message } => {
+            cx.tell(Detail::Everything, format_args!("n{host} <- n{} {message:?}", from.node.0));
+        }
+        Input::Request { session, request } => {
+            cx.tell(Detail::Sessions, format_args!("n{host} <- s{} {request:?}", session.0));
+        }
+        Input::Synced { .. } | Input::Refused(_) | Input::Disconnected(_) => {
+            cx.tell(Detail::Everything, format_args!("n{host} <- {input:?}"));
+        }
+        _ => cx.tell(Detail::Sessions, format_args!("n{host} <- {input:?}")),
+    }
+}
+
+pub fn tell_output(host: usize, output: &Output, cx: &mut Context) {
+    match output {
+        Output::Send { .. } => {}
+        Output::Reply { session, reply } => {
+            cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
+        }
+        Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
+        Output::Exit { outcome } => cx.tell(Detail::Faults, format_args!("n{host} exits: {outcome}")),
+        Output::Restart { reason, .. } => cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}")),
+        _ => cx.tell(Detail::Sessions, format_args!("n{host} -> {output:?}")),
+    }
+}
