@@ -1,0 +1,85 @@
+//! One client: who it has turned out to be, and what the node keeps for it.
+
+use std::os::unix::net::UnixStream;
+
+use upwell_node::Input;
+use upwell_protocol::session::Reply;
+use upwell_protocol::wire::Hello;
+use upwell_protocol::{Kind, SessionId, Time};
+
+use super::holdings::Holdings;
+use super::outbox::Outbox;
+use super::template::Template;
+use crate::mailbox::{Inbox, News};
+use crate::os::process::Process;
+
+#[derive(Default)]
+pub struct Session {
+    pub role: Role,
+    /// It shares the node's memory.
+    pub local: bool,
+    /// `None` if it is remote, out of sight or over.
+    pub process: Option<Process>,
+    pub holdings: Holdings,
+    pub outbox: Outbox,
+    /// The number of the last request that came by its socket.
+    pub last_request: u64,
+    /// Its end of its latest hotline, to be shut when it ends, since a child of its own may have inherited that.
+    pub hotline: Option<UnixStream>,
+    /// The node has had it killed, so its death is not its own fault.
+    pub is_dismissed: bool,
+    /// How much of its processor time has been counted.
+    pub cpu_us: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Role {
+    #[default]
+    Unknown,
+    Driver,
+    Worker,
+    /// It is waiting for the node's status.
+    Inquirer,
+    /// The node has forgotten it. The client is left to close first, or a reset might overtake the last reply.
+    Leaving,
+}
+
+impl Session {
+    /// Leaves the role unknown if the client is not wanted.
+    pub fn greet(&mut self, now: Time, id: SessionId, hello: Hello, template: &mut Template, inbox: &mut Inbox) {
+        let (role, news) = match (hello, &self.process) {
+            (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
+            (Hello::Status { view_after }, _) => (Role::Inquirer, News::StatusWanted { session: id, view_after }),
+            (Hello::Watch(query), _) => (Role::Inquirer, News::Watched { session: id, query }),
+            (Hello::Command(command), _) => {
+                inbox.push(Input::Command(command));
+                (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })
+            }
+            (Hello::Worker, Some(_)) if template.claim_worker(now) => (Role::Worker, Input::WorkerStarted(id).into()),
+            (Hello::Worker, Some(process)) => return process.kill(),
+            (Hello::Worker | Hello::Node(_) | Hello::Blobs, _) => return,
+        };
+        self.role = role;
+        inbox.push(news);
+    }
+
+    pub fn kill_if_worker(&self) {
+        if let (Role::Worker, Some(process)) = (self.role, &self.process) {
+            process.kill();
+        }
+    }
+}
+
+/// The time slice that this reply calls for. Tasks are mostly brief and awaited, so they should cut in ahead of an
+/// actor that is in the middle of a long step, rather than wait for the kernel's next tick.
+pub fn slice_ns(role: Role, reply: &Reply) -> Option<u64> {
+    // Long enough for a step's worth of a rollout's work, or it would lose its core half way, and wait for a tick.
+    const TASK_SLICE_NS: u64 = 700_000;
+    const ACTOR_SLICE_NS: u64 = 3_000_000;
+    match reply {
+        Reply::Welcome { .. } if role == Role::Worker => Some(TASK_SLICE_NS),
+        Reply::Run(run) if matches!(run.spec.kind, Kind::Actor(..)) => Some(ACTOR_SLICE_NS),
+        Reply::Restore { .. } => Some(ACTOR_SLICE_NS),
+        _ => None,
+    }
+}
