@@ -124,5 +124,5 @@ system-tools:
 
 .venv/dev-tools: .venv/build-tools pyproject.toml
 	$(BIN)/pip install --quiet "pip>=25.1"
-	$(BIN)/pip install --quiet --group dev
+	$(BIN)/pip install --quiet --group test
 	touch $@
