@@ -161,7 +161,10 @@ def test_a_rolling_update_keeps_an_actor(pods):
         assert "it has handed everything over" in pod.log.read_text()
         pod.start()
         until_ready([pod])
-    assert count() == 2
+    job = "import upwell; upwell.init(); upwell.get(upwell.get_actor('counter', 'test').add.remote())"
+    (pods[0].volume / "job.py").write_text(job)
+    assert pods[0].exec("upwell", "submit", "--address", ADDRESS, "--wait", "/data/job.py") == 0
+    assert count() == 3
 
 
 @pytest.fixture

@@ -38,7 +38,7 @@ DefMemPerCPU=500
 PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
 SchedulerParameters=sched_interval=1,sched_min_interval=0,batch_sched_delay=0
-NodeName=host[1-5] NodeAddr={SUBNET}.[1-5] CPUs=4 RealMemory=4000
+NodeName=host[1-5] NodeAddr={SUBNET}.[1-5] CPUs=2 RealMemory=4000
 PartitionName=steady Nodes=host[1-3] PriorityTier=2 Default=YES
 PartitionName=spare Nodes=host[4-5] PriorityTier=1 GraceTime=60
 PartitionName=urgent Nodes=host[4-5] PriorityTier=2
@@ -98,11 +98,11 @@ def test_one_line_runs_a_script_on_what_was_allocated_and_clears_up(srun, tmp_pa
         print(json.dumps({node["NodeManagerHostname"]: node["Resources"] for node in ray.nodes()}))
         sys.exit(ray.get(ray.remote(lambda text: int(text)).remote(sys.argv[2])))
     """
-    job = srun("--nodes 3 --cpus-per-task 2 --mem 1500M", "main.py", "--status", "7", source=source)
+    job = srun("--nodes 3 --cpus-per-task 1 --mem 1500M", "main.py", "--status", "7", source=source)
     machines = json.loads(job.communicate(timeout=PATIENCE_S)[0])
     assert job.returncode == 7
     sizes = {name: (has["CPU"], has["memory"] + has["object_store_memory"]) for name, has in machines.items()}
-    assert sizes == dict.fromkeys(["host1", "host2", "host3"], (2, 1500 * MIB))
+    assert sizes == dict.fromkeys(["host1", "host2", "host3"], (1, 1500 * MIB))
     assert leftovers(tmp_path) == []
 
 
@@ -116,9 +116,9 @@ def test_two_jobs_on_one_machine_get_ports_and_memory_of_their_own(srun, tmp_pat
         print(node["NodeManagerPort"], int(node["Resources"]["memory"] + node["Resources"]["object_store_memory"]))
     """
     (tmp_path / "main.py").write_text(textwrap.dedent(source))
-    jobs = [srun("--nodelist host1 --cpus-per-task 2", "main.py", *names) for names in ("ab", "ba")]
+    jobs = [srun("--nodelist host1 --cpus-per-task 1", "main.py", *names) for names in ("ab", "ba")]
     ports, memories = zip(*(job.communicate(timeout=PATIENCE_S)[0].split() for job in jobs), strict=True)
-    assert len(set(ports)) == 2 and set(memories) == {str(1000 * MIB)}
+    assert len(set(ports)) == 2 and set(memories) == {str(500 * MIB)}
 
 
 def test_a_script_carries_on_when_one_of_its_nodes_is_killed(srun):
@@ -131,7 +131,7 @@ def test_a_script_carries_on_when_one_of_its_nodes_is_killed(srun):
         psutil.Process(upwell.get(counter.pid.remote())).parents()[1].kill()
         print(*counts, upwell.get(counter.add.remote()), sum(node["Alive"] for node in upwell.nodes()))
     """
-    job = srun("--nodes 3 --cpus-per-task 2", "main.py", source=source)
+    job = srun("--nodes 3 --cpus-per-task 1", "main.py", source=source)
     assert (job.communicate(timeout=PATIENCE_S)[0].split(), job.returncode) == (["1", "2", "2"], 0)
 
 
@@ -146,7 +146,7 @@ def test_preempted_machines_finish_their_tasks_and_hand_over_their_actors(srun, 
             until((folder / "preempted").exists)
 
         print(os.environ["SLURM_JOB_ID"])
-        until(lambda: upwell.cluster_resources()["CPU"] == 3 * 2 + 2 * 4)
+        until(lambda: upwell.cluster_resources()["CPU"] == 3 * 1 + 2 * 2)
         lent = [node["NodeID"] for node in upwell.nodes() if node["NodeManagerHostname"] > "host3"]
         counter = Counter.options(**on_node(lent[0], soft=True)).remote()
         upwell.get(counter.add.remote())
@@ -154,7 +154,7 @@ def test_preempted_machines_finish_their_tasks_and_hand_over_their_actors(srun, 
         until(lambda: sum(node["Alive"] for node in upwell.nodes()) == 3)
         print(upwell.get(counter.add.remote()))
     """
-    job = srun("--nodes 3 --cpus-per-task 2", "main.py", source=source)
+    job = srun("--nodes 3 --cpus-per-task 1", "main.py", source=source)
     job_id = job.stdout.readline().strip()
     srun("--partition spare --nodes 2 --exclusive", "--join", job_id)
     until((tmp_path / "attempts").exists)
@@ -196,7 +196,7 @@ def test_a_cancelled_script_can_still_ask_its_actors_for_their_state(srun, tmp_p
         while True:
             signal.pause()
     """
-    job = srun("--nodes 3 --cpus-per-task 2", "main.py", source=source)
+    job = srun("--nodes 3 --cpus-per-task 1", "main.py", source=source)
     sh("scancel", job.stdout.readline().strip())
     job.communicate(timeout=PATIENCE_S)
     assert (tmp_path / "saved").read_text().split() == ["2", "3", "4"]
@@ -208,7 +208,7 @@ def test_the_documented_lines_work_and_lent_machines_leave_with_the_script(tmp_p
         import os, ray
         from support import until
         print(os.environ["SLURM_JOB_ID"], flush=True)
-        until(lambda: ray.cluster_resources()["CPU"] == 5 * 4)
+        until(lambda: ray.cluster_resources()["CPU"] == 5 * 2)
     """
     (tmp_path / "train.py").write_text(textwrap.dedent(source))
     variables = os.environ | {"PATH": f"{UPWELL.parent}:{os.environ['PATH']}", "PYTHONPATH": TESTS}
@@ -217,6 +217,14 @@ def test_the_documented_lines_work_and_lent_machines_leave_with_the_script(tmp_p
         lending = lending.replace("JOB", job.stdout.readline())
         subprocess.run(lending.split(), env=variables, check=True, timeout=PATIENCE_S)
     assert job.returncode == 0
+
+
+def test_it_works_inside_a_batch_job(tmp_path):
+    (tmp_path / "main.py").write_text("import ray; print(ray.cluster_resources()['CPU'], 'cores')")
+    line = f"srun {UPWELL} slurm --durability memory main.py"
+    sh("sbatch", "--nodes=2", "--exclusive", f"--chdir={tmp_path}", "--output=output", "--wrap", line)
+    until(lambda: not output("squeue", "--noheader"))
+    assert "4.0 cores" in (tmp_path / "output").read_text()
 
 
 def test_several_tasks_on_a_machine_are_refused_with_advice(srun, capfd):
