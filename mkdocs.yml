@@ -15,6 +15,7 @@ nav:
       - docs/tutorial.md
       - docs/from-ray.md
       - Placement: docs/placement.md
+      - Libraries and tools: docs/libraries.md
       - docs/compatibility.md
       - docs/api.md
   - Running it:
@@ -26,6 +27,7 @@ nav:
       - Guarantees: docs/guarantees.md
       - Audit: docs/audit.md
       - docs/performance.md
+      - docs/scale.md
       - docs/long-runs.md
       - ARCHITECTURE.md
 
@@ -44,6 +46,7 @@ plugins:
             docstring_options: {warnings: false}
             filters: ["!^_"]
             members_order: source
+            group_by_category: false
             separate_signature: true
             show_if_no_docstring: true
             show_root_heading: true
