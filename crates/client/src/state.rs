@@ -56,6 +56,8 @@ pub struct State {
     pub node: NodeId,
     /// `None` after the ending, and while a driver looks for its shard.
     pub connection: Option<Connection>,
+    /// The last one, while a driver looks for its next. A node takes the hang-up of a local driver for its death.
+    forsaken: Option<Connection>,
     pub ending: Option<Ending>,
     pub ledger: Ledger,
     pub work: Work,
@@ -88,6 +90,7 @@ impl State {
             role,
             node: connection.welcome.node,
             connection: Some(connection),
+            forsaken: None,
             ending: None,
             ledger: Ledger::new(role == Role::RoamingDriver),
             work: Work::default(),
@@ -369,7 +372,7 @@ impl State {
         if self.role != Role::RoamingDriver {
             return self.end(Ending::NodeGone(reason.to_owned()));
         }
-        self.connection = None;
+        self.forsaken = self.connection.take().or(self.forsaken.take());
         self.allocations.clear();
         self.wake_everyone();
     }
@@ -382,7 +385,7 @@ impl State {
             return self.end(ending);
         }
         self.node = connection.welcome.node;
-        self.connection = Some(connection);
+        (self.connection, self.forsaken) = (Some(connection), None);
         self.read();
         self.wake_everyone();
     }
@@ -394,7 +397,7 @@ impl State {
 
     pub fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
-        self.connection = None;
+        (self.connection, self.forsaken) = (None, None);
         self.wake_everyone();
     }
 
