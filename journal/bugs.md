@@ -189,3 +189,15 @@ receiver borrows those for itself. Found by the audit's record of a chaos run.
 A rollout on a hotline had passed a reply on to a child, and that submission was saved, but the reply was not. After the
 crash a kill reached the actor before the call had run again. The audit saw that a kill did not wait for a booking, and
 that was first judged harmless and documented. Then the simulator showed the saved child. A kill now waits.
+
+## A child that ran unasked deadlocked its parent
+
+A task that waited for a step used the time to run its kept children, on its own thread. A child that waited for something
+that the parent would do after the step then waited for ever. No estimate of run times can rule that out, so the idea
+(`7e8bb77`) was taken out again: a kept child runs only for a thread that asks for its value. Found by the audit.
+
+## A driver that left a frozen node was taken for dead
+
+It closed its Unix socket to look for its shard's new primary, and the old one, on waking, logged that hang-up as the
+driver's death. If the record reached the heir in time, the driver's refs and actors were gone. The driver now keeps the old
+socket open until it has been welcomed elsewhere. Found by a chaos run.

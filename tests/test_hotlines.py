@@ -209,21 +209,19 @@ def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_p
     assert get(simulator.step.remote(0)) == 1
 
 
-def test_a_task_runs_its_brief_children_while_it_waits_for_a_step(on_cluster):
-    where = remote(deterministic=True)(lambda: os.getpid())
+def test_a_child_that_waits_for_its_parent_does_not_hold_up_the_parents_step(on_cluster, tmp_path):
+    child = remote(deterministic=True)(lambda waits: waits and until((tmp_path / "stepped").exists))
 
     @remote(deterministic=True)
     def rewarded(simulator):
-        rewards = []
-        for _ in range(40):
+        for step in range(40):
             stepping = simulator.apply.remote(lambda: time.sleep(0.003))
-            rewards.append(where.remote())
+            last = child.remote(step == 39)
             get(stepping)
-        return os.getpid(), rewards
-
-    def is_ever_at_home():
-        pid, rewards = get(rewarded.remote(simulator))
-        return pid in get(rewards)
+        (tmp_path / "stepped").touch()
+        return get(last)
 
     simulator = Simulator.remote()
-    until(is_ever_at_home)
+    for _ in range(3):
+        assert get(rewarded.remote(simulator))
+        (tmp_path / "stepped").unlink()

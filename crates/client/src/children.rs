@@ -38,23 +38,10 @@ impl Children<'_> {
         (!state.nursery.is_empty() && (step.is_some() || state.work.is_all_declared())).then_some(step)
     }
 
-    /// The children to try before reading these objects: their own tasks, or any that can run while an actor works on
-    /// them. `None` if there are certainly none. Otherwise the interlude must be given back to [`Children::leave`].
-    pub fn enter(self, objects: &[ObjectId]) -> Result<Option<(Interlude, Vec<ObjectId>)>, Error> {
-        let (mut state, context) = (self.0.author.exchange.open()?, self.0.author.contexts.get());
-        if objects.iter().any(|id| state.nursery.is_waiting(id.task)) {
-            return Ok(Some((Interlude(context), objects.to_vec())));
-        }
-        let idle = state.calling.as_mut().and_then(|calling| calling.expected_wait(context.step, objects));
-        let pastime = context.step.zip(idle).into_iter().flat_map(|(task, idle)| state.nursery.pastime(task, idle));
-        let children: Vec<_> = pastime.map(|child| child.result(0)).collect();
-        drop(state);
-        if children.is_empty() {
-            return Ok(None);
-        }
-        // The actor may be waiting for this very core. If it has it first, one that falls idle can take these over.
-        std::thread::yield_now();
-        Ok(Some((Interlude(context), children)))
+    /// `None` if there is certainly no child to run. Otherwise it must be given back to [`Children::leave`].
+    pub fn enter(self, objects: &[ObjectId]) -> Result<Option<Interlude>, Error> {
+        let state = self.0.author.exchange.open()?;
+        Ok(objects.iter().any(|id| state.nursery.is_waiting(id.task)).then(|| Interlude(self.0.author.contexts.get())))
     }
 
     /// Takes objects from `wanted` until one is of a child that can run now, and makes that the thread's step.

@@ -21,8 +21,8 @@ pub struct Children {
 
 /// Has `run_children` run those of the objects' tasks that this process has kept.
 pub fn run(run_children: &Bound<PyAny>, client: &Arc<client::Session>, objects: &[ObjectId]) -> PyResult<()> {
-    let Some((interlude, wanted)) = client::Children(client).enter(objects).or_raise()? else { return Ok(()) };
-    let children = Children { client: client.clone(), interlude, wanted: wanted.into_iter() };
+    let Some(interlude) = client::Children(client).enter(objects).or_raise()? else { return Ok(()) };
+    let children = Children { client: client.clone(), interlude, wanted: Vec::from(objects).into_iter() };
     let outcome = run_children.call1((children,));
     client::Children(client).leave(interlude).or_raise()?;
     outcome.map(drop)

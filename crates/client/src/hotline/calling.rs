@@ -19,8 +19,6 @@ pub struct Calling {
     end: Arc<End>,
     leash: Leash,
     called_at: Instant,
-    /// How long the last call that was answered took.
-    took: Duration,
     latest: Option<Call>,
 }
 
@@ -32,12 +30,6 @@ struct Call {
 }
 
 impl Calling {
-    /// About how long the task will wait for these objects, if they are to come by its hotline.
-    pub fn expected_wait(&mut self, task: Option<TaskId>, objects: &[ObjectId]) -> Option<Duration> {
-        self.source_of(task, objects).filter(|call| call.response.is_none())?;
-        Some(self.took.saturating_sub(self.called_at.elapsed()))
-    }
-
     /// Takes note of any request of this process. Returns whether the hotline may stay.
     pub fn outlasts(&mut self, within: Option<TaskId>, op: &Op) -> bool {
         if let Some(call) = &mut self.latest {
@@ -78,8 +70,8 @@ impl Call {
 
 /// The node has offered `task` a hotline, in view of the get with this number. A process has one at a time.
 pub fn handle_offer(state: &mut State, number: u64, task: TaskId, actor: ActorId) {
-    let (leash, called_at, took) = (Leash::default(), Instant::now(), Duration::ZERO);
-    let offered = End::take(state).map(|end| Calling { task, actor, end, leash, called_at, took, latest: None });
+    let (leash, called_at) = (Leash::default(), Instant::now());
+    let offered = End::take(state).map(|end| Calling { task, actor, end, leash, called_at, latest: None });
     state.calling.take_if(|calling| calling.task == task);
     if state.calling.is_none() && state.ledger.is_awaited(number) && state.last_with_blobs < Some(number) {
         state.calling = offered;
@@ -133,13 +125,13 @@ pub fn fetch(
 
     let mut state = exchange.open()?;
     let calling = state.calling.as_mut().filter(|calling| Some(calling.task) == task);
-    let (Some(Calling { took, called_at, latest: Some(call), .. }), Ok(response)) = (calling, response) else {
+    let (Some(Calling { called_at, latest: Some(call), .. }), Ok(response)) = (calling, response) else {
         state.calling.take_if(|calling| Some(calling.task) == task);
         return Ok(None);
     };
-    *took = Duration::from_micros(response.took_us.into());
+    let took = Duration::from_micros(response.took_us.into());
     // A reply that was there before the task asked for it has kept nobody waiting.
-    let (now, due) = (Instant::now(), asked_at.max(*called_at + *took));
+    let (now, due) = (Instant::now(), asked_at.max(*called_at + took));
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
     if call.is_shared {

@@ -29,8 +29,6 @@ const PATIENCE: Duration = Duration::from_millis(50);
 const STALL: Duration = Duration::from_millis(2);
 const FIRST_RESCUE: usize = 16;
 const MAX_WAITING_BYTES: usize = 32 << 20;
-/// Trifles count as no work, so only this keeps them from delaying a parent that runs them unasked.
-const MAX_PASTIME: usize = 16;
 
 /// Requests that the node must be sent, in order, each with the step that it is made within.
 pub type News = Vec<(TaskId, Op)>;
@@ -47,8 +45,6 @@ pub struct Nursery {
     running: Option<Running>,
     /// A submission's digest, from [`Newborn::seed`] and its arguments. Only a child that is revealed needs one.
     digest_of: fn(Digest, &[u8]) -> Digest,
-    /// Threads that steps have started read values in this process, so a child may have one waiting for it.
-    has_other_readers: bool,
 }
 
 #[derive(Default)]
@@ -80,8 +76,8 @@ fn is_keepable(spec: &Spec, environment: u64) -> bool {
 
 impl Nursery {
     pub fn new(digest_of: fn(Digest, &[u8]) -> Digest) -> Self {
-        let (parents, paces, litters, due_at, running, has_other_readers) = Default::default();
-        Nursery { parents, paces, litters, due_at, running, digest_of, has_other_readers }
+        let (parents, paces, litters, due_at, running) = Default::default();
+        Nursery { parents, paces, litters, due_at, running, digest_of }
     }
 
     /// The worker begins a step that its node sent.
@@ -134,13 +130,6 @@ impl Nursery {
 
     pub fn is_waiting(&self, id: TaskId) -> bool {
         self.litters.get(id).is_some_and(|child| *child.state() == State::Waiting)
-    }
-
-    /// The children that a parent might as well run now, since it would otherwise be idle for this long.
-    pub fn pastime(&self, parent: TaskId, idle: Duration) -> impl Iterator<Item = TaskId> {
-        let fits = !self.has_other_readers && self.litters.backlog().work < idle;
-        let first = self.litters.waiting().take(if fits { MAX_PASTIME } else { 0 });
-        first.filter(move |child| child.litter.parent == parent).map(Kept::id)
     }
 
     /// The order to run a waiting child, for its parent or, with `None`, for a thread that declared code started.
@@ -205,7 +194,6 @@ impl Nursery {
                 self.litters.remove_all(|litter| litter.parent == step);
                 self.parents.remove(&step);
             }
-            (_, Op::Get(_)) => self.has_other_readers |= within.is_none(),
             (_, Op::Release(objects)) => objects.iter().for_each(|code| self.forget(*code, &mut news)),
             _ => {}
         }

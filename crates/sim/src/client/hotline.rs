@@ -82,7 +82,7 @@ impl Calling {
         !matches!(op, Op::Abandon(_)) && (within != Some(self.task) || outlasts(op, self.latest))
     }
 
-    pub fn is_awaited(&self, within: Option<TaskId>, objects: &[ObjectId]) -> bool {
+    fn is_awaited(&self, within: Option<TaskId>, objects: &[ObjectId]) -> bool {
         within == Some(self.task) && objects.iter().all(|object| Some(object.task) == self.latest)
     }
 

@@ -224,11 +224,7 @@ impl Thread {
     }
 
     fn get(&mut self, objects: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) -> Option<Pause> {
-        let mut children: Vec<_> = objects.iter().map(|id| id.task).collect();
-        if let Some(calling) = caller.calling.as_ref().filter(|calling| calling.is_awaited(self.step, &objects)) {
-            children.extend(caller.nursery.pastime(calling.task, Duration::from_micros(cx.rng.pick(&[0, 2_000]))));
-        }
-        if let Some(child) = children.into_iter().find_map(|id| caller.nursery.start(cx.agenda.now(), self.step, id)) {
+        if let Some(child) = objects.iter().find_map(|id| caller.nursery.start(cx.agenda.now(), self.step, id.task)) {
             (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
             return Some(Pause::Minding(child.into()));
         }
