@@ -1,20 +1,15 @@
 //! The parts, put together.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Body, ClusterId, Council, CouncilId, Message, Position, Request, State};
-use upwell_protocol::{Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+use upwell_protocol::coordination::{Body, CouncilId, Message, Position, Request};
+use upwell_protocol::{Charter, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
 
+use crate::courier::Courier;
+use crate::genesis::{GENESIS, genesis};
 use crate::outbox::{Event, Outbox};
 use crate::{clock::Clock, council::Seat, disk::Record, joining::Joining, leader::Leader, ledger::Ledger};
 use crate::{petitions::Petitions, random::Random, recovery::Recovery, topology, watch::Watch};
-
-/// The version of a cluster that has been founded, but that not even its founder has joined.
-const GENESIS: u64 = 1;
-/// When requests have brought no new view for this long, the leader may be out of reach, so one takes a detour.
-const DETOUR_AFTER: Duration = Duration::from_millis(200);
-/// How often a node reports that one address refuses connections.
-const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 
 enum Life {
     Joining(Box<Joining>),
@@ -36,9 +31,7 @@ pub struct Coordinator {
     /// The position that the parts above were last brought into line with.
     aligned: Position,
     view: Option<Arc<View>>,
-    /// Since when requests have gone out with no new view, and no detour, to follow them.
-    unanswered_since: Option<Time>,
-    refusals_reported: BTreeMap<SocketAddr, Time>,
+    courier: Courier,
     petitions: Petitions,
     /// When `poll` next has work to do, on the coordinator's own clock.
     due: Option<Time>,
@@ -80,8 +73,7 @@ impl Coordinator {
             recovery: None,
             aligned: Position::default(),
             view: None,
-            unanswered_since: None,
-            refusals_reported: BTreeMap::new(),
+            courier: Courier::default(),
             petitions: Petitions::default(),
             due: Some(now),
         };
@@ -108,14 +100,9 @@ impl Coordinator {
         if let Some(leader) = &mut self.leader {
             leader.handle_refused(now, address);
         }
-        self.refusals_reported.retain(|_, at| now - *at < REFUSAL_REPORT_INTERVAL);
         // Any number of nodes may have been talking to the dead one, but its neighbours were for certain.
         let is_watched = matches!(&self.life, Life::Member(watch) if watch.includes(peer));
-        if (is_watched || self.leader.is_some())
-            && self.view.is_some()
-            && !self.refusals_reported.contains_key(&address)
-        {
-            self.refusals_reported.insert(address, now);
+        if (is_watched || self.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address) {
             self.request(now, Request::Suspect(peer));
         }
     }
@@ -295,16 +282,8 @@ impl Coordinator {
 
     fn request(&mut self, now: Time, request: Request) {
         let Some(state) = self.ledger.state() else { return };
-        let leader = self.leader_peer();
-        let mut route: Vec<Peer> = match request {
-            Request::Suspect(peer) if leader.is_none_or(|leader| leader == peer) => state.council.seats.clone(),
-            _ => leader.into_iter().collect(),
-        };
-        if self.leader.is_none() && now - *self.unanswered_since.get_or_insert(now) >= DETOUR_AFTER {
-            self.unanswered_since = Some(now);
-            let members = state.view.members.values().map(|member| member.info.peer);
-            route.extend(members.skip(self.random.below(state.view.members.len().max(1))).take(1));
-        }
+        let route =
+            self.courier.route(now, &request, state, self.leader_peer(), self.leader.is_some(), &mut self.random);
         for peer in route {
             self.outbox.send(peer.address, Body::Request { request: request.clone(), forwarded: false });
         }
@@ -382,7 +361,7 @@ impl Coordinator {
             self.leader.take_if(|_| self.seat.is_none() || state.leader != me);
         }
         self.aligned = state.position();
-        self.unanswered_since = None;
+        self.courier.handle_news();
 
         let is_on_record = state.view.members.get(&me.node).is_some_and(|member| member.info.peer == me);
         let is_alive = topology::is_living(&state.view, me);
@@ -426,24 +405,4 @@ impl Coordinator {
             self.recovery.as_ref().and_then(Recovery::deadline),
         ])
     }
-}
-
-fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> Arc<State> {
-    let view = View {
-        version: GENESIS,
-        charter,
-        registry: founder.node.shard(),
-        members: Default::default(),
-        shards: Default::default(),
-        voters: vec![founder.node],
-        schedulers: Vec::new(),
-    };
-    Arc::new(State {
-        cluster: ClusterId(random.draw()),
-        view: Arc::new(view),
-        council: Council { id: CouncilId(random.draw()), seats: vec![founder] },
-        leader: founder,
-        veterans: [founder.node].into(),
-        roll: Vec::new(),
-    })
 }

@@ -10,7 +10,9 @@
 mod clock;
 mod coordinator;
 mod council;
+mod courier;
 mod disk;
+mod genesis;
 mod inquest;
 mod joining;
 mod leader;
