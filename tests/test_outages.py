@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import numpy
 import pytest
@@ -22,13 +23,21 @@ def cluster(own_cluster):
     return own_cluster
 
 
-def kill_copies(cluster, home):
+def copies_of(cluster, home):
     shard = next(shard for shard in cluster.status()["shards"] if shard["home"] == home)
-    nodes = [cluster.node(holder) for holder in (shard["primary"], *shard["backups"])]
+    return [cluster.node(holder) for holder in (shard["primary"], *shard["backups"])]
+
+
+def send(nodes, which):
+    for node in nodes:
+        os.kill(node["pid"], which)
+
+
+def kill_copies(cluster, home):
+    nodes = copies_of(cluster, home)
     # Frozen first, so that neither has time to replace the other.
-    for which in (signal.SIGSTOP, signal.SIGKILL):
-        for node in nodes:
-            os.kill(node["pid"], which)
+    send(nodes, signal.SIGSTOP)
+    send(nodes, signal.SIGKILL)
     until(lambda: not any(is_running(node["pid"]) for node in nodes))
     return nodes
 
@@ -105,6 +114,21 @@ def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost
     upwell.shutdown()
     upwell.init(cluster.address)
     assert get(echo.remote(7)) == 7
+
+
+def test_a_driver_that_leaves_a_frozen_node_is_not_taken_for_dead_when_that_wakes(cluster, tmp_path, capfd):
+    copies = copies_of(cluster, upwell.get_runtime_context().get_node_id())
+    others = [node for node in cluster.nodes() if node["id"] not in {copy["id"] for copy in copies}]
+    task = once_exists.remote(tmp_path / "gate", "done")
+    send(copies, signal.SIGSTOP)
+    await_warning(capfd, task, "cut off from its shard")
+    # The copies get a moment in which to save, before they hear that they were given up.
+    send(others, signal.SIGSTOP)
+    send(copies, signal.SIGCONT)
+    time.sleep(0.3)
+    send(others, signal.SIGCONT)
+    (tmp_path / "gate").touch()
+    assert get(task) == "done"
 
 
 def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd):
