@@ -17,7 +17,7 @@ LARGE_BYTES = 40_000
 def link(runs, number, previous=b""):
     with open(runs, "a") as file:
         print(number, file=file)
-    return (previous[:1] + number.to_bytes(4)).ljust(LARGE_BYTES)
+    return (previous[:1] + number.to_bytes(4, "big")).ljust(LARGE_BYTES)
 
 
 @remote(deterministic=True, num_returns=3)
@@ -52,7 +52,7 @@ def test_only_the_end_of_a_deep_chain_is_recomputed_and_each_link_once(victim, t
         for number in range(1, 500):
             tip = there.remote(runs, number, tip)
     lose(victim, [tip], runs)
-    assert get(tip) == (b"\0" + (499).to_bytes(4)).ljust(LARGE_BYTES)
+    assert get(tip) == (b"\0" + (499).to_bytes(4, "big")).ljust(LARGE_BYTES)
     assert len(times_run(runs)) <= 63
     assert set(times_run(runs).values()) <= {1}
 
@@ -62,7 +62,7 @@ def test_values_that_nobody_reads_are_not_recomputed(victim, tmp_path):
     with upwell.batch():
         refs = [there.remote(runs, number) for number in range(200)]
     lose(victim, refs, runs)
-    assert [int.from_bytes(value[:4]) for value in get(refs[::2])] == list(range(0, 200, 2))
+    assert [int.from_bytes(value[:4], "big") for value in get(refs[::2])] == list(range(0, 200, 2))
     assert times_run(runs)
     assert times_run(runs) <= Counter(range(0, 200, 2))
 
