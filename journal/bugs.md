@@ -201,3 +201,7 @@ that the parent would do after the step then waited for ever. No estimate of run
 It closed its Unix socket to look for its shard's new primary, and the old one, on waking, logged that hang-up as the
 driver's death. If the record reached the heir in time, the driver's refs and actors were gone. The driver now keeps the old
 socket open until it has been welcomed elsewhere. Found by a chaos run.
+
+**After a failed call, a reused `joblib.Parallel` gave that call's results to the next.** Found by running the tests on
+Python 3.13 under load. joblib 1.6 keeps the batches that it has sliced off but not sent, and its own threading backend shows the
+same. Our backend now drops them as each call starts.

@@ -163,3 +163,23 @@ def test_joblib_runs_its_calls_on_the_cluster(on_cluster):
         for _ in range(2):
             large += 1
             assert parallel(joblib.delayed(np.take)(large, place) for place in range(20)) == list(large[:20])
+
+
+def test_the_calls_that_a_failure_left_undone_are_not_mixed_into_joblibs_next(on_cluster, tmp_path):
+    def fail_once(path):
+        until(path.exists)
+        raise ZeroDivisionError
+
+    def calls():
+        yield joblib.delayed(fail_once)(tmp_path / "sliced")
+        yield joblib.delayed(abs)(1)  # Its end makes joblib take the next two, and send only one.
+        yield joblib.delayed(until)((tmp_path / "failed").exists)
+        (tmp_path / "sliced").touch()
+        yield joblib.delayed(abs)(3)
+
+    register_ray()
+    with joblib.parallel_backend("ray"), joblib.Parallel(2, batch_size=1, pre_dispatch=2) as parallel:
+        with pytest.raises(ZeroDivisionError):
+            parallel(calls())
+        (tmp_path / "failed").touch()
+        assert parallel([joblib.delayed(abs)(7)]) == [7]

@@ -72,6 +72,12 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
     def retrieve_result_callback(self, future: Future[Any]) -> Any:
         return future.result()
 
+    def start_call(self) -> None:
+        # joblib (1.6) keeps the batches that a failed call had not sent, and would give their results to this one.
+        unsent = getattr(self.parallel, "_ready_batches", None)
+        while unsent is not None and not unsent.empty():
+            unsent.get()
+
     def stop_call(self) -> None:
         self._stored.clear()  # The caller may change its arrays before the next.
 
