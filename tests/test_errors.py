@@ -3,13 +3,14 @@ import os
 import pickle
 import sys
 import threading
+import time
 
 import pytest
 
 import upwell
 from support import attempt, echo
 from upwell import get, put, remote
-from upwell.exceptions import RayError, RayTaskError, UnserializableException, WorkerCrashedError
+from upwell.exceptions import GetTimeoutError, RayError, RayTaskError, UnserializableException, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -114,3 +115,19 @@ def test_an_unpicklable_result_fails_its_task():
 def test_exiting_counts_as_a_crash():
     with pytest.raises(WorkerCrashedError):
         get(remote(max_retries=0)(lambda: sys.exit(0)).remote())
+
+
+@pytest.mark.parametrize("timeout", [None, 60])
+def test_getting_a_list_raises_without_waiting_for_what_may_never_end(timeout):
+    stuck = echo.options(resources={"absent": 1}).remote(1)
+    late = remote(lambda: time.sleep(0.3) or 1 / 0).remote()
+    with pytest.raises(ZeroDivisionError):
+        get([stuck, put(1), late, stuck], timeout=timeout)
+    with pytest.raises(GetTimeoutError):
+        get([stuck, put(1)], timeout=0.2)
+    upwell.cancel(stuck)
+
+
+def test_values_that_come_far_apart_keep_their_order():
+    slow, slower = (remote(lambda delay_s: time.sleep(delay_s) or delay_s).remote(each) for each in (0.2, 0.5))
+    assert get([slower, put(0), slow, slower], timeout=-1) == [0.5, 0, 0.2, 0.5]

@@ -94,7 +94,7 @@ def test_a_failed_task_counts_as_ready():
         (lambda ref: get((ref,)), ValueError),
         (lambda ref: get(1), ValueError),
         (lambda ref: get([ref, 1]), TypeError),
-        (lambda ref: get(ref, timeout=-1), ValueError),
+        (lambda ref: get(ref, timeout=-2), ValueError),
         (lambda ref: put(ref), TypeError),
         (lambda ref: put(n for n in ()), TypeError),
         (lambda ref: wait(ref), TypeError),
