@@ -1,6 +1,7 @@
 import errno
 import os
 import pickle
+import signal
 import sys
 import threading
 import time
@@ -10,7 +11,14 @@ import pytest
 import upwell
 from support import attempt, echo
 from upwell import get, put, remote
-from upwell.exceptions import GetTimeoutError, RayError, RayTaskError, UnserializableException, WorkerCrashedError
+from upwell.exceptions import (
+    ActorDiedError,
+    GetTimeoutError,
+    RayError,
+    RayTaskError,
+    UnserializableException,
+    WorkerCrashedError,
+)
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -131,3 +139,37 @@ def test_getting_a_list_raises_without_waiting_for_what_may_never_end(timeout):
 def test_values_that_come_far_apart_keep_their_order():
     slow, slower = (remote(lambda delay_s: time.sleep(delay_s) or delay_s).remote(each) for each in (0.2, 0.5))
     assert get([slower, put(0), slow, slower], timeout=-1) == [0.5, 0, 0.2, 0.5]
+
+
+@remote
+class Doer:
+    def do(self, function, *args):
+        return function(*args)
+
+
+@remote
+class AsyncDoer:
+    async def do(self, function, *args):
+        return function(*args)
+
+
+@pytest.mark.parametrize("cls", [Doer, Doer.options(max_concurrency=2), AsyncDoer])
+def test_an_actor_that_exits_ends_for_good_and_its_call_runs_once(cls, tmp_path):
+    actor = cls.remote()
+    for call in (lambda: sys.exit(attempt(tmp_path / "attempts")), int):
+        with pytest.raises(ActorDiedError, match=r"sys\.exit\(1\)"):
+            get(actor.do.remote(call))
+    assert (tmp_path / "attempts").read_text() == "."
+
+
+def test_an_actor_that_exits_is_restarted_if_it_asked_to_be(tmp_path):
+    actor = Doer.options(max_restarts=1, max_task_retries=1).remote()
+    assert get(actor.do.remote(lambda: attempt(tmp_path / "attempts") > 1 or sys.exit()))
+
+
+def test_an_actor_that_exits_on_a_signal_is_recovered(tmp_path):
+    def be_terminated_once():
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        return attempt(tmp_path / "attempts") > 1 or signal.raise_signal(signal.SIGTERM)
+
+    assert get(Doer.remote().do.remote(be_terminated_once))

@@ -100,3 +100,5 @@ class ActorSettings(NamedTuple):
     name: str | None
     checkpoint_every_call: bool
     concurrency: _extras.Concurrency | None
+    restarts_after_exit: bool
+    """It was given `max_restarts`, so `sys.exit()` counts as a crash."""

@@ -90,7 +90,8 @@ class ActorClass(Generic[_Instance]):
             options.get("lifetime") == "detached",
         )
         recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
-        settings = ActorSettings(interface, deterministic, name, options.get("checkpoint") == "every_call", concurrency)
+        every_call = options.get("checkpoint") == "every_call"
+        settings = ActorSettings(interface, deterministic, name, every_call, concurrency, "max_restarts" in options)
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
         if claim is not None and not _names.is_won(claim):
             raise ActorAlreadyExistsError(

@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import functools
+import signal
 import threading
 import traceback
 from collections.abc import Callable
@@ -72,6 +73,13 @@ class HostedActor:
         self.is_exiting = True
         if self.overlap:
             self.overlap.leave(thread.run.id if thread.run else None)
+
+    def is_ended_by_exit(self) -> bool:
+        """Whether a `SystemExit` is the actor's own wish. From a signal's handler it may be the machine going down."""
+        warnings = signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
+        if any(callable(signal.getsignal(each)) for each in warnings):
+            return False
+        return hasattr(self, "settings") and not self.settings.restarts_after_exit
 
     def clean_up(self) -> None:
         """Runs the hooks of an actor that ends in good order."""

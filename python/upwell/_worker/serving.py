@@ -105,6 +105,10 @@ class Worker:
         if isinstance(error, ActorExit):
             self._clean_up()
             self._session.exit("it ended itself, by exit_actor() or __ray_terminate__")
+        if isinstance(error, SystemExit) and process.actor and process.actor.is_ended_by_exit():
+            if not process.actor.overlap:  # Otherwise its other calls are still running.
+                self._clean_up()
+            self._session.exit(f"it ended itself, by sys.exit({error.code!r})")
         if not isinstance(error, SessionLost | SystemExit):
             traceback.print_exception(error, file=sys.__stderr__)
             os._exit(1)
