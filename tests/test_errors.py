@@ -13,9 +13,13 @@ from support import attempt, echo
 from upwell import get, put, remote
 from upwell.exceptions import (
     ActorDiedError,
+    ActorUnavailableError,
     GetTimeoutError,
+    RayActorError,
     RayError,
+    RaySystemError,
     RayTaskError,
+    RuntimeEnvSetupError,
     UnserializableException,
     WorkerCrashedError,
 )
@@ -173,3 +177,28 @@ def test_an_actor_that_exits_on_a_signal_is_recovered(tmp_path):
         return attempt(tmp_path / "attempts") > 1 or signal.raise_signal(signal.SIGTERM)
 
     assert get(Doer.remote().do.remote(be_terminated_once))
+
+
+def test_an_argument_that_cannot_be_unpickled_is_told_from_an_error_of_the_tasks_own():
+    class Brittle:
+        def __reduce__(self):
+            return int, ("no number",)
+
+    for argument in (Brittle(), put(Brittle())):
+        with pytest.raises(RaySystemError, match="no number"):
+            get(echo.remote(argument))
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        RayActorError(actor_id="ab", error_msg="why", preempted=True),
+        ActorDiedError(cause="why"),
+        ActorUnavailableError("why", b"ab"),
+        RuntimeEnvSetupError(error_message="why"),
+        RaySystemError("why", traceback_str="where"),
+    ],
+)
+def test_errors_made_by_hand_keep_their_fields_in_transit(error):
+    back = get(echo.remote(error))
+    assert (type(back), str(back), vars(back)) == (type(error), "why", vars(error))

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._native import ObjectRef, pickle_simple, unpickle
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
+from upwell.exceptions import RaySystemError
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, Outgoing
@@ -41,12 +42,15 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
 
 
 def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
-    call = unpickle(payload) if type(payload) is bytes else loads(payload)
-    if type(call) is tuple:
-        return call, {}
-    values, keywords, places = call
-    for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.
-        values[place] = loads(value)
+    try:
+        call = unpickle(payload) if type(payload) is bytes else loads(payload)
+        if type(call) is tuple:
+            return call, {}
+        values, keywords, places = call
+        for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.
+            values[place] = loads(value)
+    except Exception as error:
+        raise RaySystemError(f"An argument could not be unpickled: {error!r}") from error
     positional = len(values) - len(keywords)
     return values[:positional], dict(zip(keywords, values[positional:], strict=True))
 

@@ -80,21 +80,33 @@ def _blend(error: RayTaskError) -> RayTaskError:
 class RayActorError(RayError):
     """An actor could not serve a call."""
 
-    actor_id: str | None = None
-    actor_init_failed = False
-    preempted = False
+    def __init__(
+        self,
+        actor_id: str | None = None,
+        error_msg: str = "The actor could not finish this call.",
+        actor_init_failed: bool = False,
+        preempted: bool = False,
+    ) -> None:
+        super().__init__(error_msg)
+        self.actor_id, self.error_msg = actor_id, error_msg
+        self.actor_init_failed, self.preempted = actor_init_failed, preempted
 
-    @property
-    def error_msg(self) -> str:
-        return str(self)
+    def __str__(self) -> str:
+        return self.error_msg
 
 
 class ActorDiedError(RayActorError):
     """The actor is dead for good: it was killed, its constructor raised, or it crashed too often."""
 
+    def __init__(self, cause: object = None) -> None:
+        super().__init__(None, str(cause or "The actor died before finishing this call."))
+
 
 class ActorUnavailableError(RayActorError):
     """The actor lives on, but this call failed. A call to an actor that is only recovering waits for it instead."""
+
+    def __init__(self, error_message: str, actor_id: bytes | None = None) -> None:
+        super().__init__(actor_id.hex() if actor_id else None, error_message)
 
 
 class ActorAlreadyExistsError(ValueError, RayError):
@@ -129,12 +141,22 @@ class PendingCallsLimitExceeded(RayError):
     """A handle already has `max_pending_calls` unfinished calls."""
 
 
-class TaskUnschedulableError(RayError):
+class _Explained(RayError):
+    def __init__(self, error_message: str | None = None) -> None:
+        super().__init__(error_message)
+        self.error_message = error_message
+
+
+class TaskUnschedulableError(_Explained):
     """The task is tied to a node that cannot run it."""
 
 
 class ActorUnschedulableError(ActorDiedError):
     """The actor is tied to a node that cannot run it."""
+
+    @property
+    def error_message(self) -> str:
+        return self.error_msg
 
 
 class TaskPlacementGroupRemoved(RayError):
@@ -145,7 +167,7 @@ class ActorPlacementGroupRemoved(ActorDiedError):
     """The actor's placement group was removed before the actor had been made."""
 
 
-class RuntimeEnvSetupError(RayError):
+class RuntimeEnvSetupError(_Explained):
     """The files of a `runtime_env` could not be packed or unpacked."""
 
 
@@ -171,6 +193,10 @@ class NondeterminismError(RayError):
 
 class RaySystemError(RayError):
     """A value could not be unpickled in this process, or the cluster refused a request."""
+
+    def __init__(self, client_exc: object, traceback_str: str | None = None) -> None:
+        super().__init__(client_exc)
+        self.client_exc, self.traceback_str = client_exc, traceback_str
 
 
 class StreamingGeneratorReplayInconsistentError(NondeterminismError, RaySystemError):
