@@ -24,6 +24,8 @@ def _never_connects():
         (echo, {"num_returns": -1}, ValueError),
         (echo, {"max_retries": -2}, ValueError),
         (echo, {"resources": {"CPU": 1}}, ValueError),
+        (echo, {"resources": {"memory": 1}}, ValueError),
+        (echo, {"object_store_memory": 1}, ValueError),
         (echo, {"scheduling_strategy": "PACK"}, ValueError),
         (echo, {"num_returns": "streaming"}, ValueError),
         (echo, {"retry_exceptions": [1]}, ValueError),

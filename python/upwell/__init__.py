@@ -18,7 +18,7 @@ from upwell._cluster import available_resources, cluster_resources, nodes
 from upwell._decorator import remote
 from upwell._driver import init, is_initialized, shutdown
 from upwell._generators import DynamicObjectRefGenerator, ObjectRefGenerator
-from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
+from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID, WorkerID
 from upwell._native import ObjectRef
 from upwell._objects import get, put, wait
 from upwell._submission import batch
@@ -51,6 +51,7 @@ __all__ = [
     "ObjectRefGenerator",
     "PlacementGroupID",
     "TaskID",
+    "WorkerID",
     "actor",
     "available_resources",
     "batch",

@@ -20,6 +20,10 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
+class _MisuseError(TypeError, AssertionError):
+    """Ray raises now one and now the other."""
+
+
 @overload
 def remote(target: Constructs[P, T], /) -> Class[Callable[P, ActorHandle[T]]]: ...  # type: ignore[overload-overlap]
 @overload
@@ -63,7 +67,7 @@ def remote(*targets: Any, **options: Any) -> Any:
     if not targets:
         return functools.partial(_make_remote, options=options)
     if len(targets) > 1 or options:
-        raise TypeError("remote() takes a function or a class alone, or options alone: remote(num_cpus=2)(f).")
+        raise _MisuseError("remote() takes a function or a class alone, or options alone: remote(num_cpus=2)(f).")
     return _make_remote(targets[0], {})
 
 
@@ -72,4 +76,4 @@ def _make_remote(target: Any, options: dict[str, Any]) -> RemoteFunction | Actor
         return ActorClass(Code(target), ACTOR.merge({}, options))
     if callable(target) and not isinstance(target, RemoteFunction | ActorClass):
         return RemoteFunction(Code(target), TASK.merge({}, options))
-    raise TypeError(f"The @remote decorator must be applied to either a function or a class, not {target!r}.")
+    raise _MisuseError(f"The @remote decorator must be applied to either a function or a class, not {target!r}.")

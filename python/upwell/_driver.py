@@ -101,7 +101,7 @@ class Driver(Mapping[str, Any]):
 
 
 class ScriptConnection(Driver):
-    """What `init()` returns to a submitted script, which keeps its worker's session."""
+    """What `init()` returns to a submitted script or a task, which keeps its worker's session."""
 
     def __init__(self, attachment: Attachment) -> None:
         self.attachment = attachment
@@ -173,7 +173,7 @@ def init(
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
-                return _driver
+                return _driver or ScriptConnection(attached())
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
         local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
         driver = _connect(None if local_mode else resolve(address), size, namespace, log_to_driver is not False)

@@ -69,3 +69,7 @@ class ActorID(BaseID):
 
 class PlacementGroupID(BaseID):
     pass
+
+
+class WorkerID(BaseID):
+    _SIZE_BYTES = 16

@@ -55,7 +55,8 @@ class Interface(NamedTuple):
             takes_self = not inspect.ismethod(member) and not isinstance(
                 inspect.getattr_static(cls, name), staticmethod
             )
-            options, is_generator = getattr(member, METHOD_OPTIONS, {}), _extras.is_generator(member)
+            options = getattr(member, METHOD_OPTIONS, {})
+            is_generator = _extras.is_generator(member) or _extras.is_generator(inspect.unwrap(member))
             _extras.returns_of(options, is_generator)
             methods[name] = parameters_of(member, skip_self=takes_self), options, is_generator
         methods["__init__"] = _constructor_parameters(cls), {}, False

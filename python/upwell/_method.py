@@ -13,11 +13,11 @@ from upwell._generators import ObjectRefGenerator
 from upwell._interface import Method
 from upwell._native import ObjectRef, Recipe
 from upwell._process import attached, process
-from upwell._submission import pack, submit_many
+from upwell._submission import Remote, pack, submit_many
 from upwell.exceptions import PendingCallsLimitExceeded
 
 
-class ActorMethod:
+class ActorMethod(Remote):
     """One method of one actor. It does not refer to the handle that caches it, so a dropped handle goes at once."""
 
     __module__ = "upwell.actor"

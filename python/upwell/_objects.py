@@ -108,6 +108,7 @@ def wait(
         timeout = _seconds(timeout)
     if not ray_waitables:
         return [], []
+    num_returns = int(num_returns)
     if not 0 < num_returns <= len(ray_waitables):
         raise ValueError(f"num_returns must be from 1 to the number of refs, {len(ray_waitables)}, not {num_returns}.")
     try:

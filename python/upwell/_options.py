@@ -66,6 +66,8 @@ def check_resources(name: str, value: Any) -> None:
         _instance(str)(f"{name}' key", resource)
         if resource in ("CPU", "GPU"):
             raise ValueError(f"Use the 'num_cpus' and 'num_gpus' keywords instead of 'CPU' and 'GPU' in '{name}'.")
+        if resource in ("memory", "object_store_memory"):
+            raise ValueError(f"'{resource}' is a keyword of its own, and must not be in '{name}'.")
         if resource == "bundle":
             raise ValueError("The resource should not include `bundle`, which is reserved for placement groups.")
         check_amount(resource, amount)
@@ -138,7 +140,6 @@ _PLACED: dict[str, _Check] = _EVERYWHERE | {
     "accelerator_type": _instance(str),
     "fallback_strategy": _placement.check_fallbacks,
     "label_selector": _placement.check_selector,
-    "object_store_memory": _only(0),
     "placement_group": _instance(str, PlacementGroup),
     "placement_group_bundle_index": _instance(int),
     "placement_group_capture_child_tasks": _instance(bool),
@@ -168,6 +169,7 @@ ACTOR = Vocabulary(
         "max_task_retries": _at_least(-1),
         "name": _check_name,
         "namespace": _check_name,
+        "object_store_memory": check_amount,  # Values spill to disk, so there is nothing to reserve.
         "allow_out_of_order_execution": _instance(bool),
         "concurrency_groups": _check_groups,
         "enable_tensor_transport": _only(False),

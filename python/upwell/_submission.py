@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell._native import ObjectRef, pickle_simple, unpickle
 from upwell._process import attached
@@ -68,6 +68,17 @@ def batch() -> Iterator[None]:
         yield
     finally:
         session.end_batch()
+
+
+class Remote:
+    """What functions, classes and methods have in common."""
+
+    def _remote(self: Any, args: Iterable[Any] | None = None, kwargs: Any = None, **options: Any) -> Any:
+        """The older spelling of `.options(...).remote(...)`."""
+        return self.options(**options).remote(*(args or ()), **(kwargs or {}))
+
+    def bind(self, /, *args: Any, **kwargs: Any) -> NoReturn:
+        raise NotImplementedError("Upwell does not support bind(), which belongs to ray.dag. Use remote().")
 
 
 def submit_many(remote: Callable[..., Any], iterables: tuple[Iterable[Any], ...], kwargs: dict[str, Any]) -> list[Any]:

@@ -21,12 +21,13 @@ from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, ov
 
 from upwell import _extras, _names, _options, _placement
 from upwell._code import Code
+from upwell._ids import ActorID
 from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
 from upwell._method import ActorMethod as ActorMethod
 from upwell._method import LimitedMethod, PendingCalls
 from upwell._native import ObjectRef
 from upwell._process import attached, process
-from upwell._submission import pack
+from upwell._submission import Remote, pack
 from upwell.exceptions import ActorAlreadyExistsError
 
 if TYPE_CHECKING:
@@ -40,7 +41,11 @@ _P = ParamSpec("_P")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 
-class ActorClass(Generic[_Instance]):
+class ActorClassInheritanceException(TypeError):
+    """Only a plain class can be inherited from."""
+
+
+class ActorClass(Remote, Generic[_Instance]):
     """What `@remote` makes of a class."""
 
     def __init__(self, code: Code, options: _options.Options, interface: bytes | None = None) -> None:
@@ -105,6 +110,15 @@ class ActorClass(Generic[_Instance]):
         """The plain class."""
         return self._code.target
 
+    @property
+    def __ray_metadata__(self) -> types.SimpleNamespace:
+        """Where libraries look for the plain class and its name."""
+        return types.SimpleNamespace(modified_class=self._code.target, class_name=self.__name__)
+
+    @property
+    def _default_options(self) -> _options.Options:
+        return dict(self._options)
+
     def __getattr__(self, name: str) -> Any:
         """The plain class's constants and static methods."""
         if name.startswith("__") or "_code" not in vars(self):
@@ -119,7 +133,7 @@ class ActorClass(Generic[_Instance]):
         raise TypeError(f"Actors cannot be instantiated directly. Instead of '{name}()', use '{name}.remote()'.")
 
     def __mro_entries__(self, bases: tuple[Any, ...]) -> NoReturn:
-        raise TypeError(
+        raise ActorClassInheritanceException(
             f"Inheriting from the actor class {self.__name__} is not supported. "
             "Inherit from a plain class, and apply @remote to the subclass."
         )
@@ -157,9 +171,11 @@ class ActorHandle(Generic[_Instance]):
         return found
 
     @property
-    def _actor_id(self) -> bytes:
+    def _actor_id(self) -> ActorID:
         """Under the name by which Ray's users reach it."""
-        return self._upwell_actor._id
+        return ActorID(self._upwell_actor._id)
+
+    _ray_actor_id = _actor_id
 
     def __dir__(self) -> Iterable[str]:
         return self._upwell_interface.methods

@@ -10,10 +10,10 @@ from upwell._code import Code, name_of
 from upwell._native import Recipe
 from upwell._process import Attachment, attached, process
 from upwell._signature import Signature, parameters_of
-from upwell._submission import pack, submit_many
+from upwell._submission import Remote, pack, submit_many
 
 
-class RemoteFunction:
+class RemoteFunction(Remote):
     """What `@remote` makes of a function."""
 
     # The recipe, with the token of the program that it was made for.
@@ -55,6 +55,14 @@ class RemoteFunction:
     def _function(self) -> Any:
         """The plain function, under the name by which Ray's users reach it in their tests."""
         return self._code.target
+
+    @property
+    def _function_name(self) -> str:
+        return f"{getattr(self._function, '__module__', '')}.{self.__name__}"
+
+    @property
+    def _default_options(self) -> _options.Options:
+        return dict(self._options)
 
     def _recipe(self, attachment: Attachment) -> Recipe:
         options = self._options

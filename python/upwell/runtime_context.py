@@ -15,6 +15,8 @@ from upwell.runtime_env import RuntimeEnv
 if TYPE_CHECKING:
     from upwell._worker.actors import HostedActor
 
+_OTHER_ACCELERATORS = "FURIOSA", "HPU", "MBLT", "MLU", "NPU", "TPU", "TTNPU", "neuron_cores"
+
 
 class RuntimeContext:
     """Answers for whichever thread asks. What it says may differ on a replay, so deterministic code must not use it."""
@@ -77,7 +79,13 @@ class RuntimeContext:
         return {name: amount for name, amount in holder.resources.items() if amount}
 
     def get_accelerator_ids(self) -> dict[str, list[str]]:
-        return {"GPU": list(map(str, process.gpu_ids))}
+        return {"GPU": list(map(str, process.gpu_ids))} | {kind: [] for kind in _OTHER_ACCELERATORS}
+
+    get_resource_ids = get_accelerator_ids
+
+    def get_session_name(self) -> str:
+        """Differs for each `init()`."""
+        return f"session_{self.get_job_id()}"
 
     @property
     def namespace(self) -> str:

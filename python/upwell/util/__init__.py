@@ -8,6 +8,7 @@ from upwell._names import list_named_actors
 from upwell.util import accelerators, scheduling_strategies
 from upwell.util.actor_pool import ActorPool
 from upwell.util.check_serialize import inspect_serializability
+from upwell.util.debug import log_once
 from upwell.util.helpers import as_completed, map_unordered
 from upwell.util.placement_group import (
     get_current_placement_group,
@@ -21,9 +22,9 @@ from upwell.util.serialization import deregister_serializer, register_serializer
 if not TYPE_CHECKING:
     __getattr__ = _lacking.fallback(
         __name__,
-        on_demand="executor gymnasium joblib multiprocessing queue",
+        on_demand="annotations executor gymnasium joblib multiprocessing queue",
         lacking="""
-            annotations client collective connect dask debug disconnect get_node_instance_id iter log_once metrics pdb
+            client collective connect dask disconnect get_node_instance_id iter metrics pdb
             ray_debugpy rpdb spark state tpu tracing
         """,
     )
@@ -38,6 +39,7 @@ __all__ = [
     "get_placement_group",
     "inspect_serializability",
     "list_named_actors",
+    "log_once",
     "map_unordered",
     "placement_group",
     "placement_group_table",
