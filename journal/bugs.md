@@ -202,6 +202,15 @@ It closed its Unix socket to look for its shard's new primary, and the old one, 
 driver's death. If the record reached the heir in time, the driver's refs and actors were gone. The driver now keeps the old
 socket open until it has been welcomed elsewhere. Found by a chaos run.
 
-**After a failed call, a reused `joblib.Parallel` gave that call's results to the next.** Found by running the tests on
+## After a failed call, a reused `joblib.Parallel` gave that call's results to the next
+
+Found by running the tests on
 Python 3.13 under load. joblib 1.6 keeps the batches that it has sliced off but not sent, and its own threading backend shows the
 same. Our backend now drops them as each call starts.
+
+## A cancelled task broke its worker for other tasks
+
+Its `KeyboardInterrupt` came in the middle of an import, and left half of a package behind. On Python 3.13 that was
+`pathlib`, and later tasks failed with a `NameError`. A worker's main thread is now interrupted only once its import has
+ended. A task on another thread, in a worker shared by blocked tasks, can still be cut short in one. Found by running the
+tests on Python 3.13 under load.

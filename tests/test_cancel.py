@@ -1,6 +1,7 @@
 """`cancel`, wherever the work has got to."""
 
 import asyncio
+import importlib.util
 import os
 import time
 
@@ -53,6 +54,29 @@ def test_a_task_that_catches_the_interrupt_keeps_its_result(tmp_path):
     until((tmp_path / "in").exists)
     cancel(ref)
     assert get(ref) is True
+
+
+def test_a_task_is_interrupted_only_once_its_import_is_whole(tmp_path):
+    (tmp_path / "slow_to_load.py").write_text(
+        "import pathlib, support, upwell\n"
+        "here = pathlib.Path(__file__).parent\n"
+        "(here / 'begun').touch()\n"
+        "support.until(upwell.get_runtime_context().is_canceled)\n"
+        "__import__('time').sleep(0.1)  # For the signal to come, if it has not.\n"
+        "(here / 'whole').touch()\n"
+    )
+
+    @remote
+    def importer():
+        spec = importlib.util.spec_from_file_location("slow_to_load", tmp_path / "slow_to_load.py")
+        spec.loader.exec_module(importlib.util.module_from_spec(spec))
+        time.sleep(FOR_EVER_S)
+
+    ref = importer.remote()
+    until((tmp_path / "begun").exists)
+    cancel(ref)
+    assert_cancelled(ref)
+    assert (tmp_path / "whole").exists()
 
 
 def test_tasks_that_wait_for_a_core_a_resource_or_an_argument_never_run(tmp_path):
