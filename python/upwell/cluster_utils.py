@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
+import functools
 import json
 import os
 import re
@@ -133,8 +135,15 @@ class Cluster:
         self.head_node, self.worker_nodes, self._storage_nodes = None, set(), []
         self.address, self.connected = None, False
 
+    def _end_with_process(self, founder_pid: int) -> None:
+        if os.getpid() == founder_pid:
+            self.shutdown()
+
     def _found(self, size: Size, env_vars: dict[str, str]) -> Node:
         self._folder = Path(self._cleanup.enter_context(tempfile.TemporaryDirectory(prefix="upwell-cluster-")))
+        # This also keeps a cluster that nobody refers to from having its folder collected.
+        atexit.register(end := functools.partial(self._end_with_process, os.getpid()))
+        self._cleanup.callback(atexit.unregister, end)
         head = self.head_node = self._start(size, ["--durability", "memory"], env_vars, head=True)
         found = _until(lambda: re.search(r"Address: (\S+).*the secret (.+?) to it", self._log_of(head), re.S))
         self.address = address = found[1]
