@@ -110,6 +110,7 @@ def test_get_if_exists_needs_a_name():
         ({"runtime_env": {"pip": ["torch"]}}, NotImplementedError, "pip"),
     ],
 )
-def test_init_refuses_what_it_cannot_honour(keywords, error, mention):
+def test_init_refuses_what_it_cannot_honour(keywords, error, mention, monkeypatch, tmp_path):
+    monkeypatch.setenv("HOME", str(tmp_path))
     with pytest.raises(error, match=mention):
         upwell.init(**keywords)

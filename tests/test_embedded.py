@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 import upwell
-from support import Counter, echo, is_running, once_exists, run_script, script, until
+from support import Counter, LocalCluster, echo, is_running, once_exists, run_script, script, until
 from upwell import get, put, remote
 
 pytestmark = pytest.mark.usefixtures("disconnected")
@@ -183,3 +183,14 @@ def test_work_that_no_node_can_fit_says_so(capsys):
     upwell.init(num_cpus=1)
     _waiting = echo.options(num_cpus=64).remote(1)
     until(lambda: "echo" in capsys.readouterr().err)
+
+
+def test_auto_finds_the_cluster_in_the_usual_folder(monkeypatch, tmp_path):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    cluster = LocalCluster(str(tmp_path / ".upwell/cluster"))
+    cluster.up(1, 1)
+    try:
+        with upwell.init("auto") as connection:
+            assert connection["address"] == cluster.address
+    finally:
+        cluster.down()

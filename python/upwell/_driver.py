@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import atexit
+import json
 import os
+import subprocess
 import sys
 import threading
 from collections.abc import Iterator, Mapping
@@ -144,8 +146,8 @@ def init(
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
 
     Args:
-        address: as printed by `upwell up`. "auto" insists on the one in UPWELL_ADDRESS, which is also the default.
-            With neither, or with "local", a one-node cluster is started, which ends with this process.
+        address: as printed by `upwell up`. The default is the one in UPWELL_ADDRESS. Without that, "auto" finds the
+            cluster of a plain `upwell up`, while None, like "local", starts one node that ends with this process.
         num_cpus, num_gpus, resources, labels, object_store_memory: what that one node has. By default, the machine's.
         namespace: where this program's actors have their names. By default, one of its own.
         runtime_env: `env_vars` for the workers, and a `working_dir` and `py_modules` that are sent to them.
@@ -235,12 +237,17 @@ def resolve(address: str | None) -> str | None:
     """None stands for an embedded cluster."""
     if address in (None, "auto"):
         configured = os.environ.get("UPWELL_ADDRESS") or None
-        if address == "auto" and configured is None and started_here:
-            return started_here[-1]
         if address == "auto" and configured is None:
-            raise ConnectionError('init(address="auto") needs UPWELL_ADDRESS: set it to what `upwell up` printed.')
+            return started_here[-1] if started_here else _address_of_usual_cluster()
         address = configured
     return None if address == "local" else address
+
+
+def _address_of_usual_cluster() -> str:
+    status = subprocess.run([sys.executable, "-m", "upwell", "status", "--json"], capture_output=True, text=True)
+    if status.returncode != 0:
+        raise ConnectionError(f'init(address="auto") found no cluster, and no UPWELL_ADDRESS. {status.stderr.strip()}')
+    return str(json.loads(status.stdout)["address"])
 
 
 def _at_exit() -> None:
