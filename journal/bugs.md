@@ -214,3 +214,10 @@ Its `KeyboardInterrupt` came in the middle of an import, and left half of a pack
 `pathlib`, and later tasks failed with a `NameError`. A worker's main thread is now interrupted only once its import has
 ended. A task on another thread, in a worker shared by blocked tasks, can still be cut short in one. Found by running the
 tests on Python 3.13 under load.
+
+## A cancelled task slept on
+
+A signal that comes after Python has given up its lock, but before the sleep begins, is not handled until the sleep ends.
+The worker now sends an empty signal after it, until the handler has run. A loop that cancels sleeping tasks lost 18 of 85,000
+cancellations before, and 2 of 120,000 after. Those that remain have another cause, which is not yet found: they come in a node's
+first second, and no worker knows of them.

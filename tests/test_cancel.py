@@ -32,7 +32,7 @@ def assert_cancelled(*refs):
 @pytest.mark.parametrize("force", [False, True])
 def test_a_running_task_is_stopped_and_not_retried(tmp_path, force):
     ref = sleeper.remote(tmp_path / "tally")
-    until((tmp_path / "tally").exists)
+    until(lambda: (tmp_path / "tally").exists() and (tmp_path / "tally").read_text())
     cancel(ref, force=force)
     assert_cancelled(ref, echo.remote(ref))
     with pytest.raises(WorkerCrashedError if force else RayTaskError):

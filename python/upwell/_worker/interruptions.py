@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from upwell._process import process
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
     from types import FrameType
 
     from upwell._native import Performer
@@ -18,13 +19,18 @@ if TYPE_CHECKING:
 # Only a signal ends a sleep. It is not SIGINT, which should still end the process.
 _SIGNAL = signal.SIGRTMIN + 3
 _RETRY_S = 0.01
+# A signal that comes just before a sleep begins is not handled until that ends. This one does nothing but end it.
+_NUDGE = signal.SIGRTMIN + 4
+_NUDGE_DELAYS_S = 0.05, 0.5, 5.0
 
 
 def listen(performer: Performer) -> None:
     """For the main thread."""
-    main_thread = threading.get_ident()
+    main_thread, signals_handled = threading.get_ident(), 0
 
     def raise_if_cancelled(_signal: int, frame: FrameType | None) -> None:
+        nonlocal signals_handled
+        signals_handled += 1
         if process.actor is None and performer.is_cancelled():  # By now the thread may have gone on to another task.
             if not _is_importing(frame):
                 raise KeyboardInterrupt
@@ -32,15 +38,25 @@ def listen(performer: Performer) -> None:
 
     def signal_again() -> None:
         time.sleep(_RETRY_S)
-        signal.pthread_kill(main_thread, _SIGNAL)
+        until_handled(lambda: signal.pthread_kill(main_thread, _SIGNAL))
+
+    def until_handled(send: Callable[[], None]) -> None:
+        before = signals_handled
+        send()
+        for delay_s in _NUDGE_DELAYS_S:
+            time.sleep(delay_s)
+            if signals_handled != before:
+                return
+            signal.pthread_kill(main_thread, _NUDGE)
 
     def interrupt(step: bytes) -> None:
         if process.actor is None:
-            performer.interrupt(step, main_thread, _SIGNAL)
+            until_handled(lambda: performer.interrupt(step, main_thread, _SIGNAL))
         elif process.actor.overlap:
             process.actor.overlap.cancel(step)
 
     signal.signal(_SIGNAL, raise_if_cancelled)
+    signal.signal(_NUDGE, lambda *_: None)
     performer.on_cancel(interrupt)
 
 
