@@ -219,5 +219,5 @@ tests on Python 3.13 under load.
 
 A signal that comes after Python has given up its lock, but before the sleep begins, is not handled until the sleep ends.
 The worker now sends an empty signal after it, until the handler has run. A loop that cancels sleeping tasks lost 18 of 85,000
-cancellations before, and 2 of 120,000 after. Those that remain have another cause, which is not yet found: they come in a node's
-first second, and no worker knows of them.
+cancellations before, and 2 of 120,000 after. Those that remain have another cause, which is not yet found: those that were traced came early in a node's
+life, and no worker knew of them.
