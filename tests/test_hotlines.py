@@ -198,6 +198,34 @@ def test_a_call_that_is_cancelled_behind_a_booking_takes_no_effect(own_cluster, 
     cancel_a_call_that_is_held_up(simulator, stepping, tmp_path)
 
 
+def test_a_kill_after_the_node_has_died_fails_no_call_whose_reply_was_shown(own_cluster, tmp_path):
+    own_cluster.up(CLUSTER_NODES, CPUS // 2)
+    upwell.init(own_cluster.address)
+    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    there = on_node(victim["id"], soft=True)
+
+    @remote(deterministic=True, **there)
+    def dying_once(simulator):
+        is_first = attempt(tmp_path / "begun") == 1
+        if not is_first:
+            hold_on(tmp_path)
+        replies = [get(simulator.step.remote(action)) for action in range(STEPS)]
+        if is_first:
+            os.kill(victim["pid"], signal.SIGKILL)
+            time.sleep(PATIENCE_S)
+        return replies
+
+    simulator = Simulator.options(**there).remote()
+    stepping = dying_once.remote(simulator)
+    until((tmp_path / "held").exists)
+    # The kill returns only after the re-run, and nothing shows that it has begun to wait.
+    threading.Timer(1, (tmp_path / "let go").touch).start()
+    upwell.kill(simulator)
+    assert get(stepping) == list(range(1, STEPS + 1))
+    with pytest.raises(ActorDiedError):
+        get(simulator.read.remote())
+
+
 def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_path):
     simulator = Simulator.remote()
     stepping = stuck.remote(simulator, tmp_path)
