@@ -201,8 +201,15 @@ pub(super) fn release_kills(d: &mut Delivery, id: ActorId) {
     kills.into_iter().flatten().for_each(|kill| d.send_to_actor(id, kill));
 }
 
+/// Carries out the kills that wait for a booking. It stays, in case they only restart the actor.
+pub(super) fn force_kills(d: &mut Delivery, id: ActorId) {
+    let actor = d.tables.jobs.get_mut(&id.task).and_then(|job| job.actor.as_mut());
+    let kills = actor.filter(|actor| actor.service.is_booked()).map(|actor| std::mem::take(&mut actor.kills));
+    kills.into_iter().flatten().for_each(|kill| d.run_errand_at_once(id, kill));
+}
+
 /// Ends the actor's booking, if it has one, however far the task has got.
-pub(super) fn break_off(d: &mut Delivery, actor: ActorId) {
+fn break_off(d: &mut Delivery, actor: ActorId) {
     let Some(waiting) = service(d.tables, actor).filter(|service| service.is_booked()).map(Service::end) else {
         return;
     };

@@ -177,6 +177,17 @@ impl Delivery<'_> {
     }
 
     fn run_errand(&mut self, actor: ActorId, errand: Errand) {
+        let state = self.tables.jobs.get_mut(&actor.task).and_then(|job| job.actor.as_mut());
+        match (&errand, state.filter(|it| it.service.is_exclusive())) {
+            (Errand::Kill { .. } | Errand::Orphan, Some(state)) => {
+                state.kills.push(errand);
+                self.effects.extend([Effect::Called(actor.task), Effect::KillWaits(actor)]);
+            }
+            _ => self.run_errand_at_once(actor, errand),
+        }
+    }
+
+    pub fn run_errand_at_once(&mut self, actor: ActorId, errand: Errand) {
         let Some(job) = self.tables.jobs.get_mut(&actor.task) else {
             let next = self.tables.next_hop(actor);
             if next != self.tables.shard {
@@ -185,11 +196,6 @@ impl Delivery<'_> {
             let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
             return self.turn_away(actor, errand, &death);
         };
-        if let (Errand::Kill { .. }, Some(state)) = (&errand, job.actor.as_mut().filter(|it| it.service.is_exclusive()))
-        {
-            state.kills.push(errand);
-            return self.effects.extend([Effect::Called(actor.task), Effect::KillWaits(actor)]);
-        }
         let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
         let has_kills = !state.kills.is_empty();
         match (errand, state.death.clone()) {

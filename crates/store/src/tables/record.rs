@@ -138,7 +138,7 @@ pub enum Record {
     /// Every call that the actor answered on its hotline is in the log, with its results.
     HangUp(ActorId),
     /// A kill has waited long enough for the actor's booking to end.
-    BreakBooking(ActorId),
+    ForceKills(ActorId),
     /// Gives other shards back the holds that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.

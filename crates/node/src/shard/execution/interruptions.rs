@@ -64,7 +64,7 @@ impl Interruptions {
         let now = cx.now;
         for (actor, _) in self.condemned.extract_if(.., |_, at| *at <= now) {
             if ledger.tables().awaits_kill(actor) {
-                ledger.commit(cx, Record::BreakBooking(actor));
+                ledger.commit(cx, Record::ForceKills(actor));
             }
         }
         let mut doomed = None;
