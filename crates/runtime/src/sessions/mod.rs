@@ -150,6 +150,7 @@ impl Sessions {
                 ClientFrame::Return(blob) => session.holdings.take_back(blob),
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
                 ClientFrame::Request(request) => {
+                    session.is_returning = false;
                     session.last_request = request.number;
                     self.trays.deliver(id, request, inbox)?;
                 }
@@ -272,13 +273,14 @@ impl Sessions {
     fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
         self.trays.empty(id, inbox);
         let is_dismissed = self.lines.get(id.0).is_some_and(|line| line.state.is_dismissed);
+        let is_returning = self.lines.get(id.0).is_some_and(|line| line.state.is_returning);
         let Some((role, local)) = self.remove(id) else { return };
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
             log!("a client's session is ended: {fault}");
         }
         if matches!(role, Role::Driver | Role::Worker) {
-            let died = if role == Role::Worker { !is_dismissed } else { local && hung_up };
+            let died = if role == Role::Worker { !is_dismissed } else { local && hung_up && !is_returning };
             inbox.push(Input::Closed { session: id, for_good: died });
         }
     }

@@ -28,6 +28,8 @@ pub struct Session {
     pub hotline: Option<UnixStream>,
     /// The node has had it killed, so its death is not its own fault.
     pub is_dismissed: bool,
+    /// It is a driver that has come back and has asked nothing yet. If it hangs up, it may only have tired of waiting.
+    pub is_returning: bool,
     /// How much of its processor time has been counted.
     pub cpu_us: u64,
 }
@@ -47,6 +49,7 @@ pub enum Role {
 impl Session {
     /// Leaves the role unknown if the client is not wanted.
     pub fn greet(&mut self, now: Time, id: SessionId, hello: Hello, template: &mut Template, inbox: &mut Inbox) {
+        self.is_returning = matches!(hello, Hello::Driver { resume: Some(_) });
         let (role, news) = match (hello, &self.process) {
             (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
             (Hello::Status { view_after }, _) => (Role::Inquirer, News::StatusWanted { session: id, view_after }),
