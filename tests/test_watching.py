@@ -157,7 +157,8 @@ def test_repeated_prints_are_folded_and_counted():
 
 def test_ctrl_c_ends_a_driver_and_says_what_becomes_of_its_work(shared_cluster, tmp_path):
     source = """
-        import pathlib, sys, upwell, support
+        import pathlib, signal, sys, upwell, support
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # Tests that run in the background inherit none.
         upwell.init(sys.argv[1])
         ref = support.once_exists.remote(pathlib.Path(sys.argv[2]), "done")
         print(ref.hex(), flush=True)
