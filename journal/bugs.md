@@ -219,5 +219,12 @@ tests on Python 3.13 under load.
 
 A signal that comes after Python has given up its lock, but before the sleep begins, is not handled until the sleep ends.
 The worker now sends an empty signal after it, until the handler has run. A loop that cancels sleeping tasks lost 18 of 85,000
-cancellations before, and 2 of 120,000 after. Those that remain have another cause, which is not yet found: those that were traced came early in a node's
-life, and no worker knew of them.
+cancellations before, and 2 of 120,000 after. Those that remained had another cause: the node signals a worker to make it read its socket, and a new
+worker listened for that signal only after it had connected. With workers starting all the time, none of 191,000 is lost now.
+
+## The same two holes, by other doors
+
+The repeated audit found three more. The end of a gone driver's actors did not wait for a booking, as a kill now did. A kill
+that only restarts, once it had waited its 30 s, ended the booking and let other callers in. And a returning driver that
+tired of waiting for its welcome, because the shard could not save, was taken for dead when it hung up; a driver that
+has come back now counts as dead only after it has asked something.

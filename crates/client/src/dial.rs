@@ -7,6 +7,7 @@ use upwell_link::Address;
 use upwell_protocol::wire::Hello;
 
 use crate::connection::Connection;
+use crate::nudge;
 use crate::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
 use crate::{Error, Host, alarm::Alarm, keeper::Roaming, local_status, state::Role};
 
@@ -42,6 +43,7 @@ pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) 
 
 pub fn worker(socket: &str) -> Result<Dialled, Error> {
     let alarm = Arc::new(Alarm::new()?);
+    nudge::listen();
     let connection = Connection::local(socket, &Hello::Worker, Some(WORKER_TIMEOUT), &alarm)?;
     Ok(Dialled { role: Role::Worker, connection, roaming: None, alarm })
 }

@@ -22,10 +22,18 @@ extern "C" fn handle_signal(_: libc::c_int) {
     }
 }
 
-pub fn listen(alarm: Arc<Alarm>) {
-    _ = ALARM.set(alarm);
+/// Before the worker connects, since its node may signal it at any time from then on.
+pub fn listen() {
     // SAFETY: the handler takes no lock and allocates nothing. It reads the clock, and writes to an eventfd.
     unsafe { libc::signal(libc::SIGURG, handle_signal as *const () as libc::sighandler_t) };
+}
+
+/// Has signals wake the keeper, as one that came earlier should have.
+pub fn pass_to(alarm: Arc<Alarm>) {
+    let alarm = ALARM.get_or_init(|| alarm);
+    if WAS_NUDGED.load(SeqCst) {
+        alarm.ring_within(Duration::ZERO);
+    }
 }
 
 #[derive(Default)]

@@ -20,7 +20,7 @@ impl Performer<'_> {
     pub fn on_cancel(self, listener: impl Fn(TaskId) + Send + 'static) -> Result<(), Error> {
         let exchange = &self.0.author.exchange;
         exchange.open()?.work.cancellations.listener = Some(Box::new(listener));
-        nudge::listen(exchange.alarm.clone());
+        nudge::pass_to(exchange.alarm.clone());
         Ok(())
     }
 
