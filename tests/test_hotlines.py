@@ -3,13 +3,14 @@
 import functools
 import os
 import signal
+import subprocess
 import threading
 import time
 
 import pytest
 
 import upwell
-from support import CLUSTER_NODES, CPUS, PATIENCE_S, attempt, crash, echo, on_node, until
+from support import CLUSTER_NODES, CPUS, PATIENCE_S, attempt, crash, echo, on_node, script, until
 from upwell import get, put, remote
 from upwell.exceptions import ActorDiedError, TaskCancelledError
 
@@ -224,6 +225,39 @@ def test_a_kill_after_the_node_has_died_fails_no_call_whose_reply_was_shown(own_
     assert get(stepping) == list(range(1, STEPS + 1))
     with pytest.raises(ActorDiedError):
         get(simulator.read.remote())
+
+
+def test_an_actor_outlives_its_driver_until_its_booking_is_over(own_cluster, tmp_path):
+    source = """
+        import pathlib, sys, support, test_hotlines, upwell
+        upwell.init(sys.argv[1], namespace="shared")
+        simulator = test_hotlines.Simulator.options(name="simulator", **support.on_node(sys.argv[2], True)).remote()
+        upwell.get(simulator.read.remote())
+        pathlib.Path(sys.argv[3], "made").touch()
+        support.until(pathlib.Path(sys.argv[3], "held").exists)
+    """
+    own_cluster.up(CLUSTER_NODES, CPUS // 2)
+    upwell.init(own_cluster.address, namespace="shared")
+    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+
+    @remote(deterministic=True, **on_node(victim["id"], soft=True))
+    def dying_once(simulator):
+        is_first = attempt(tmp_path / "begun") == 1
+        if not is_first:
+            (tmp_path / "held").touch()
+            time.sleep(7)  # Longer than a gone driver's actors are spared, and shorter than a booking lasts.
+        replies = [get(simulator.step.remote(action)) for action in range(6)]
+        if is_first:
+            os.kill(victim["pid"], signal.SIGSTOP)
+            threading.Timer(1, os.kill, (victim["pid"], signal.SIGKILL)).start()
+        replies += [get(simulator.step.remote(action)) for action in range(6)]
+        if is_first:
+            time.sleep(PATIENCE_S)
+        return replies
+
+    with subprocess.Popen(script(source, own_cluster.address, victim["id"], tmp_path), cwd=os.path.dirname(__file__)):
+        until((tmp_path / "made").exists)
+        assert get(dying_once.remote(upwell.get_actor("simulator"))) == list(range(1, 13))
 
 
 def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_path):

@@ -10,7 +10,7 @@ import numpy
 import pytest
 
 import upwell
-from support import Counter, echo, is_running, on_node, once_exists, until
+from support import PATIENCE_S, Counter, echo, is_running, on_node, once_exists, script, until
 from upwell import get, remote
 from upwell.exceptions import GetTimeoutError, ObjectLostError, SessionLost
 
@@ -129,6 +129,36 @@ def test_a_driver_that_leaves_a_frozen_node_is_not_taken_for_dead_when_that_wake
     send(others, signal.SIGCONT)
     (tmp_path / "gate").touch()
     assert get(task) == "done"
+
+
+def test_a_driver_that_gives_up_waiting_for_its_welcome_is_not_taken_for_dead(own_cluster, tmp_path):
+    source = """
+        import os, pathlib, signal, sys, support, upwell
+        upwell.init(sys.argv[1])
+        counter = support.Counter.remote()
+        upwell.get(counter.add.remote())
+        pathlib.Path(sys.argv[2]).write_text(upwell.get_runtime_context().get_node_id())
+        os.kill(os.getpid(), signal.SIGSTOP)
+        assert upwell.get(counter.add.remote()) == 2
+    """
+    own_cluster.up(3, 2)
+    driver = subprocess.Popen(script(source, own_cluster.address, tmp_path / "home"), cwd=os.path.dirname(__file__))
+    os.waitpid(driver.pid, os.WUNTRACED)
+    home = own_cluster.node((tmp_path / "home").read_text())
+    send([home], signal.SIGKILL)
+
+    def once_moved():
+        shard = next(shard for shard in own_cluster.status()["shards"] if shard["home"] == home["id"])
+        return shard["primary"] not in (None, home["id"]) and shard["backups"]
+
+    backups = [own_cluster.node(backup) for backup in until(once_moved)]
+    time.sleep(2)  # Nothing shows when the heir begins to serve.
+    # A welcome waits for a save, and a driver waits five seconds for a welcome.
+    send(backups, signal.SIGSTOP)
+    driver.send_signal(signal.SIGCONT)
+    time.sleep(7)
+    send(backups, signal.SIGCONT)
+    assert driver.wait(PATIENCE_S) == 0
 
 
 def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd):
