@@ -228,3 +228,8 @@ The repeated audit found three more. The end of a gone driver's actors did not w
 that only restarts, once it had waited its 30 s, ended the booking and let other callers in. And a returning driver that
 tired of waiting for its welcome, because the shard could not save, was taken for dead when it hung up; a driver that
 has come back now counts as dead only after it has asked something.
+
+## A checkpoint changed its actor
+
+A `__getstate__` that deletes from `self.__dict__`, not from a copy, is harmless on Ray, which never pickles an actor. Here it
+changed the live one, with no fault at all. That edit is now undone. Found by comparing small programs with Ray.

@@ -261,3 +261,20 @@ def test_a_pool_lends_and_takes_actors():
     with pytest.raises(ValueError, match="already belongs"):
         pool.push(actor)
     assert pool.get_next() == 6
+
+
+def test_a_checkpoint_undoes_a_getstate_that_edits_the_instance():
+    @upwell.remote(checkpoint="every_call")
+    class Careless:
+        def __init__(self):
+            self.cache = "warm"
+
+        def __getstate__(self):
+            del self.__dict__["cache"]
+            return self.__dict__
+
+        def read(self):
+            return self.cache
+
+    actor = Careless.remote()
+    assert upwell.get([actor.read.remote(), actor.read.remote()]) == ["warm", "warm"]

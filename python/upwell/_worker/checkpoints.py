@@ -6,6 +6,7 @@ import copyreg
 import io
 import pickle
 import sys
+from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt
@@ -77,9 +78,25 @@ class _StatePickler(Pickler):
             return super().reducer_override(obj)
         if self._tensors and (reduced := self._tensors.reduce(obj)) is not NotImplemented:
             return reduced
-        if getattr(getattr(type(obj), "__getstate__", None), "__qualname__", None) == "EzPickle.__getstate__":
+        getstate = getattr(type(obj), "__getstate__", None)
+        if getattr(getstate, "__qualname__", None) == "EzPickle.__getstate__":
             return _reduce_environment(obj)
-        return super().reducer_override(obj)
+        reduced = super().reducer_override(obj)
+        if reduced is NotImplemented and type(getstate) is FunctionType and type(obj) not in self.dispatch_table:
+            return _reduce_unharmed(obj)
+        return reduced
+
+
+def _reduce_unharmed(obj: Any) -> Any:
+    """A common slip is a `__getstate__` that edits and returns `self.__dict__` itself. But this object lives on."""
+    attributes = getattr(obj, "__dict__", {})
+    before, reduced = dict(attributes), obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    if type(reduced) is tuple and len(reduced) > 2 and reduced[2] is attributes:
+        reduced = (*reduced[:2], dict(attributes), *reduced[3:])
+        for added in attributes.keys() - before.keys():
+            del attributes[added]
+        attributes.update(before)
+    return reduced
 
 
 def _reduce_environment(environment: Any) -> tuple[Any, ...]:
