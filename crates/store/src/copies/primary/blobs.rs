@@ -4,6 +4,9 @@ use upwell_protocol::{BlobId, Map, Set, ShardConfig, Time};
 
 use crate::copies::{Event, holdings::Holdings, limits::SEARCH_INTERVAL};
 
+/// After this many searches a missing blob is taken to be nowhere, so that it cannot keep a shard short of copies.
+const HOPEFUL_SEARCHES: usize = 8;
+
 #[derive(Default)]
 pub struct Blobs {
     /// Each with whether records may name it, which they may once it has been reported as copied.
@@ -19,6 +22,8 @@ pub struct Blobs {
     /// Blobs that this node lacks, as its disk has lost them. Another copy may have them still.
     missing: Set<BlobId>,
     searches: usize,
+    /// How many there had been when a blob last went missing.
+    searches_before: usize,
     next_search: Option<Time>,
 }
 
@@ -48,6 +53,13 @@ impl Blobs {
 
     pub fn is_missing(&self, blob: BlobId) -> bool {
         self.missing.contains(&blob)
+    }
+
+    /// Whether a backup may still have a blob that this node lacks, and so cannot have given to a learner.
+    pub fn are_sought(&self, config: &ShardConfig) -> bool {
+        !self.missing.is_empty()
+            && !config.backups.is_empty()
+            && self.searches - self.searches_before < HOPEFUL_SEARCHES
     }
 
     pub fn are_known(&self) -> bool {
@@ -90,7 +102,9 @@ impl Blobs {
 
     /// Whether the shard needs the blob.
     pub fn handle_damaged(&mut self, blob: BlobId) -> bool {
-        self.missing.extend(self.is_needed(blob).then_some(blob));
+        if self.is_needed(blob) && self.missing.insert(blob) {
+            self.searches_before = self.searches;
+        }
         self.is_needed(blob)
     }
 

@@ -166,6 +166,8 @@ impl Streams {
         self.feed.version == context.config.version
             && Some(self.feed.durable) >= context.saved
             && self.lacking_named_blobs(context).next().is_none()
+            // Once it is proven, a backup that is leaving may delete what it has.
+            && !context.blobs.are_sought(context.config)
     }
 
     fn lacking_named_blobs(&self, context: &Context) -> impl Iterator<Item = BlobId> {
