@@ -233,3 +233,13 @@ has come back now counts as dead only after it has asked something.
 
 A `__getstate__` that deletes from `self.__dict__`, not from a copy, is harmless on Ray, which never pickles an actor. Here it
 changed the live one, with no fault at all. That edit is now undone. Found by comparing small programs with Ray.
+
+## One rotten copy and a drain lost a blob
+
+A new primary found its own copy damaged while it was filling learners. They were excused from that blob and proven at once,
+and the draining backups then deleted the only good copies. No learner is proven now until the search for a missing blob has
+been round the backups twice or more. Found by the simulator, in one seed of over 100,000 (146261).
+
+## A chain that was pinned to a dead node failed one link every ten seconds
+
+Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).

@@ -31,6 +31,8 @@ pub(crate) struct Placer {
     outbound: BTreeMap<Shape, VecDeque<TaskId>>,
     /// Jobs that wait for one particular node: until when, and since when.
     stranded: BTreeSet<(Time, Time, TaskId)>,
+    /// Since when each such node has been waited for. Otherwise every link of a chain would wait in its turn.
+    awaited: BTreeMap<NodeId, Time>,
     asker: Asker,
     /// The open request for credit.
     asked: Vec<Want>,
@@ -56,6 +58,10 @@ fn is_bound_here(cx: &Context, job: &Job) -> bool {
         && cx.view.living(cx.me()).is_some_and(|info| info.resources.covers(resources))
 }
 
+fn is_absent(cx: &Context, node: NodeId) -> bool {
+    cx.view.members.get(&node).is_some_and(|member| !member.alive)
+}
+
 /// How long a job waits for the one node that it may run on.
 fn grace(cx: &Context, job: &Job) -> Duration {
     match job.demand().placement {
@@ -66,7 +72,13 @@ fn grace(cx: &Context, job: &Job) -> Duration {
 
 impl Placer {
     pub fn place(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) {
-        self.place_since(cx, ledger, executor, id, cx.now);
+        let since = match ledger.tables().job(id).map(|job| job.demand().placement) {
+            Some(Placement::Node { node, soft: false }) if is_absent(cx, node) => {
+                *self.awaited.entry(node).or_insert(cx.now)
+            }
+            _ => cx.now,
+        };
+        self.place_since(cx, ledger, executor, id, since);
     }
 
     fn place_since(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId, since: Time) {
@@ -186,6 +198,7 @@ impl Placer {
     pub fn handle_view(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
         self.reporter.reset();
         self.asker.hurry();
+        self.awaited.retain(|node, _| is_absent(cx, *node));
         for (_, since, job) in std::mem::take(&mut self.stranded) {
             self.place_since(cx, ledger, executor, job, since);
         }
