@@ -243,3 +243,10 @@ been round the backups twice or more. Found by the simulator, in one seed of ove
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).
+
+## Open: with `memory` durability, partitions alone can leave a shard waiting to be declared lost
+
+Simulator seed 183743, on `1437ec9`. No node is killed. The shard's last two proven copies are fenced, restart in good order
+and offer their logs, and the coordinator still takes the tail for unknown. A guess, from reading: a copy offers its log as
+intact only if it has seen a view that lists it as proven, and these two were cut off before that view reached them. This
+breaks the first promise, and is not fixed.
