@@ -5,13 +5,13 @@ few kilobytes from each, however many calls there were.
 """
 
 import contextlib
-import functools
-import importlib
 import os
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+
+from ..training.trace import node_id
 
 
 class Notes(NamedTuple):
@@ -21,7 +21,7 @@ class Notes(NamedTuple):
     @property
     def node(self) -> str:
         """The ID of the node that this code is running on."""
-        return _node(self.engine)
+        return node_id(self.engine)
 
     def append(self, topic: str, rows: np.ndarray) -> None:
         Path(self.folder).mkdir(mode=0o700, exist_ok=True)
@@ -40,8 +40,3 @@ class Notes(NamedTuple):
 
     def _path(self, topic: str) -> Path:
         return Path(self.folder, f"{self.node}.{topic}")
-
-
-@functools.cache
-def _node(engine: str) -> str:
-    return importlib.import_module(engine).get_runtime_context().get_node_id()

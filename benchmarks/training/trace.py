@@ -61,7 +61,8 @@ def node_code(node_id: str) -> int:
     return zlib.crc32(node_id.encode())
 
 
-def _node_id(engine: str) -> str:
+@functools.cache
+def node_id(engine: str) -> str:
     return importlib.import_module(engine).get_runtime_context().get_node_id()
 
 
@@ -74,7 +75,7 @@ class Writer:
         path = Path(folder, "samples") if folder else os.devnull
         # Unbuffered, so that a killed worker's samples survive it. Small appends are atomic.
         self._file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-        self._node = node_code(_node_id(engine))
+        self._node = node_code(node_id(engine))
 
     def returned(self, call: int, due_s: float, nominal_ms: float) -> float:
         """Notes that the caller has the call's result now, and returns the time."""
@@ -100,7 +101,7 @@ class Excerpt(NamedTuple):
 
 def read(engine: str, folder: str, offset: int) -> Excerpt:
     """This machine's samples from `offset` on. A machine is named after the first of its nodes to be asked."""
-    node = _node_id(engine)
+    node = node_id(engine)
     Path(folder).mkdir(mode=0o700, exist_ok=True)
     with contextlib.suppress(FileExistsError):
         os.symlink(node, Path(folder, "machine"))
