@@ -237,8 +237,10 @@ changed the live one, with no fault at all. That edit is now undone. Found by co
 ## One rotten copy and a drain lost a blob
 
 A new primary found its own copy damaged while it was filling learners. They were excused from that blob and proven at once,
-and the draining backups then deleted the only good copies. No learner is proven now until the search for a missing blob has
-been round the backups twice or more. Found by the simulator, in one seed of over 100,000 (146261).
+and the draining backups then deleted the only good copies. Found by the simulator, in one seed of over 100,000 (146261).
+
+The first fix held learners back for eight searches, about 16 s, so a slower fetch still lost the blob. Now they wait until
+each backup has sent it, has said that it lacks it, or is a backup no more. See [damaged blobs](damaged-blobs.md).
 
 ## A chain that was pinned to a dead node failed one link every ten seconds
 

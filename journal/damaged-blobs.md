@@ -19,3 +19,9 @@ bytes are there, since they may be the only good ones.
 **A blob is lost when every other copy has told the primary that it lacks it**, unless the shard is short of copies while
 some node is down, since that node may bring it back. The shard decides, because only it knows whether there is lineage.
 The search goes on afterwards, but readers get an error.
+
+**No learner is proven while a backup may have a blob that the primary lacks**, since proving it lets a draining backup
+delete its copy. A time limit was tried first, and is wrong at any length: a fetch can be slower. Waiting for the blob itself
+would keep a shard short of copies for ever once it is truly lost. So the primary waits for evidence: each backup sends the
+blob, says that it lacks it, or stops being a backup. Saves go on meanwhile. The price is that a last backup which the
+coordinator hears and the primary cannot is not replaced, and so nothing is saved, until that link heals or the backup dies.

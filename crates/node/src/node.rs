@@ -7,8 +7,8 @@ use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::session::Reply;
 use upwell_protocol::watch::{Account, Query, Subject, What};
 use upwell_protocol::{
-    BlobId, CallerId, Command, Counts, DiskImage, Durability, Duty, Epoch, Lsn, Map, Message, Peer, PlacementMessage,
-    SessionId, ShardChange, ShardId, Status, Time, View, Volume, earliest,
+    BlobId, BlobMessage, CallerId, Command, Counts, DiskImage, Durability, Duty, Epoch, Lsn, Map, Message, Peer,
+    PlacementMessage, SessionId, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -201,6 +201,9 @@ impl Node {
             Message::Mail(mail) => self.with_shard(now, mail.to, |shard, cx| shard.handle_mail(cx, mail)),
             Message::Placement(message) => self.handle_placement(now, from, message),
             Message::Blob(message) => {
+                if let BlobMessage::Lacking { blob } = message {
+                    self.copies.handle_blob_lacking(now, from, blob);
+                }
                 if let Some(view) = &self.view {
                     self.blobs.handle_message(now, from, message, view, &mut self.outbox);
                 }

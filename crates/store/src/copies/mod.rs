@@ -175,6 +175,14 @@ impl Copies {
         }
     }
 
+    /// Another copy, which this node asked for the blob, has said that it does not have it.
+    pub fn handle_blob_lacking(&mut self, now: Time, from: Peer, blob: BlobId) {
+        if let Some((primary, ..)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {
+            primary.handle_blob_lacking(from, blob);
+            self.due = Some(now);
+        }
+    }
+
     /// Adds a record to the open batch.
     pub fn append<R: Serialize>(&mut self, shard: ShardId, record: &R) -> Lsn {
         let primary = self.copies.get_mut(&shard).and_then(ShardCopy::leading);

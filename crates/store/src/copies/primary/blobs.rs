@@ -1,11 +1,8 @@
 //! The blobs that a shard needs on every copy.
 
-use upwell_protocol::{BlobId, Map, Set, ShardConfig, Time};
+use upwell_protocol::{BlobId, Map, Peer, Set, ShardConfig, Time};
 
 use crate::copies::{Event, holdings::Holdings, limits::SEARCH_INTERVAL};
-
-/// After this many searches a missing blob is taken to be nowhere, so that it cannot keep a shard short of copies.
-const HOPEFUL_SEARCHES: usize = 8;
 
 #[derive(Default)]
 pub struct Blobs {
@@ -19,11 +16,9 @@ pub struct Blobs {
     /// Held at promotion, and not in the inherited tables. Until those are saved, a backup with a longer log that names
     /// these may yet be promoted. So they count as needed, and no learner is proven without them.
     leftovers: Set<BlobId>,
-    /// Blobs that this node lacks, as its disk has lost them. Another copy may have them still.
-    missing: Set<BlobId>,
+    /// Blobs that this node lacks, as its disk has lost them, each with the copies that have said that they lack it too.
+    missing: Map<BlobId, Vec<Peer>>,
     searches: usize,
-    /// How many there had been when a blob last went missing.
-    searches_before: usize,
     next_search: Option<Time>,
 }
 
@@ -52,14 +47,13 @@ impl Blobs {
     }
 
     pub fn is_missing(&self, blob: BlobId) -> bool {
-        self.missing.contains(&blob)
+        self.missing.contains_key(&blob)
     }
 
-    /// Whether a backup may still have a blob that this node lacks, and so cannot have given to a learner.
+    /// Whether a backup may still have a blob that this node lacks, and so cannot have given to a learner. Time
+    /// does not settle that, since a fetch may take any time: each backup sends the blob, says that it lacks it, or goes.
     pub fn are_sought(&self, config: &ShardConfig) -> bool {
-        !self.missing.is_empty()
-            && !config.backups.is_empty()
-            && self.searches - self.searches_before < HOPEFUL_SEARCHES
+        self.missing.values().any(|lacking| config.backups.iter().any(|backup| !lacking.contains(backup)))
     }
 
     pub fn are_known(&self) -> bool {
@@ -72,7 +66,7 @@ impl Blobs {
 
     /// Whether the followers have yet to be told to fetch it.
     pub fn keep(&mut self, blob: BlobId) -> bool {
-        let new = !self.is_needed(blob) || self.missing.remove(&blob);
+        let new = !self.is_needed(blob) || self.missing.remove(&blob).is_some();
         self.needed.entry(blob).or_insert(false);
         self.leftovers.remove(&blob);
         self.awaited.insert(blob);
@@ -90,22 +84,28 @@ impl Blobs {
         self.needed.extend(blobs.iter().map(|&blob| (blob, true)));
         self.leftovers = holdings.kept().filter(|&blob| !self.is_needed(blob)).collect();
         self.needed.extend(self.leftovers.iter().map(|&blob| (blob, true)));
-        self.missing.extend(blobs.iter().filter(|&&blob| !holdings.has(blob)));
+        self.missing.extend(blobs.iter().filter(|&&blob| !holdings.has(blob)).map(|&blob| (blob, Vec::new())));
         self.stage = Stage::Adopted;
     }
 
     /// Whether the blob had been missing.
     pub fn handle_kept(&mut self, blob: BlobId) -> bool {
         self.check(blob);
-        self.missing.remove(&blob)
+        self.missing.remove(&blob).is_some()
     }
 
     /// Whether the shard needs the blob.
     pub fn handle_damaged(&mut self, blob: BlobId) -> bool {
-        if self.is_needed(blob) && self.missing.insert(blob) {
-            self.searches_before = self.searches;
+        if self.is_needed(blob) {
+            self.missing.entry(blob).or_default();
         }
         self.is_needed(blob)
+    }
+
+    pub fn handle_lacking(&mut self, from: Peer, blob: BlobId) {
+        if let Some(lacking) = self.missing.get_mut(&blob).filter(|lacking| !lacking.contains(&from)) {
+            lacking.push(from);
+        }
     }
 
     pub fn check(&mut self, blob: BlobId) {
@@ -142,7 +142,7 @@ impl Blobs {
             self.next_search = None;
         } else if self.next_search.is_none_or(|due| due <= now) {
             let source = config.backups.iter().chain(&config.learners).cycle().nth(self.searches);
-            self.missing.iter().for_each(|&blob| holdings.keep(blob, source.map(|peer| peer.address), events));
+            self.missing.keys().for_each(|&blob| holdings.keep(blob, source.map(|peer| peer.address), events));
             self.searches += 1;
             self.next_search = Some(now + SEARCH_INTERVAL);
         }

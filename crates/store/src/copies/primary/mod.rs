@@ -160,6 +160,10 @@ impl Primary {
         }
     }
 
+    pub fn handle_blob_lacking(&mut self, from: Peer, blob: BlobId) {
+        self.blobs.handle_lacking(from, blob);
+    }
+
     pub fn drop_blob(&mut self, blob: BlobId) {
         self.blobs.remove(blob);
         self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.drop(blob));

@@ -153,6 +153,38 @@ fn a_learner_proven_in_an_unsaved_epoch_has_the_blobs_that_only_another_backups_
     assert_eq!(world.machines[3].disk.blobs.len(), 1);
 }
 
+/// The primary's only blob has rotted, and machine 3 is to take the place of machine 1.
+fn a_learner_of_a_rotten_primary() -> World {
+    let mut world = three_copies(4);
+    world.write_blobs(1);
+    world.settle();
+    world.rot(0);
+    world.lose_power(1);
+    world.coordinator.declare_dead(NodeId(1));
+    world
+}
+
+#[test]
+fn no_learner_is_proven_without_a_blob_that_a_backup_has_however_slowly_it_comes() {
+    let mut world = a_learner_of_a_rotten_primary();
+    world.machines[2].slow_to_send = true;
+    world.run_for(600_000);
+    assert!(!world.coordinator.is_at_full_strength());
+    world.write();
+    let written = world.machines[0].led[&SHARD].tables.lsn;
+    world.run_until(|world| saved(world) == written);
+    world.machines[2].slow_to_send = false;
+    world.run_until(|world| world.coordinator.is_at_full_strength());
+    assert_eq!(world.machines[3].disk.blobs.len(), 1);
+}
+
+#[test]
+fn a_blob_that_every_backup_lacks_holds_up_no_learner() {
+    let mut world = a_learner_of_a_rotten_primary();
+    world.rot(2);
+    world.run_until(|world| world.coordinator.is_at_full_strength());
+}
+
 #[test]
 fn after_losing_power_everywhere_the_furthest_disk_wins_over_an_old_and_an_empty_one() {
     let mut world = three_copies(3);

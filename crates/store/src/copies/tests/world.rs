@@ -153,6 +153,14 @@ impl World {
         }
     }
 
+    /// The machine finds all its blobs damaged.
+    pub fn rot(&mut self, at: usize) {
+        let machine = &mut self.machines[at];
+        for blob in std::mem::take(&mut machine.disk.blobs) {
+            machine.copies.as_mut().unwrap().handle_blob_damaged(self.now, blob);
+        }
+    }
+
     pub fn lose_power(&mut self, at: usize) {
         let machine = &mut self.machines[at];
         machine.disk.lose_power(&mut self.dice);
@@ -210,10 +218,7 @@ impl World {
             Arrival::Message(..) => false,
             Arrival::View(_) => machine.cut_off,
             Arrival::Synced(..) => machine.disk_hung,
-            Arrival::Fetch(_, blob) => machine.fetching.get(blob).copied().flatten().is_some_and(|from| {
-                let source = &self.machines[usize::from(from.port())];
-                source.copies.is_none() || source.cut_off || !source.disk.blobs.contains(blob)
-            }),
+            Arrival::Fetch(_, blob) => !self.fetch(at, *blob),
         };
         if postponed {
             return self.schedule(20_000, at, arrival);
@@ -236,6 +241,21 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    /// Whether the bytes come. A source that lacks them says so.
+    fn fetch(&mut self, at: usize, blob: BlobId) -> bool {
+        let Some(from) = self.machines[at].fetching.get(&blob).copied().flatten() else { return true };
+        let source = &self.machines[usize::from(from.port())];
+        if source.copies.is_none() || source.cut_off {
+            return false;
+        }
+        if source.disk.blobs.contains(&blob) {
+            return !source.slow_to_send;
+        }
+        let source = source.me;
+        self.machines[at].copies.as_mut().unwrap().handle_blob_lacking(self.now, source, blob);
+        false
     }
 
     fn poll(&mut self, at: usize) {
