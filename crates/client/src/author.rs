@@ -9,13 +9,15 @@ use bytes::Bytes;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
 
-use crate::context::{Context, Contexts};
-use crate::exchange::{Exchange, Locked};
 use crate::hotline::calling;
 use crate::ledger::Answer;
-use crate::memory::Memory;
 use crate::state::{Role, Staged};
-use crate::{Error, Host, Outgoing, waiters::Want, work::Step};
+use crate::threads::context::{Context, Contexts};
+use crate::threads::exchange::{Exchange, Locked};
+use crate::threads::waiters::Want;
+use crate::transport::memory::Memory;
+use crate::worker::work::Step;
+use crate::{Error, Host, Outgoing};
 
 /// Hashing more than this takes long enough to let the host's other threads run.
 const LONG_HASH_BYTES: usize = 1 << 20;

@@ -5,7 +5,8 @@ use upwell_protocol::{Cancel, ObjectId, TaskId};
 
 use crate::author::Made;
 use crate::ledger::{Answer, Ticket};
-use crate::{Error, Host, Outcome, Session, waiters::Want};
+use crate::threads::waiters::Want;
+use crate::{Error, Host, Outcome, Session};
 
 #[derive(Clone, Copy)]
 pub struct Caller<'a>(pub &'a Session);

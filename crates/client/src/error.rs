@@ -1,3 +1,5 @@
+//! How a request or a whole session can fail.
+
 use std::time::Duration;
 
 use upwell_protocol::{NodeId, ObjectId};

@@ -8,7 +8,8 @@ use upwell_protocol::session::{NodeReport, Op, Request};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Body, Map, TaskId};
 
-use crate::{Delivery, Ending, outbox::Outbox};
+use crate::transport::outbox::Outbox;
+use crate::{Delivery, Ending};
 
 /// A driver that is this far ahead of the log waits for it.
 const WINDOW_REQUESTS: usize = 1 << 16;

@@ -3,11 +3,11 @@
 use upwell_protocol::session::{BUNDLE_LIFE, Op, Reply};
 
 use crate::Delivery;
-use crate::connection::{Connection, Heard, breach};
 use crate::hotline::{answering, calling};
 use crate::ledger::Answer;
 use crate::state::State;
-use crate::work::Order;
+use crate::transport::connection::{Connection, Heard, breach};
+use crate::worker::work::Order;
 
 /// The oldest notices are dropped if nobody collects them.
 const NOTICE_LIMIT: usize = 1 << 16;

@@ -13,15 +13,21 @@ use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, ShardId, Spec};
 
 use crate::author::{Author, Made, Purpose};
-use crate::connection::{Welcome, breach};
-use crate::context::{Context, Contexts};
-use crate::dial::{self, Dialled};
-use crate::exchange::Exchange;
+use crate::hotline::calling;
 use crate::ledger::Answer;
-use crate::payload::ARGS_ELSEWHERE;
 use crate::state::{Role, State};
+use crate::threads::alarm::Bell;
+use crate::threads::context::{Context, Contexts};
+use crate::threads::exchange::Exchange;
+use crate::threads::fork::Birthplace;
+use crate::threads::keeper;
+use crate::threads::waiters::Want;
+use crate::transport::connection::{Welcome, breach};
+use crate::transport::dial;
+use crate::transport::dial::Dialled;
+use crate::values::lease::Lease;
+use crate::values::payload::ARGS_ELSEWHERE;
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
-use crate::{alarm::Bell, fork::Birthplace, hotline::calling, keeper, lease::Lease, waiters::Want};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);

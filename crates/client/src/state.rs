@@ -11,17 +11,19 @@ use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, ObjectId, Spec, TaskId, Time};
 use upwell_scheduler::{Newborn, News, Nursery};
 
-use crate::alarm::{Alarm, Bell};
-use crate::connection::Connection;
 use crate::hotline::{Answering, Calling};
 use crate::ledger::{Ledger, Ticket};
 use crate::pacing::{BATCH_HINT, Burst, Streak, Stride};
 use crate::readiness::Readiness;
-use crate::tally::Unreported;
-use crate::waiters::{Waiters, Want};
-use crate::work::Work;
-use crate::{Ending, lease::Lease, memory::Memory};
-use crate::{children, replies};
+use crate::threads::alarm::{Alarm, Bell};
+use crate::threads::waiters::{Waiters, Want};
+use crate::transport::connection::Connection;
+use crate::transport::memory::Memory;
+use crate::values::lease::Lease;
+use crate::worker::children;
+use crate::worker::tally::Unreported;
+use crate::worker::work::Work;
+use crate::{Ending, replies};
 
 /// The submissions of a burst share writes, within these two limits.
 const COALESCE_DELAY: Duration = Duration::from_micros(200);

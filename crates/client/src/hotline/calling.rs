@@ -9,8 +9,11 @@ use upwell_protocol::{ActorId, Body, ObjectId, TaskId, Value};
 use upwell_protocol::{session::Op, wire::ClientFrame};
 
 use super::{End, HungUp, leave};
-use crate::exchange::{Exchange, INTERRUPT_TICK};
-use crate::{Delivery, Error, Host, state::State, tally, waiters::Want};
+use crate::state::State;
+use crate::threads::exchange::{Exchange, INTERRUPT_TICK};
+use crate::threads::waiters::Want;
+use crate::worker::tally;
+use crate::{Delivery, Error, Host};
 
 /// Dropping it hangs up.
 pub struct Calling {

@@ -14,8 +14,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::frame::{self, FrameReader};
 use upwell_protocol::{TaskId, session::Op};
 
-use crate::connection::{Connection, Socket, not_ended, unless_blocked};
 use crate::state::State;
+use crate::transport::connection::{Connection, Socket, not_ended, unless_blocked};
 
 pub struct End {
     socket: OwnedFd,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use crate::alarm::Alarm;
+use crate::threads::alarm::Alarm;
 
 /// The signal may come before the message has been written, or while the socket has much else in it.
 const ATTENTION_SPAN: Duration = Duration::from_secs(1);

@@ -5,7 +5,8 @@ use std::thread::{self, Thread, ThreadId};
 
 use upwell_protocol::BlobId;
 
-use crate::{alarm::Bell, ledger::Ticket};
+use super::alarm::Bell;
+use crate::ledger::Ticket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
-use crate::fork::Uninherited;
+use super::fork::Uninherited;
 
 /// How long a release or a returned loan waits for a write to ride on.
 pub const CHORE_DELAY: Duration = Duration::from_millis(50);

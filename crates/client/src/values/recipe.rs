@@ -1,7 +1,10 @@
+//! What is the same each time that one function, class or method is submitted.
+
 use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
 use upwell_scheduler::Newborn;
 
-use crate::{Ref, digest::Hash};
+use super::digest::Hash;
+use crate::Ref;
 
 /// All of a submission but its arguments. It keeps its code or its actor alive.
 #[derive(Clone, Debug)]

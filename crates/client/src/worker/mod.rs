@@ -1,5 +1,13 @@
 //! What only a worker does: take orders, and answer them.
 
+mod cancellations;
+pub mod children;
+pub mod nudge;
+pub mod performer;
+pub mod tally;
+mod vigil;
+pub mod work;
+
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
@@ -7,10 +15,13 @@ use std::{mem, thread};
 use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{Digest, Failure, Kind, Spec, codec};
 
-use crate::context::Context;
 use crate::hotline::answering;
-use crate::payload::ARGS_ELSEWHERE;
-use crate::{Delivery, Error, Host, Order, Outgoing, Session, dial, digest::Hash, waiters::Want};
+use crate::threads::context::Context;
+use crate::threads::waiters::Want;
+use crate::transport::dial;
+use crate::values::digest::Hash;
+use crate::values::payload::ARGS_ELSEWHERE;
+use crate::{Delivery, Error, Host, Order, Outgoing, Session};
 
 /// How long an actor that has ended waits for its node to take note.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);

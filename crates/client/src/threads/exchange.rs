@@ -8,9 +8,13 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use upwell_protocol::session::Op;
 
+use super::alarm::Alarm;
+use super::fork::Birthplace;
+use super::waiters::Want;
 use crate::hotline::answering;
 use crate::ledger::{Answer, Ticket};
-use crate::{Ending, Error, Host, alarm::Alarm, fork::Birthplace, state::State, waiters::Want};
+use crate::state::State;
+use crate::{Ending, Error, Host};
 
 /// The longest that an interrupt goes unnoticed, if its signal does not end the sleep by itself.
 pub const INTERRUPT_TICK: Duration = Duration::from_millis(100);

@@ -9,8 +9,8 @@ use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 use upwell_protocol::BlobId;
 
-use crate::alarm::{Alarm, CHORE_DELAY};
-use crate::fork::{Birthplace, Uninherited};
+use crate::threads::alarm::{Alarm, CHORE_DELAY};
+use crate::threads::fork::{Birthplace, Uninherited};
 
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;

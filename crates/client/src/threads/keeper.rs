@@ -7,9 +7,11 @@ use std::{io, mem, sync::Arc, thread};
 
 use upwell_protocol::{CallerId, Outage};
 
-use crate::nudge::{ATTENTION_TICK, Attention};
+use super::exchange::Exchange;
+use crate::Ending;
 use crate::state::{KEEPER_TICK, Role};
-use crate::{Ending, exchange::Exchange, scout::STATUS_TIMEOUT, scout::Scout};
+use crate::transport::scout::{STATUS_TIMEOUT, Scout};
+use crate::worker::nudge::{ATTENTION_TICK, Attention};
 
 /// After this much silence, other nodes are asked whether the shard has moved. Only their word ends a connection.
 const SUSPICION_DELAY: Duration = Duration::from_millis(500);

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use upwell_protocol::session::{BUNDLE_LIFE, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
-use crate::{Delivery, cancellations::Cancellations, vigil::Vigil};
+use super::cancellations::Cancellations;
+use super::vigil::Vigil;
+use crate::Delivery;
 
 #[derive(Debug)]
 pub enum Order {

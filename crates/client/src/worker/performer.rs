@@ -6,9 +6,11 @@ use upwell_protocol::session::Op;
 use upwell_protocol::watch::Remark;
 use upwell_protocol::{Digest, TaskId, Yield};
 
-use crate::context::Context;
-use crate::digest::Hash;
-use crate::{Error, Host, Outgoing, Ref, Session, nudge, waiters::Want};
+use super::nudge;
+use crate::threads::context::Context;
+use crate::threads::waiters::Want;
+use crate::values::digest::Hash;
+use crate::{Error, Host, Outgoing, Ref, Session};
 
 const TURNS_PIECE_BYTES: usize = 256 << 10;
 

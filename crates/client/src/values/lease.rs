@@ -6,8 +6,8 @@ use std::{fmt, mem, sync::Arc};
 use parking_lot::Mutex;
 use upwell_protocol::{Map, ObjectId, Spec};
 
-use crate::alarm::{Alarm, CHORE_DELAY};
-use crate::fork::Birthplace;
+use crate::threads::alarm::{Alarm, CHORE_DELAY};
+use crate::threads::fork::Birthplace;
 
 /// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
 pub struct Lease {

@@ -6,10 +6,13 @@ use std::{sync::Arc, thread};
 use upwell_link::Address;
 use upwell_protocol::wire::Hello;
 
-use crate::connection::Connection;
-use crate::nudge;
-use crate::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
-use crate::{Error, Host, alarm::Alarm, keeper::Roaming, local_status, state::Role};
+use super::connection::Connection;
+use super::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
+use crate::state::Role;
+use crate::threads::alarm::Alarm;
+use crate::threads::keeper::Roaming;
+use crate::worker::nudge;
+use crate::{Error, Host, local_status};
 
 /// How often to ask after a node that has only just been started.
 const STARTUP_TICK: Duration = Duration::from_millis(2);

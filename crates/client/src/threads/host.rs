@@ -1,3 +1,5 @@
+//! The program that a session lives in.
+
 use crate::Error;
 
 /// What a session needs from the program that calls it, such as an interpreter with a lock and signal handlers. None of

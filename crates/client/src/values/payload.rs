@@ -6,7 +6,7 @@
 use bytes::{Buf, Bytes};
 use upwell_protocol::{Body, Digest, Failure, ObjectId, Value};
 
-use crate::digest::{Hash, digest};
+use super::digest::{Hash, digest};
 use crate::{Error, Ref};
 
 const PLAIN: u8 = 0;

@@ -14,8 +14,11 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Body, CallerId, Map, NodeId, Value};
 
-use crate::alarm::{Alarm, Interest};
-use crate::{Delivery, fork::Uninherited, memory::Memory, outbox::Outbox};
+use super::memory::Memory;
+use super::outbox::Outbox;
+use crate::Delivery;
+use crate::threads::alarm::{Alarm, Interest};
+use crate::threads::fork::Uninherited;
 
 /// How long a node that has just given its status gets to welcome a session.
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(5);

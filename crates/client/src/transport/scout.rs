@@ -10,8 +10,9 @@ use upwell_link::{Address, tls::Tls};
 use upwell_protocol::wire::Hello;
 use upwell_protocol::{CallerId, Peer, Set, ShardId, View};
 
-use crate::connection::Connection;
-use crate::{Error, Host, Report, Viewing, alarm::Alarm, status, survey};
+use super::connection::Connection;
+use crate::threads::alarm::Alarm;
+use crate::{Error, Host, Report, Viewing, status, survey};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a new driver waits for a cluster that answers to have a node that is ready.

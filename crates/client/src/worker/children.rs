@@ -5,10 +5,12 @@ use std::time::Instant;
 use bytes::Bytes;
 use upwell_protocol::{Digest, INLINE_LIMIT_BYTES, ObjectId, TaskId};
 
-use crate::context::Context;
-use crate::digest::Hash;
-use crate::exchange::Locked;
-use crate::{Delivery, Error, Incoming, Order, Outgoing, Recipe, Ref, Session, tally, work::Step};
+use super::tally;
+use super::work::Step;
+use crate::threads::context::Context;
+use crate::threads::exchange::Locked;
+use crate::values::digest::Hash;
+use crate::{Delivery, Error, Incoming, Order, Outgoing, Recipe, Ref, Session};
 
 /// The side of a [`Session`] that deals with its [`upwell_scheduler::Nursery`].
 #[derive(Clone, Copy)]

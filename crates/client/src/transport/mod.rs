@@ -1,0 +1,8 @@
+//! Finding a node, and moving frames and blobs to and from it.
+
+pub mod connection;
+pub mod dial;
+pub mod memory;
+pub mod outbox;
+pub mod scout;
+pub mod status;
