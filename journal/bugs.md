@@ -246,9 +246,12 @@ each backup has sent it, has said that it lacks it, or is a backup no more. See 
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).
 
-## Open: with `memory` durability, partitions alone can leave a shard waiting to be declared lost
+## A copy that was never told that it was proven
 
-Simulator seed 183743, on `1437ec9`. No node is killed. The shard's last two proven copies are fenced, restart in good order
-and offer their logs, and the coordinator still takes the tail for unknown. A guess, from reading: a copy offers its log as
-intact only if it has seen a view that lists it as proven, and these two were cut off before that view reached them. This
-breaks the first promise, and is not fixed.
+With `memory` durability, partitions alone left a shard waiting to be declared lost (simulator seed 183743, on `1437ec9`). Two
+learners were proven just as they were cut off with their primary, and replaced all its other copies. They wrote everything down,
+restarted and offered their logs, but not as intact: a copy claimed that only if it had *seen* a view that listed it as proven.
+
+Counting learners too would be wrong: a backup that is killed may return as a learner, and end in good order before it has caught
+up. So `last_proven` now names the life that was proven, and a node hands down the lives that it has ended in good order. An offer
+is intact if the one is among the others, whatever views arrived.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Charter, Command, DiskOp, Message, NodeInfo, Peer, SessionId, ShardId, Volume,
+    BlobId, CallerId, Charter, Command, DiskOp, Incarnation, Message, NodeInfo, Peer, SessionId, Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -23,9 +23,9 @@ pub struct Config {
     pub legacy: Legacy,
 }
 
-/// The shards whose copies a life wrote down in full before it ended. A disk cannot carry this, since it may be old.
+/// The latest lives of a node, as far back as each ended in good order. A disk cannot carry this, since it may be old.
 #[derive(Clone, Debug, Default)]
-pub struct Legacy(pub(crate) Vec<ShardId>);
+pub struct Legacy(pub(crate) Vec<Incarnation>);
 
 #[derive(Debug)]
 pub enum Input {

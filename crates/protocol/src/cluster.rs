@@ -89,8 +89,8 @@ pub struct ShardConfig {
     pub learners: Vec<Peer>,
     /// While there are no backups, the nodes that were proven when the shard was last able to save. Their disks may
     /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
-    /// new primary may start from whatever it has, or from nothing.
-    pub last_proven: Vec<NodeId>,
+    /// new primary may start from whatever it has, or from nothing. Each comes with the life that had all that is saved.
+    pub last_proven: BTreeMap<NodeId, Incarnation>,
     /// Which of them was found to be furthest, and how far that was, until the shard can save again. The others may
     /// since have been sent its log without its blobs, so they only seem to be as far.
     pub furthest: Option<(NodeId, (Epoch, Lsn))>,
@@ -109,7 +109,7 @@ pub enum ShardChange {
     /// From the primary: `copy` is too slow or out of reach. Ignored unless `version` is current.
     Evict { shard: ShardId, version: u64, copy: Peer },
     /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. It is `intact` if
-    /// the life that was proven ended in good order, and left on disk all that it had in memory.
+    /// the life named there, and each since, ended in good order and left on disk all that it had in memory.
     Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, intact: bool },
     /// From an operator: the shard, which has no primary, is lost. Going on from a shorter log is no alternative,
     /// since other shards have counted its letters.

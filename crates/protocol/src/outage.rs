@@ -30,14 +30,14 @@ impl Outage {
     /// `None` if the view knows of nothing that would keep the shard from saving.
     pub fn of(view: &View, shard: ShardId) -> Option<Self> {
         let config = view.shards.get(&shard)?;
-        let absent: Vec<_> = config.last_proven.iter().copied().filter(|node| view.living(*node).is_none()).collect();
+        let absent: Vec<_> = config.last_proven.keys().copied().filter(|node| view.living(*node).is_none()).collect();
         let cause = match config.primary {
             Some(_) if 1 + config.backups.len() >= view.copies_to_save() => return None,
             Some(_) => Cause::Alone,
             None if config.lost => Cause::Lost,
             None if !absent.is_empty() => Cause::Awaits(absent),
             None if view.charter.durability == Durability::Memory => Cause::TailUnknown,
-            None => Cause::Awaits(config.last_proven.clone()),
+            None => Cause::Awaits(config.last_proven.keys().copied().collect()),
         };
         Some(Outage { shard, cause })
     }

@@ -271,7 +271,7 @@ impl Simulation {
             let nodes = |peers: &[Peer]| peers.iter().map(|peer| peer.node.0).collect::<Vec<_>>();
             let (primary, backups, learners) = (config.primary.as_slice(), &config.backups, &config.learners);
             let (primary, backups, learners) = (nodes(primary), nodes(backups), nodes(learners));
-            let (epoch, last_proven) = (config.epoch, &config.last_proven);
+            let (epoch, last_proven) = (config.epoch, config.last_proven.keys());
             lines.push(format!("{shard:?} {epoch:?} on {primary:?} {backups:?} {learners:?}, {last_proven:?}"));
         }
         lines.iter().fold(String::new(), |mut text, line| {

@@ -34,5 +34,6 @@ impl Offers {
 
 fn is_wanted(view: &View, shard: ShardId, offer: &Offer) -> bool {
     let waiting = view.shards.get(&shard).filter(|config| config.primary.is_none() && config.version == offer.version);
-    waiting.is_some_and(|config| config.last_proven.contains(&offer.from.node)) && topology::is_living(view, offer.from)
+    waiting.is_some_and(|config| config.last_proven.contains_key(&offer.from.node))
+        && topology::is_living(view, offer.from)
 }

@@ -1,6 +1,6 @@
 //! How a shard's configuration changes: promotion, repair, and the way home.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use upwell_protocol::{Durability, Epoch, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
@@ -76,7 +76,8 @@ impl Reviser<'_> {
                 config.backups.extend(config.learners.extract_if(.., |other| other == learner));
             }
         }
-        let proven: Vec<NodeId> = config.primary.iter().chain(&config.backups).map(|peer| peer.node).collect();
+        let proven: BTreeMap<_, _> =
+            config.primary.iter().chain(&config.backups).map(|peer| (peer.node, peer.incarnation)).collect();
         let could_save = proven.len() >= self.placement.copies.min(2);
 
         config.primary.take_if(|primary| !is_living(self.view, *primary));
@@ -84,7 +85,6 @@ impl Reviser<'_> {
         config.learners.retain(|learner| is_living(self.view, *learner));
         if could_save {
             config.last_proven = proven;
-            config.last_proven.sort();
             config.furthest = None;
         }
         for request in requests {
@@ -105,7 +105,7 @@ impl Reviser<'_> {
         if !config.backups.is_empty() || config.lost {
             config.last_proven.clear();
         } else if let Some(primary) = config.primary.filter(|_| self.placement.copies == 1) {
-            config.last_proven = vec![primary.node];
+            config.last_proven = [(primary.node, primary.incarnation)].into();
         }
         config
     }
@@ -155,6 +155,8 @@ impl Reviser<'_> {
         let is_complete = all_offered && has_tail;
         let chosen = furthest.filter(|_| is_complete)?;
         config.furthest = chosen.reach.map(|reach| (chosen.from.node, reach));
+        // It is at least as far as a copy that has all that is saved, so this life has all of that too.
+        config.last_proven.insert(chosen.from.node, chosen.from.incarnation);
         Some(chosen.from)
     }
 

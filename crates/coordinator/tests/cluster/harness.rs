@@ -298,7 +298,7 @@ fn wishes(view: &View, me: Peer, reach: Option<(Epoch, Lsn)>, proves: bool) -> V
         let version = config.version;
         if config.primary == Some(me) && proves {
             changes.extend(config.learners.iter().map(|&learner| ShardChange::Prove { shard, version, learner }));
-        } else if config.primary.is_none() && config.last_proven.contains(&me.node) {
+        } else if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
             changes.push(ShardChange::Offer { shard, version, from: me, reach, intact: false });
         }
     }

@@ -49,7 +49,7 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
     for victim in [7, 6, 5] {
         kill_and_bury(&mut cluster, &[victim]);
     }
-    assert_eq!(cluster.shard(5).last_proven, [NodeId(5), NodeId(6)]);
+    assert_eq!(Vec::from_iter(cluster.shard(5).last_proven.keys()), [&NodeId(5), &NodeId(6)]);
     cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
     cluster.restart(5);
     cluster.restart(7);
@@ -57,7 +57,7 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
     assert_eq!(cluster.shard(5).primary, None);
     cluster.restart(6);
     cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
-    assert_eq!(cluster.shard(5).last_proven, [NodeId(5), NodeId(6)]);
+    assert_eq!(Vec::from_iter(cluster.shard(5).last_proven.keys()), [&NodeId(5), &NodeId(6)]);
 }
 
 #[test]

@@ -27,7 +27,7 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
-    BlobId, Durability, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
+    BlobId, Durability, Files, Incarnation, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
     replication::{Message, Position},
 };
 
@@ -43,8 +43,9 @@ pub struct Copies {
     limits: Limits,
     view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
-    /// Copies that were proven in this life, or in an earlier one from which nothing has been lost.
-    proven: BTreeSet<ShardId>,
+    /// This life, and the earlier ones from which nothing has been lost. Only the coordinator can say which of them
+    /// were proven, since a life may be cut off before it hears of that.
+    lives: Vec<Incarnation>,
     wal: Wal,
     /// One for each shard that has no primary and is waiting to hear what this node has.
     offers: Vec<ShardChange>,
@@ -70,7 +71,7 @@ impl Copies {
             limits,
             view: None,
             copies,
-            proven: BTreeSet::new(),
+            lives: vec![me.incarnation],
             wal,
             offers: Vec::new(),
             offer_timer: Timer::default(),
@@ -80,8 +81,8 @@ impl Copies {
     }
 
     /// Takes what the last life's [`Self::legacy`] gave.
-    pub fn inherit(&mut self, shards: Vec<ShardId>) {
-        self.proven.extend(shards);
+    pub fn inherit(&mut self, lives: Vec<Incarnation>) {
+        self.lives.extend(lives);
     }
 
     /// Gives up every role, and from now on only writes down what is in memory.
@@ -95,9 +96,9 @@ impl Copies {
         self.copies.values().all(ShardCopy::is_on_disk)
     }
 
-    /// The copies that the next life may offer as intact, provided that all that is saved is on disk by now.
-    pub fn legacy(&self) -> Vec<ShardId> {
-        self.proven.iter().copied().collect()
+    /// The lives whose copies the next may offer as intact, provided that all that is saved is on disk by now.
+    pub fn legacy(&self) -> Vec<Incarnation> {
+        self.lives.clone()
     }
 
     /// First called once this incarnation has joined. Views may skip versions.
@@ -108,16 +109,15 @@ impl Copies {
         let mut concerned = BTreeSet::from_iter(view.shards_changed_since(self.view.replace(view.clone()).as_deref()));
         concerned.extend(self.copies.keys().copied().chain(self.offers.iter().map(|offer| offer.subject().0)));
         for (shard, config) in concerned.into_iter().filter_map(|shard| Some((shard, view.shards.get(&shard)?))) {
-            self.proven.extend((config.primary == Some(me) || config.backups.contains(&me)).then_some(shard));
             // A view that lists an earlier life of this node has yet to learn that it needs this disk.
             let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
             let listed = holders.map(|peer| peer.node).any(|node| node == me.node);
             if listed {
                 self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
             }
-            if config.primary.is_none() && config.last_proven.contains(&me.node) {
+            if let (None, Some(proven)) = (config.primary, config.last_proven.get(&me.node)) {
                 let reach = self.copies.get(&shard).and_then(ShardCopy::reach);
-                let intact = reach.is_some() && self.proven.contains(&shard);
+                let intact = reach.is_some() && self.lives.contains(proven);
                 offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach, intact });
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
@@ -126,7 +126,6 @@ impl Copies {
             if !listed && (at_full_strength || config.lost) {
                 copy.release_blobs(&mut self.outbox);
                 self.copies.remove(&shard);
-                self.proven.remove(&shard);
             }
         }
         // A damaged log that a shard is waiting for may be all that is left of it.

@@ -7,7 +7,7 @@ use upwell_protocol::{Charter, Epoch, Lsn, Member, NodeId, NodeInfo, Peer, Shard
 struct Shard {
     config: ShardConfig,
     /// The proven copies when a save was last possible.
-    witnesses: Vec<NodeId>,
+    witnesses: Vec<Peer>,
     offers: BTreeMap<Peer, Option<(Epoch, Lsn)>>,
 }
 
@@ -23,7 +23,7 @@ impl Coordinator {
     pub fn new(charter: Charter, living: Vec<Peer>, shards: usize) -> Self {
         let found = |&home: &Peer| {
             let config = ShardConfig { epoch: Epoch(1), version: 1, primary: Some(home), ..ShardConfig::default() };
-            (home.node.shard(), Shard { config, witnesses: vec![home.node], offers: BTreeMap::new() })
+            (home.node.shard(), Shard { config, witnesses: vec![home], offers: BTreeMap::new() })
         };
         let shards = living.iter().take(shards).map(found).collect();
         let mut coordinator = Self { charter, living, version: 1, evictions: Vec::new(), shards };
@@ -158,7 +158,7 @@ impl Coordinator {
         if let Some(primary) = config.primary {
             config.last_proven.clear();
             if !config.backups.is_empty() {
-                shard.witnesses = config.backups.iter().chain([&primary]).map(|peer| peer.node).collect();
+                shard.witnesses = config.backups.iter().copied().chain([primary]).collect();
             }
             let unlisted = |peer: &&Peer| **peer != primary && !config.backups.contains(peer);
             let recruits = self.living.iter().filter(unlisted).filter(|peer| !config.learners.contains(peer));
@@ -167,7 +167,7 @@ impl Coordinator {
             config.learners.extend(recruits);
         } else {
             config.learners.clear();
-            config.last_proven = shard.witnesses.clone();
+            config.last_proven = shard.witnesses.iter().map(|peer| (peer.node, peer.incarnation)).collect();
         }
         if *config != before {
             config.version += 1;
