@@ -13,7 +13,12 @@
   `EzPickle` counts as unpicklable.
 - An unpicklable actor is replayed from its constructor, so the generators are seeded first. The seed mixes the actor's
   ID with a random token of the driver's, because an embedded cluster may give the same IDs on every run.
+- NumPy arrays that overlap are saved as one stretch of bytes, with views on top. Which do is known only once the state has
+  been pickled, so an actor that has any is pickled twice. Saving each view with its base would take one pass, but a row
+  may be all that is kept of a huge array. Looking costs 6 µs for that 1 MB (74 to 80), and 3 µs more for each view of a
+  base that has several (`timeit`, on a busy machine). Tables of pandas are copied: they share memory only until one is
+  written to, and a restored one would not know that.
 
-**Not held.** Module globals, class attributes, the generators of libraries other than PyTorch, and the sharing of memory between NumPy
-views. Nothing detects this: after a recovery, changes to them made before the last checkpoint are silently gone. An
-actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.
+**Not held.** Module globals, class attributes, and the generators of libraries other than PyTorch. Nothing detects this:
+after a recovery, changes to them made before the last checkpoint are silently gone. Nor is any other sharing that pickle
+parts, as of an array that looks into MuJoCo's data. An actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.

@@ -242,6 +242,12 @@ and the draining backups then deleted the only good copies. Found by the simulat
 The first fix held learners back for eight searches, about 16 s, so a slower fetch still lost the blob. Now they wait until
 each backup has sent it, has said that it lacks it, or is a backup no more. See [damaged blobs](damaged-blobs.md).
 
+## A restored actor's views no longer looked into their array
+
+NumPy pickles a view as a copy. A policy whose layers were views of one vector of parameters came back with the right numbers, and
+then learnt nothing, with no error. A checkpoint now keeps what its arrays share: see [actor-checkpoints](actor-checkpoints.md).
+Found by reading the code. Guarded by `test_arrays_that_shared_memory_still_do_after_each_recovery`.
+
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).

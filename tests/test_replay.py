@@ -69,6 +69,28 @@ def test_a_checkpoint_holds_writable_arrays_refs_and_handles(tmp_path):
     assert (tmp_path / "constructed").read_text() == "."
 
 
+def test_arrays_that_shared_memory_still_do_after_each_recovery(tmp_path):
+    class Policy:
+        def __init__(self):
+            self.parameters, hidden = numpy.zeros(12), numpy.zeros(6, numpy.int16)
+            self.layer = self.parameters[2:10].reshape(2, 4).T
+            self.backwards = self.parameters[::-3]
+            self.read_only = numpy.broadcast_to(self.parameters[3:4], (2,))
+            self.overlapping, self.apart = [hidden[:3], hidden[2:5].view(numpy.uint8)], hidden[5:]
+
+        def learn(self):
+            self.parameters += numpy.arange(12)
+            self.layer[0] *= 2
+            self.overlapping[0] += 1
+            arrays = self.parameters, self.layer, self.backwards, self.read_only, *self.overlapping, self.apart
+            return [(array.tolist(), array.flags.writeable) for array in arrays]
+
+    policy, twin = remote(checkpoint="every_call")(Policy).remote(), Policy()
+    for _ in range(3):
+        assert get(policy.learn.remote()) == twin.learn()
+        kill_process(policy, tmp_path / "pid")
+
+
 @pytest.mark.parametrize("picklable", [True, False])
 def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable):
     @remote

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._native import ObjectRef, adopt
 from upwell._serialization import Pickler, custom_reducers
 from upwell._worker import randomness
+from upwell._worker.arrays import SharedMemory
 from upwell._worker.tensors import Tensors
 
 if TYPE_CHECKING:
@@ -37,7 +38,13 @@ def revive(cls: Any, state: Any) -> Any:
 
 def save(state: Any, code: ObjectRef[Any], classes: list[type]) -> Outgoing:
     """`classes` came with `code`. They are named by their place in it, rather than pickled again."""
-    tag, pieces, buffers, refs = _StatePickler(classes).payload(state)
+    pickler = _StatePickler(classes)
+    payload = pickler.payload(state)
+    # Which arrays overlap is known only once all have been seen. Pickling every view with its base would spare this
+    # second pass, but a small view may be all that is kept of a huge array.
+    if shared := SharedMemory(pickler.arrays):
+        payload = _StatePickler(classes, shared).payload(state)
+    tag, pieces, buffers, refs = payload
     return tag, pieces, [code._id, *buffers], [code, *refs]
 
 
@@ -66,8 +73,11 @@ class _StateUnpickler(pickle.Unpickler):
 
 
 class _StatePickler(Pickler):
-    def __init__(self, classes: list[type]) -> None:
+    def __init__(self, classes: list[type], shared: SharedMemory | None = None) -> None:
         super().__init__()
+        self.arrays: list[Any] = []
+        self._array_type = getattr(sys.modules.get("numpy"), "ndarray", None)
+        self._shared = shared
         self._places = {id(cls): place for place, cls in enumerate(classes)}
         self._tensors = Tensors() if "torch" in sys.modules else None
 
@@ -76,6 +86,11 @@ class _StatePickler(Pickler):
             return _class_at, (self._places[id(obj)],)
         if type(obj) in custom_reducers:
             return super().reducer_override(obj)
+        if self._shared and (reduced := self._shared.reduce(obj)) is not NotImplemented:
+            return reduced
+        if type(obj) is self._array_type:
+            self.arrays.append(obj)
+            return NotImplemented
         if self._tensors and (reduced := self._tensors.reduce(obj)) is not NotImplemented:
             return reduced
         getstate = getattr(type(obj), "__getstate__", None)
