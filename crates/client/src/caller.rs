@@ -35,7 +35,7 @@ impl Caller<'_> {
     /// Tells the producer of a paced stream how many of its items have been taken.
     pub fn consume(self, task: TaskId, count: u32) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
-        state.send(None, false, Op::Consume { task, count }, Vec::new());
+        state.queue(None, Op::Consume { task, count });
         state.write();
         Ok(())
     }

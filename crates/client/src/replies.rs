@@ -60,7 +60,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
         Reply::Cancel(step) => {
             state.calling.take_if(|calling| calling.task == step);
             if state.work.cancel(step) {
-                state.send(Some(step), false, Op::Withdraw, Vec::new());
+                state.queue(Some(step), Op::Withdraw);
                 state.write();
             }
         }

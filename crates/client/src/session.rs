@@ -296,7 +296,7 @@ impl Session {
         };
         let refs = objects.iter().map(take).collect();
         if !unheld.is_empty() {
-            state.send(step, false, Op::Hold(unheld), Vec::new());
+            state.queue(step, Op::Hold(unheld));
             state.write_soon();
         }
         Ok(refs)
@@ -320,7 +320,7 @@ impl Session {
 
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
         let mut state = self.author.exchange.open()?;
-        state.send(None, false, Op::Notify { driver, notice }, Vec::new());
+        state.queue(None, Op::Notify { driver, notice });
         state.write();
         Ok(())
     }

@@ -19,6 +19,7 @@ use crate::threads::alarm::{Alarm, Bell};
 use crate::threads::waiters::{Waiters, Want};
 use crate::transport::connection::Connection;
 use crate::transport::memory::Memory;
+use crate::transport::outbox::Outbox;
 use crate::values::lease::Lease;
 use crate::worker::children;
 use crate::worker::tally::Unreported;
@@ -119,12 +120,22 @@ impl State {
         state
     }
 
+    /// Queues a request that has no blobs and needs no confirmation.
+    pub fn queue(&mut self, within: Option<TaskId>, op: Op) {
+        self.send(within, false, op, Vec::new());
+    }
+
+    /// Has all that was queued before this confirmed.
+    pub fn ask_for_save(&mut self) {
+        self.send(None, true, Op::Flush, Vec::new());
+    }
+
     /// Queues a request, after the blobs that it names, and returns its number.
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
         if !self.work.turns.is_empty() {
             // Whatever is sent may show what these have done.
             let turns = Op::Turns(std::mem::take(&mut self.work.turns).into());
-            self.send(None, false, turns, Vec::new());
+            self.queue(None, turns);
         }
         self.begin_write();
         self.precede(within, &mut op);
@@ -140,18 +151,19 @@ impl State {
             }
             kept = bytes.map(|bytes| (id, bytes));
         }
-        let number = self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), within, confirm, op, kept);
+        let number = self.ledger.send(outbox(&mut self.connection), within, confirm, op, kept);
         self.last_with_blobs = has_blobs.then_some(number).or(self.last_with_blobs);
         number
     }
 
+    /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
     pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
         self.decline();
         self.streak.end();
         self.begin_write();
         self.precede(within, &mut op);
         self.calling.take_if(|calling| !calling.outlasts(within, &op));
-        self.ledger.ask(self.connection.as_mut().map(|it| &mut it.outbox), within, op)
+        self.ledger.ask(outbox(&mut self.connection), within, op)
     }
 
     /// Tells the node of the kept children that it must know of before this request.
@@ -162,7 +174,7 @@ impl State {
 
     fn tell(&mut self, news: News) {
         for (within, op) in news {
-            self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), Some(within), false, op, None);
+            self.ledger.send(outbox(&mut self.connection), Some(within), false, op, None);
         }
     }
 
@@ -210,14 +222,14 @@ impl State {
     /// Gives the node back the rest of the bundle, if there is one.
     fn decline(&mut self) {
         if let Some(current) = self.work.decline() {
-            self.send(Some(current), false, Op::Decline, Vec::new());
+            self.queue(Some(current), Op::Decline);
         }
     }
 
     /// Ends a step that has been taken, and has not begun.
     pub fn withdraw(&mut self, step: TaskId) {
         self.decline();
-        self.send(Some(step), false, Op::Withdraw, Vec::new());
+        self.queue(Some(step), Op::Withdraw);
         self.work.finish(step);
         self.write();
     }
@@ -241,7 +253,7 @@ impl State {
     /// Sees to it that a confirmation of this request will come.
     pub fn ask_confirmation(&mut self, number: u64) {
         if !self.ledger.will_be_confirmed(number) {
-            self.send(None, true, Op::Flush, Vec::new());
+            self.ask_for_save();
         }
     }
 
@@ -270,7 +282,7 @@ impl State {
         if !releases.is_empty() {
             let mut op = Op::Release(releases);
             self.precede(None, &mut op);
-            self.ledger.send(self.connection.as_mut().map(|it| &mut it.outbox), None, false, op, None);
+            self.ledger.send(outbox(&mut self.connection), None, false, op, None);
         }
     }
 
@@ -407,4 +419,8 @@ impl State {
         self.waiters.iter().for_each(|waiter| self.waiters.wake(waiter));
         self.alarm.ring_within(Duration::ZERO);
     }
+}
+
+fn outbox(connection: &mut Option<Connection>) -> Option<&mut Outbox> {
+    connection.as_mut().map(|connection| &mut connection.outbox)
 }

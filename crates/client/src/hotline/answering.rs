@@ -66,7 +66,7 @@ pub fn hang_up(state: &mut State) {
 
 fn report_if_over(state: &mut State) {
     if state.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
-        state.send(None, false, Op::HangUp, Vec::new());
+        state.queue(None, Op::HangUp);
         state.write();
     }
 }

@@ -99,7 +99,7 @@ pub fn call(state: &mut State, task: TaskId, op: &Op) -> Option<u64> {
     if let Some(due) = calling.leash.note_call(number) {
         state.read();
         if !state.ledger.is_saved(due) {
-            state.send(None, true, Op::Flush, Vec::new());
+            state.ask_for_save();
             state.write();
         }
     }

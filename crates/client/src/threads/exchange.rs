@@ -74,7 +74,7 @@ impl Exchange {
         if !matches!(answer, Ok(Some(_))) {
             let mut state = self.lock()?;
             if let Some(number) = state.ledger.abandon(ticket) {
-                state.send(None, false, Op::Abandon(number), Vec::new());
+                state.queue(None, Op::Abandon(number));
                 state.write();
             }
         }

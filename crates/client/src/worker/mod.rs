@@ -167,7 +167,7 @@ impl Worker<'_> {
         let author = &self.0.author;
         let Ok(mut state) = author.exchange.open() else { return };
         let step = author.step(&state).map(|step| step.id);
-        state.send(step, false, Op::Exit { reason }, Vec::new());
+        state.queue(step, Op::Exit { reason });
         drop(state);
         drop(author.exchange.wait(host, Want::Nothing, Some(Instant::now() + EXIT_TIMEOUT)));
     }

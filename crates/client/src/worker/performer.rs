@@ -42,7 +42,7 @@ impl Performer<'_> {
     pub fn interrupt_reads(self, step: TaskId) -> Result<bool, Error> {
         let mut state = self.0.author.exchange.open()?;
         let numbers = state.ledger.interrupt(step);
-        numbers.iter().for_each(|number| _ = state.send(None, false, Op::Abandon(*number), Vec::new()));
+        numbers.iter().for_each(|number| state.queue(None, Op::Abandon(*number)));
         state.write();
         state.wake_satisfied();
         Ok(!numbers.is_empty())
@@ -83,7 +83,7 @@ impl Performer<'_> {
         let mut state = self.0.author.exchange.open()?;
         let (receipt, is_new) = self.0.lease.take(step.receipt(index));
         if is_new {
-            state.send(None, false, Op::Hold(vec![receipt.id()]), Vec::new());
+            state.queue(None, Op::Hold(vec![receipt.id()]));
         }
         Ok(receipt)
     }
@@ -122,7 +122,7 @@ impl Performer<'_> {
 
     fn say(self, op: Op) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
-        state.send(None, false, op, Vec::new());
+        state.queue(None, op);
         state.write_soon();
         Ok(())
     }

@@ -21,7 +21,7 @@ pub fn report_if_due(state: &mut State, now: Instant) {
     if state.unreported.last_report.is_none_or(|at| now >= at + REPORT_GAP) {
         state.unreported.last_report = Some(now);
         let remark = Remark::Tally(mem::take(&mut state.unreported.tally));
-        state.send(None, false, Op::Remark(remark.into()), Vec::new());
+        state.queue(None, Op::Remark(remark.into()));
         state.write_soon();
     }
 }
