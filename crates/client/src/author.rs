@@ -11,7 +11,7 @@ use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, 
 
 use crate::hotline::calling;
 use crate::ledger::Answer;
-use crate::state::{Role, Staged};
+use crate::state::{Allocation, Role, Staged};
 use crate::threads::context::{Context, Contexts};
 use crate::threads::exchange::{Exchange, Locked};
 use crate::threads::waiters::Want;
@@ -87,10 +87,10 @@ impl Author {
         let blob = Blob { id: self.next_id().blob(), size_bytes: size_bytes as u64, digest: digest(), rebuild_us: 0 };
         let memory = self.exchange.open()?.allocate(blob.id, blob.size_bytes);
         let waited = self.exchange.wait(host, Want::Allocation(blob.id), None).map(drop);
-        let offset = self.exchange.lock()?.allocations.remove(&blob.id).flatten().flatten();
+        let allocation = self.exchange.lock()?.allocations.remove(&blob.id);
         waited?;
         blobs.push(host.block(|| {
-            let Some((memory, offset)) = memory.zip(offset) else {
+            let (Some(memory), Some(Allocation::Granted { offset })) = (memory, allocation) else {
                 return Ok(Staged { id: blob.id, placed_in: None, bytes: Some(payload.to_bytes()) });
             };
             // A node may reuse the room before the blob is saved, so only a copy is sure to be there to send again.

@@ -10,8 +10,8 @@ const BACKLOG_BYTES: u64 = 1 << 30;
 const STRIDE_BYTES: u64 = 4 << 20;
 
 /// A driver is told about batches once it has waited for this many saves in a row, and for this long in all.
-const STREAK_SAVES: u32 = 200;
-const STREAK_WAIT: Duration = Duration::from_millis(250);
+const HINT_AFTER_SAVES: u32 = 200;
+const HINT_AFTER_WAIT: Duration = Duration::from_millis(250);
 
 /// Submissions closer together than this are a burst.
 const BURST_GAP: Duration = Duration::from_micros(50);
@@ -63,23 +63,23 @@ impl Stride {
 
 /// The saves that have been awaited one by one, with no read between them.
 #[derive(Default)]
-pub struct Streak {
+pub struct LoneSaves {
     began: Option<Instant>,
     saves: u32,
     waited: Duration,
     was_reported: bool,
 }
 
-impl Streak {
+impl LoneSaves {
     pub fn end(&mut self) {
-        *self = Streak { was_reported: self.was_reported, ..Streak::default() };
+        *self = LoneSaves { was_reported: self.was_reported, ..LoneSaves::default() };
     }
 
-    /// Returns true the first time that the waits have taken up most of a long streak.
+    /// Returns true the first time that the waits have taken up most of a long run of them.
     pub fn add(&mut self, from: Instant, until: Instant) -> bool {
         let length = until - *self.began.get_or_insert(from);
         (self.saves, self.waited) = (self.saves.saturating_add(1), self.waited + (until - from));
-        let is_bound = self.saves >= STREAK_SAVES && self.waited >= STREAK_WAIT.max(length / 2);
+        let is_bound = self.saves >= HINT_AFTER_SAVES && self.waited >= HINT_AFTER_WAIT.max(length / 2);
         is_bound && !std::mem::replace(&mut self.was_reported, true)
     }
 }
@@ -90,13 +90,13 @@ mod tests {
 
     /// How many hints a thousand saves of a millisecond each bring.
     fn hints(every_ms: u32, saves_per_read: u32) -> usize {
-        let (mut streak, start, ms) = (Streak::default(), Instant::now(), Duration::from_millis(1));
+        let (mut saves, start, ms) = (LoneSaves::default(), Instant::now(), Duration::from_millis(1));
         let save = |number: &u32| {
             if number.is_multiple_of(saves_per_read) {
-                streak.end();
+                saves.end();
             }
             let from = start + ms * every_ms * *number;
-            streak.add(from, from + ms)
+            saves.add(from, from + ms)
         };
         (0..1000).filter(save).count()
     }

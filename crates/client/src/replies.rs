@@ -5,7 +5,7 @@ use upwell_protocol::session::{BUNDLE_LIFE, Op, Reply};
 use crate::Delivery;
 use crate::hotline::{answering, calling};
 use crate::ledger::Answer;
-use crate::state::State;
+use crate::state::{Allocation, State};
 use crate::transport::connection::{Connection, Heard, breach};
 use crate::worker::work::Order;
 
@@ -16,7 +16,10 @@ pub fn hear_all(state: &mut State) -> Result<(), upwell_link::Error> {
     while let Some(heard) = state.connection.as_mut().map_or(Ok(None), Connection::hear)? {
         match heard {
             Heard::Reply(reply, deliveries) => handle(state, reply, deliveries)?,
-            Heard::Allocated(blob, offset) => _ = state.allocations.entry(blob).and_modify(|it| *it = Some(offset)),
+            Heard::Allocated(blob, offset) => {
+                let answer = offset.map_or(Allocation::Refused, |offset| Allocation::Granted { offset });
+                state.allocations.entry(blob).and_modify(|allocation| *allocation = answer);
+            }
         }
     }
     Ok(())

@@ -6,14 +6,14 @@ use std::{sync::Arc, thread::ThreadId};
 
 use bytes::Bytes;
 use upwell_link::Spinner;
-use upwell_protocol::session::{Notice, Op, Run};
+use upwell_protocol::session::{Notice, Op};
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{BlobId, Map, NodeId, ObjectId, Spec, TaskId, Time};
-use upwell_scheduler::{Newborn, News, Nursery};
+use upwell_protocol::{BlobId, Map, NodeId, TaskId, Time};
+use upwell_scheduler::{News, Nursery};
 
 use crate::hotline::{Answering, Calling};
 use crate::ledger::{Ledger, Ticket};
-use crate::pacing::{BATCH_HINT, Burst, Streak, Stride};
+use crate::pacing::{BATCH_HINT, Burst, LoneSaves, Stride};
 use crate::readiness::Readiness;
 use crate::threads::alarm::{Alarm, Bell};
 use crate::threads::waiters::{Waiters, Want};
@@ -54,6 +54,14 @@ pub struct Staged {
     pub bytes: Option<Bytes>,
 }
 
+/// How far a request for room in the node's shared memory has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Allocation {
+    Asked,
+    Granted { offset: u64 },
+    Refused,
+}
+
 pub struct State {
     pub role: Role,
     pub node: NodeId,
@@ -66,12 +74,10 @@ pub struct State {
     pub work: Work,
     pub readiness: Readiness,
     pub nursery: Nursery,
-    /// The nursery's time counts from this.
     origin: Instant,
     pub waiters: Waiters,
     pub notices: VecDeque<Notice>,
-    /// Each blob for which room has been asked, and the answer once there is one.
-    pub allocations: Map<BlobId, Option<Option<u64>>>,
+    pub allocations: Map<BlobId, Allocation>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
     pub spinner: Spinner,
@@ -81,7 +87,7 @@ pub struct State {
     pub answering: Option<Answering>,
     /// The last request that had blobs, and so may hold up later ones, until an actor has allowed for that.
     pub last_with_blobs: Option<u64>,
-    streak: Streak,
+    lone_saves: LoneSaves,
     burst: Burst,
     lease: Arc<Lease>,
     pub alarm: Arc<Alarm>,
@@ -110,7 +116,7 @@ impl State {
             calling: None,
             answering: None,
             last_with_blobs: None,
-            streak: Streak::default(),
+            lone_saves: LoneSaves::default(),
             burst: Burst::new(Instant::now()),
             lease,
             alarm,
@@ -159,7 +165,7 @@ impl State {
     /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
     pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
         self.decline();
-        self.streak.end();
+        self.lone_saves.end();
         self.begin_write();
         self.precede(within, &mut op);
         self.calling.take_if(|calling| !calling.outlasts(within, &op));
@@ -169,54 +175,18 @@ impl State {
     /// Tells the node of the kept children that it must know of before this request.
     fn precede(&mut self, within: Option<TaskId>, op: &mut Op) {
         let news = self.nursery.precede(within, op);
-        self.tell(news);
+        self.reveal(news);
     }
 
-    fn tell(&mut self, news: News) {
+    pub fn reveal(&mut self, news: News) {
         for (within, op) in news {
             self.ledger.send(outbox(&mut self.connection), Some(within), false, op, None);
         }
     }
 
-    fn time(&self, at: Instant) -> Time {
+    /// On the nursery's clock.
+    pub fn time(&self, at: Instant) -> Time {
         Time(0) + (at - self.origin)
-    }
-
-    /// As [`Nursery::keep`].
-    pub fn keep(&mut self, child: Newborn, spec: impl FnOnce() -> Spec) -> Option<Arc<Spec>> {
-        let (now, deadline) = (self.time(Instant::now()), self.nursery.deadline());
-        self.nursery.keep(now, child, spec).inspect(|_| self.watch_nursery(now, deadline))
-    }
-
-    pub fn start_child(&mut self, reader: Option<TaskId>, wanted: &mut impl Iterator<Item = ObjectId>) -> Option<Run> {
-        let began = Instant::now();
-        let (now, deadline) = (self.time(began), self.nursery.deadline());
-        let run = wanted.find_map(|object| self.nursery.start(now, reader, object.task))?;
-        self.work.begin(&run, began);
-        self.watch_nursery(now, deadline);
-        Some(run)
-    }
-
-    /// As [`Nursery::go_on`], which brings no deadline nearer.
-    pub fn go_on(&mut self, child: TaskId, result: &[u8], next: TaskId) -> Option<Bytes> {
-        let began = Instant::now();
-        let args = self.nursery.go_on(self.time(began), child, result, next)?;
-        self.work.succeed(child, next, began);
-        Some(Bytes::copy_from_slice(args))
-    }
-
-    fn watch_nursery(&self, now: Time, earlier_deadline: Option<Time>) {
-        if let Some(at) = self.nursery.deadline().filter(|at| earlier_deadline.is_none_or(|earlier| *at < earlier)) {
-            self.alarm.ring_within(at - now);
-        }
-    }
-
-    /// Submits the kept children that have waited too long. Returns how soon to look again.
-    pub fn poll_nursery(&mut self, now: Instant) -> Option<Duration> {
-        let now = self.time(now);
-        let news = self.nursery.poll(now);
-        self.tell(news);
-        self.nursery.deadline().map(|at| at - now)
     }
 
     /// Gives the node back the rest of the bundle, if there is one.
@@ -246,7 +216,7 @@ impl State {
         let connection = self.connection.as_mut()?;
         let memory = connection.memory.clone()?;
         connection.outbox.push(&ClientFrame::Allocate { blob, size_bytes });
-        self.allocations.insert(blob, None);
+        self.allocations.insert(blob, Allocation::Asked);
         Some(memory)
     }
 
@@ -259,7 +229,7 @@ impl State {
 
     /// A submission or a put has waited for a save of its own.
     pub fn note_lone_save(&mut self, since: Instant) {
-        if self.role != Role::Worker && self.streak.add(since, Instant::now()) {
+        if self.role != Role::Worker && self.lone_saves.add(since, Instant::now()) {
             self.notices.push_back(Notice::Warning(BATCH_HINT.into()));
             self.wake_satisfied();
         }
@@ -336,7 +306,7 @@ impl State {
             Want::Answer(ticket) => self.ledger.is_answered(ticket),
             Want::Arrival => self.ledger.has_arrivals(),
             Want::Saved(number) => self.ledger.is_saved(number),
-            Want::Allocation(blob) => self.allocations.get(&blob) != Some(&None),
+            Want::Allocation(blob) => self.allocations.get(&blob) != Some(&Allocation::Asked),
             Want::Room => self.has_room(),
             Want::Written => !self.connection.as_ref().is_some_and(Connection::has_unwritten),
             Want::Order => self.work.queued() > 0 && self.work.serves(thread),

@@ -11,12 +11,14 @@ use super::exchange::Exchange;
 use crate::Ending;
 use crate::state::{KEEPER_TICK, Role};
 use crate::transport::scout::{STATUS_TIMEOUT, Scout};
+use crate::worker::children;
 use crate::worker::nudge::{ATTENTION_TICK, Attention};
 
 /// After this much silence, other nodes are asked whether the shard has moved. Only their word ends a connection.
 const SUSPICION_DELAY: Duration = Duration::from_millis(500);
 /// The longer a silence lasts, the likelier it is just a long task, so the less often they are asked.
-const PROBE_INTERVAL: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
+const MIN_PROBE_GAP: Duration = Duration::from_millis(200);
+const MAX_PROBE_GAP: Duration = Duration::from_secs(2);
 /// An ordinary failover is over well before this.
 const WARNING_DELAY: Duration = Duration::from_secs(4);
 const WATCH_TICK: Duration = Duration::from_millis(100);
@@ -71,7 +73,7 @@ impl Keeper {
             }
             let now = Instant::now();
             state.decline_if_late(now);
-            let nursery_due_in = state.poll_nursery(now);
+            let nursery_due_in = children::poll(&mut state, now);
             state.try_write();
 
             let was_busy = mem::take(&mut state.is_busy);
@@ -104,8 +106,7 @@ impl Keeper {
         let silence =
             self.silence.get_or_insert(Silence { signs_of_life, since: now, next_probe: now + SUSPICION_DELAY });
         if silence.next_probe <= now {
-            let [shortest, longest] = PROBE_INTERVAL;
-            silence.next_probe = now + ((now - silence.since) / 8).clamp(shortest, longest);
+            silence.next_probe = now + ((now - silence.since) / 8).clamp(MIN_PROBE_GAP, MAX_PROBE_GAP);
             roaming.scout.probe();
         }
         roaming.scout.has_moved(roaming.caller.shard)
@@ -115,7 +116,7 @@ impl Keeper {
     fn overlong_silence(&self) -> Option<Duration> {
         let (Roaming { scout, timeout, .. }, silence) = self.roaming.as_ref().zip(self.silence.as_ref())?;
         // The slowest probe must have had time to be answered, however short the limit is.
-        let allowed = *timeout + PROBE_INTERVAL[1] + STATUS_TIMEOUT;
+        let allowed = *timeout + MAX_PROBE_GAP + STATUS_TIMEOUT;
         (scout.answered_at().max(silence.since).elapsed() > allowed).then_some(*timeout)
     }
 

@@ -12,7 +12,10 @@ pub struct Cancellations {
 
 impl Cancellations {
     pub fn add(&mut self, step: TaskId, has_begun: bool) {
-        if let (true, Some(listener)) = (self.steps.insert(step) && has_begun, &self.listener) {
+        if self.steps.insert(step)
+            && has_begun
+            && let Some(listener) = &self.listener
+        {
             listener(step);
         }
     }

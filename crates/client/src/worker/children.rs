@@ -1,12 +1,13 @@
 //! Runs the children that a worker has kept, in the thread that asks for their values.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use upwell_protocol::{Digest, INLINE_LIMIT_BYTES, ObjectId, TaskId};
+use upwell_protocol::{Digest, INLINE_LIMIT_BYTES, ObjectId, TaskId, Time};
 
 use super::tally;
 use super::work::Step;
+use crate::state::State;
 use crate::threads::context::Context;
 use crate::threads::exchange::Locked;
 use crate::values::digest::Hash;
@@ -31,7 +32,11 @@ impl Children<'_> {
         };
         let (id, args) = (author.next_id(), args.to_vec());
         let Some(child) = recipe.newborn(id, step.id, &args) else { return Ok(None) };
-        let shared = state.keep(child, || recipe.spec(id, step.driver, &[]));
+        let (now, deadline) = (state.time(Instant::now()), state.nursery.deadline());
+        let shared = state.nursery.keep(now, child, || recipe.spec(id, step.driver, &[]));
+        if shared.is_some() {
+            alert_keeper(&state, now, deadline);
+        }
         Ok(shared.map(|spec| self.0.lease.of_kept(id.result(0), spec)))
     }
 
@@ -51,7 +56,13 @@ impl Children<'_> {
         let author = &self.0.author;
         let mut state = author.exchange.open()?;
         let Some(reader) = self.reader(from.0.step, &state) else { return Ok(None) };
-        let Some(mut run) = state.start_child(reader, wanted) else { return Ok(None) };
+        let began = Instant::now();
+        let (now, deadline) = (state.time(began), state.nursery.deadline());
+        let Some(mut run) = wanted.find_map(|object| state.nursery.start(now, reader, object.task)) else {
+            return Ok(None);
+        };
+        state.work.begin(&run, began);
+        alert_keeper(&state, now, deadline);
         author.contexts.set(Context { step: Some(run.spec.id), ..Context::default() });
         let values = run.values.drain(..).filter_map(|code| Delivery::inline(&code)).collect();
         Ok(Some(Order::Run(run, values)))
@@ -63,7 +74,13 @@ impl Children<'_> {
         let (author, context) = (&self.0.author, self.0.author.contexts.get());
         let Some(step) = context.step.filter(|_| result.size_bytes() <= INLINE_LIMIT_BYTES) else { return Ok(None) };
         let mut state = author.exchange.open()?;
-        let Some(args) = state.go_on(step, &result.to_vec(), next) else { return Ok(None) };
+        let began = Instant::now();
+        let now = state.time(began);
+        // This brings no deadline nearer.
+        let Some(args) = state.nursery.go_on(now, step, &result.to_vec(), next).map(Bytes::copy_from_slice) else {
+            return Ok(None);
+        };
+        state.work.succeed(step, next, began);
         state.unreported.tally.kept += 1;
         drop(state);
         author.contexts.set(Context { step: Some(next), ..Context::default() });
@@ -75,7 +92,9 @@ impl Children<'_> {
         let cut_short = self.0.author.contexts.get().step.filter(|step| Some(*step) != context.step);
         self.0.author.contexts.set(context);
         let mut state = self.0.author.exchange.open()?;
-        cut_short.into_iter().for_each(|child| state.withdraw(child));
+        if let Some(child) = cut_short {
+            state.withdraw(child);
+        }
         tally::report_if_due(&mut state, Instant::now());
         let is_cancelled = context.step.is_some_and(|step| state.work.cancellations.contains(step));
         if is_cancelled { Err(Error::Cancelled) } else { Ok(()) }
@@ -92,7 +111,9 @@ impl Children<'_> {
     /// From now on no child of the thread's step runs in this process.
     pub fn keep_apart(self) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
-        self.0.author.contexts.get().step.into_iter().for_each(|step| state.nursery.keep_apart(step));
+        if let Some(step) = self.0.author.contexts.get().step {
+            state.nursery.keep_apart(step);
+        }
         Ok(())
     }
 }
@@ -102,4 +123,19 @@ pub(crate) fn digest_of(seed: Digest, args: &[u8]) -> Digest {
     let args = Incoming::parse(args.to_vec().into(), Vec::new()).expect("it was laid out here");
     let (stream, buffers) = (vec![&args.stream[..]], args.buffers.iter().map(|buffer| &buffer[..]).collect());
     Hash::from(seed).then(Outgoing { tag: args.tag, stream, buffers, refs: Vec::new() }.digest()).into()
+}
+
+/// Wakes the keeper in time, if the nursery's deadline has just come nearer.
+fn alert_keeper(state: &State, now: Time, earlier_deadline: Option<Time>) {
+    if let Some(at) = state.nursery.deadline().filter(|at| earlier_deadline.is_none_or(|earlier| *at < earlier)) {
+        state.alarm.ring_within(at - now);
+    }
+}
+
+/// Submits the kept children that have waited too long. Returns how soon to look again.
+pub(crate) fn poll(state: &mut State, now: Instant) -> Option<Duration> {
+    let now = state.time(now);
+    let news = state.nursery.poll(now);
+    state.reveal(news);
+    state.nursery.deadline().map(|at| at - now)
 }
