@@ -4,10 +4,15 @@
 //! memo, sets come in the order of their hashes, and frames fall anywhere. So this runs the pickle as an unpickler
 //! would, with hashes in place of objects.
 
-use std::borrow::Cow;
+mod hash;
+mod input;
+pub mod op;
 
 use upwell_protocol::Digest;
-use xxhash_rust::xxh3::{Xxh3, xxh3_128_with_seed};
+use xxhash_rust::xxh3::Xxh3;
+
+pub use self::hash::Hash;
+use self::input::Input;
 
 /// Anything but one well-formed binary pickle is hashed as it is. As in Python, bytes equal a `bytearray`.
 pub fn digest(stream: &[&[u8]], buffers: &[&[u8]]) -> Digest {
@@ -24,67 +29,6 @@ pub fn digest(stream: &[&[u8]], buffers: &[&[u8]]) -> Digest {
         buffers.iter().fold(Hash(raw.digest128()), |hash, buffer| hash.then_bytes(buffer))
     })
     .into()
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Hash(u128);
-
-impl Hash {
-    fn of(kind: u8, bytes: &[u8]) -> Self {
-        Hash(xxh3_128_with_seed(bytes, kind.into()))
-    }
-
-    fn join(self, kind: u8, next: Hash) -> Self {
-        Hash::of(kind, [self.0.to_le_bytes(), next.0.to_le_bytes()].as_flattened())
-    }
-
-    /// The order of members does not count.
-    fn with_member(self, member: Hash) -> Self {
-        Hash(self.0.wrapping_add(Hash::of(op::ADDITEMS, &member.0.to_le_bytes()).0))
-    }
-
-    pub fn then(self, next: Digest) -> Self {
-        self.join(0, next.into())
-    }
-
-    pub fn then_bytes(self, bytes: &[u8]) -> Self {
-        self.join(0, Hash::of(0, bytes))
-    }
-}
-
-impl From<Digest> for Hash {
-    fn from(digest: Digest) -> Self {
-        Hash(u128::from_le_bytes(digest.0))
-    }
-}
-
-impl From<Hash> for Digest {
-    fn from(hash: Hash) -> Self {
-        Digest(hash.0.to_le_bytes())
-    }
-}
-
-/// The opcodes that protocols 4 and 5 write, under the names that `pickletools` gives them.
-pub mod op {
-    macro_rules! opcodes {
-        ($($name:ident = $code:literal,)*) => { $(pub const $name: u8 = $code;)* };
-    }
-
-    opcodes! {
-        PROTO = 0x80, FRAME = 0x95, STOP = b'.', MARK = b'(', POP = b'0', POP_MARK = b'1',
-        MEMOIZE = 0x94, BINGET = b'h', LONG_BINGET = b'j',
-        NONE = b'N', NEWTRUE = 0x88, NEWFALSE = 0x89, BINFLOAT = b'G',
-        BININT = b'J', BININT1 = b'K', BININT2 = b'M', LONG1 = 0x8a, LONG4 = 0x8b,
-        SHORT_BINUNICODE = 0x8c, BINUNICODE = b'X', BINUNICODE8 = 0x8d,
-        SHORT_BINBYTES = b'C', BINBYTES = b'B', BINBYTES8 = 0x8e, BYTEARRAY8 = 0x96,
-        NEXT_BUFFER = 0x97, READONLY_BUFFER = 0x98,
-        EMPTY_TUPLE = b')', TUPLE = b't', TUPLE1 = 0x85, TUPLE2 = 0x86, TUPLE3 = 0x87,
-        EMPTY_LIST = b']', APPEND = b'a', APPENDS = b'e',
-        EMPTY_DICT = b'}', SETITEM = b's', SETITEMS = b'u',
-        EMPTY_SET = 0x8f, ADDITEMS = 0x90, FROZENSET = 0x91,
-        STACK_GLOBAL = 0x93, REDUCE = b'R', NEWOBJ = 0x81, NEWOBJ_EX = 0x92, BUILD = b'b', BINPERSID = b'Q',
-        EXT1 = 0x82, EXT2 = 0x83, EXT4 = 0x84,
-    }
 }
 
 struct Item {
@@ -117,7 +61,7 @@ struct Machine<'a> {
 impl<'a> Machine<'a> {
     fn new(stream: &'a [&'a [u8]], buffers: &'a [&'a [u8]], completions: Vec<usize>) -> Self {
         Machine {
-            input: Input { piece: &[], rest: stream },
+            input: Input::new(stream),
             buffers: buffers.iter(),
             stack: Vec::with_capacity(16),
             marks: Vec::new(),
@@ -270,41 +214,6 @@ impl<'a> Machine<'a> {
 
     fn is_unfinished(&self, index: usize) -> bool {
         self.completions.get(index).is_some_and(|completion| *completion > self.step)
-    }
-}
-
-/// Reads a stream that is in pieces.
-struct Input<'a> {
-    piece: &'a [u8],
-    rest: &'a [&'a [u8]],
-}
-
-impl<'a> Input<'a> {
-    #[inline]
-    fn take(&mut self, size_bytes: usize) -> Option<Cow<'a, [u8]>> {
-        while self.piece.is_empty() && size_bytes > 0 {
-            self.piece = self.rest.split_off_first()?;
-        }
-        match self.piece.split_off(..size_bytes) {
-            Some(bytes) => Some(Cow::Borrowed(bytes)),
-            None => self.gather(size_bytes).map(Cow::Owned),
-        }
-    }
-
-    #[cold]
-    fn gather(&mut self, size_bytes: usize) -> Option<Vec<u8>> {
-        let mut bytes = Vec::new();
-        while bytes.len() + self.piece.len() < size_bytes {
-            bytes.extend_from_slice(self.piece);
-            self.piece = self.rest.split_off_first()?;
-        }
-        bytes.extend_from_slice(self.piece.split_off(..size_bytes - bytes.len())?);
-        Some(bytes)
-    }
-
-    #[inline]
-    fn number(&mut self, size_bytes: usize) -> Option<usize> {
-        Some(self.take(size_bytes)?.iter().rev().fold(0, |number, byte| number << 8 | usize::from(*byte)))
     }
 }
 
