@@ -136,7 +136,7 @@ impl Partner {
 }
 
 fn service(tables: &mut Tables, actor: ActorId) -> Option<&mut Service> {
-    tables.jobs.get_mut(&actor.task)?.actor.as_mut().map(|actor| &mut actor.service)
+    tables.jobs.actor_mut(actor).map(|actor| &mut actor.service)
 }
 
 fn set_partner(tables: &mut Tables, task: TaskId, partner: Partner) {
@@ -189,6 +189,11 @@ pub(super) fn hang_up(d: &mut Delivery, actor: ActorId) {
     if waiting.is_empty() {
         *service = Service::Streak { task, since };
     }
+    let_in(d, actor, waiting);
+}
+
+/// Adds the calls that were waiting to the actor's log, and sees to its kills.
+fn let_in(d: &mut Delivery, actor: ActorId, waiting: Vec<Arc<Spec>>) {
     d.tables.jobs.get_mut(&actor.task).expect("it has a service").append(waiting, d.lsn);
     d.effects.push(Effect::Called(actor.task));
     release_kills(d, actor);
@@ -196,14 +201,14 @@ pub(super) fn hang_up(d: &mut Delivery, actor: ActorId) {
 
 /// Carries out the kills that were waiting, unless they still must.
 pub(super) fn release_kills(d: &mut Delivery, id: ActorId) {
-    let actor = d.tables.jobs.get_mut(&id.task).and_then(|job| job.actor.as_mut());
+    let actor = d.tables.jobs.actor_mut(id);
     let kills = actor.filter(|actor| !actor.service.is_exclusive()).map(|actor| std::mem::take(&mut actor.kills));
     kills.into_iter().flatten().for_each(|kill| d.send_to_actor(id, kill));
 }
 
 /// Carries out the kills that wait for a booking. It stays, in case they only restart the actor.
 pub(super) fn force_kills(d: &mut Delivery, id: ActorId) {
-    let actor = d.tables.jobs.get_mut(&id.task).and_then(|job| job.actor.as_mut());
+    let actor = d.tables.jobs.actor_mut(id);
     let kills = actor.filter(|actor| actor.service.is_booked()).map(|actor| std::mem::take(&mut actor.kills));
     kills.into_iter().flatten().for_each(|kill| d.run_errand_at_once(id, kill));
 }
@@ -213,9 +218,7 @@ fn break_off(d: &mut Delivery, actor: ActorId) {
     let Some(waiting) = service(d.tables, actor).filter(|service| service.is_booked()).map(Service::end) else {
         return;
     };
-    d.tables.jobs.get_mut(&actor.task).expect("it has a service").append(waiting, d.lsn);
-    d.effects.push(Effect::Called(actor.task));
-    release_kills(d, actor);
+    let_in(d, actor, waiting);
 }
 
 fn actors_where(tables: &Tables, test: impl Fn(&Actor) -> bool) -> Vec<ActorId> {
@@ -253,16 +256,13 @@ pub(super) fn end(d: &mut Delivery, task: TaskId) {
 
 /// The letter may have overtaken the task's last calls, which is why it counts them.
 pub(super) fn unbook(d: &mut Delivery, actor: ActorId, by: TaskId, calls: u32) {
-    let Some(job) = d.tables.jobs.get_mut(&actor.task) else { return };
-    let Some(service) = job.actor.as_mut().map(|actor| &mut actor.service) else { return };
+    let Some(service) = service(d.tables, actor) else { return };
     if let Service::Booked { task, until, .. } = service
         && *task == by
     {
         *until = calls;
         let waiting = service.end_if_over();
-        job.append(waiting, d.lsn);
-        d.effects.push(Effect::Called(actor.task));
-        release_kills(d, actor);
+        let_in(d, actor, waiting);
     }
 }
 

@@ -38,7 +38,7 @@ pub(super) fn chase(d: &mut Delivery, task: TaskId) {
 
 /// `job` is the task itself, or the actor that was called.
 pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
-    let actor = d.tables.jobs.get_mut(&job).and_then(|job| job.actor.as_mut());
+    let actor = d.tables.jobs.actor_mut(job.actor());
     if let Some(call) = actor.and_then(|actor| actor.service.withdraw(cancel.task)) {
         d.fail(&call, &Failure::Cancelled { function: call.label.clone() });
         return d.tables.objects.release_all(call.holds());
@@ -56,7 +56,7 @@ pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
 
 pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
     let job = d.tables.jobs.get_mut(&id.job).expect("the step was just found");
-    if job.step(id.index).is_some_and(|step| step.progress == Progress::Open) {
+    if job.is_open(id.index) {
         let marked = job.annex.get_or_insert_default().cancelled.entry(id.index).or_insert(cancel);
         (marked.force, marked.recursive) = (marked.force || cancel.force, marked.recursive || cancel.recursive);
         d.effects.push(Effect::Cancelled(id));
@@ -84,12 +84,14 @@ pub(super) fn marked_steps(job: &Job) -> impl Iterator<Item = StepId> {
 /// Fails an open step without running it, or any further.
 pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     spread(d, id);
-    let job = d.tables.jobs.get_mut(&id.job).expect("a record names only jobs that are here");
+    let job = d.tables.jobs.named(id.job);
     if job.actor.is_none() {
         d.tables.lacking.remove(&id.job);
         return transitions::fail_job(d, id.job, failure);
     }
-    job.annex.iter_mut().for_each(|annex| annex.close(id.index));
+    if let Some(annex) = &mut job.annex {
+        annex.close(id.index);
+    }
     let step = job.step_mut(id.index);
     step.progress = Progress::Skipped;
     let spec = step.spec.clone();

@@ -177,7 +177,7 @@ impl Delivery<'_> {
     }
 
     fn run_errand(&mut self, actor: ActorId, errand: Errand) {
-        let state = self.tables.jobs.get_mut(&actor.task).and_then(|job| job.actor.as_mut());
+        let state = self.tables.jobs.actor_mut(actor);
         match (&errand, state.filter(|it| it.service.is_exclusive())) {
             (Errand::Kill { .. } | Errand::Orphan, Some(state)) => {
                 state.kills.push(errand);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, CallerId, GroupId, Lsn, ShardId, Spec, codec};
 
 use super::delivery::Delivery;
-use super::job::{Job, Progress};
+use super::job::Job;
 use super::record::{By, Envelope, Errand, Letter};
 use super::{Effect, Tables};
 
@@ -114,8 +114,8 @@ pub fn is_awaiting(tables: &Tables, driver: CallerId) -> bool {
 pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
     let is_work = |job: &Job| {
         let is_ward = job.spec().id.caller == driver && job.actor.as_ref().is_some_and(|it| !it.options().detached);
-        let is_open = |index| job.step(index).is_some_and(|step| step.progress == Progress::Open);
-        let finished = job.indices().take_while(|index| !is_open(*index)).count();
+
+        let finished = job.indices().take_while(|index| !job.is_open(*index)).count();
         job.group().is_none() && job.specs().skip(finished).any(|spec| is_ward || spec.driver == driver)
     };
     let carries_work = |bytes: Bytes| match codec::decode::<Envelope>(&bytes).expect("this shard wrote it").letter {

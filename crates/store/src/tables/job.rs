@@ -154,6 +154,11 @@ impl Job {
         self.steps.get(index.checked_sub(self.cut)? as usize)
     }
 
+    /// Whether the step is here, and has neither finished nor been skipped.
+    pub fn is_open(&self, index: u64) -> bool {
+        self.step(index).is_some_and(|step| step.progress == Progress::Open)
+    }
+
     pub(super) fn step_mut(&mut self, index: u64) -> &mut Step {
         &mut self.steps[(index - self.cut) as usize]
     }
@@ -238,7 +243,9 @@ impl Job {
             freed.extend(step.spec.holds().chain(step.held.iter().copied()));
         }
         self.cut = index;
-        self.annex.iter_mut().for_each(|annex| annex.cut(index));
+        if let Some(annex) = &mut self.annex {
+            annex.cut(index);
+        }
         freed
     }
 
@@ -255,7 +262,9 @@ impl Job {
 
     pub(super) fn count_restart(&mut self) {
         let has_run = self.has_state();
-        self.actor.iter_mut().for_each(|actor| actor.restarts = actor.restarts.saturating_add(has_run.into()));
+        if let Some(actor) = &mut self.actor {
+            actor.restarts = actor.restarts.saturating_add(has_run.into());
+        }
     }
 
     pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {

@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Lsn, Map, TaskId, codec};
+use upwell_protocol::{ActorId, Lsn, Map, TaskId, codec};
 
-use super::job::Job;
+use super::job::{Actor, Job};
 
 /// A caller numbers its tasks in a row, so this many neighbours share one key.
 const ROW_LENGTH: u64 = 64;
@@ -79,6 +79,20 @@ impl Jobs {
             self.open.insert(*id, job);
         }
         self.open.get_mut(id)
+    }
+
+    /// For a job that a record names: whoever wrote the record had the job in these same tables.
+    pub fn named(&mut self, id: TaskId) -> &mut Job {
+        self.get_mut(&id).expect("a record names only jobs that are here")
+    }
+
+    /// Living or dead.
+    pub fn actor(&self, id: ActorId) -> Option<&Actor> {
+        self.get(&id.task)?.actor.as_deref()
+    }
+
+    pub fn actor_mut(&mut self, id: ActorId) -> Option<&mut Actor> {
+        self.get_mut(&id.task)?.actor.as_deref_mut()
     }
 
     pub fn insert(&mut self, id: TaskId, job: Job) {

@@ -99,7 +99,9 @@ fn replace_lender(d: &mut Delivery, id: ObjectId) {
     let Tables { objects, post, .. } = &mut *d.tables;
     if !objects.source(id).is_some_and(|lender| post.is_closed(lender)) {
         // It has been seen to already.
-    } else if post.is_closed(id.owner()) {
+        return;
+    }
+    if post.is_closed(id.owner()) {
         objects.seal(id, Failure::Lost.into(), Marks::at(d.lsn));
     } else {
         objects.borrow_anew(id);

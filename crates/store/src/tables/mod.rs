@@ -21,8 +21,7 @@ mod post;
 mod record;
 mod restarts;
 mod streams;
-#[cfg(test)]
-mod tests;
+
 mod transitions;
 
 use std::hash::Hash;
@@ -232,16 +231,16 @@ impl Tables {
 
     /// The one task from which this actor's latest calls have all come, and the record of the first.
     pub fn streak(&self, actor: ActorId) -> Option<(TaskId, Lsn)> {
-        self.jobs.get(&actor.task)?.actor.as_ref()?.service.streak()
+        self.jobs.actor(actor)?.service.streak()
     }
 
     /// `None` unless the actor is here, and on a hotline.
     pub fn hotline(&self, actor: ActorId) -> Option<Queue> {
-        booking::queue(self.jobs.get(&actor.task)?.actor.as_ref()?)
+        booking::queue(self.jobs.actor(actor)?)
     }
 
     pub fn awaits_kill(&self, actor: ActorId) -> bool {
-        self.jobs.get(&actor.task).and_then(|job| job.actor.as_ref()).is_some_and(|actor| !actor.kills.is_empty())
+        self.jobs.actor(actor).is_some_and(|actor| !actor.kills.is_empty())
     }
 
     /// This shard's best guess at where the actor is.

@@ -7,7 +7,7 @@ use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::cancel;
 use super::delivery::Delivery;
-use super::job::{Job, Progress, StepId};
+use super::job::{Job, StepId};
 
 /// Whether the crash of this job, in that step, is this module's business.
 pub(super) fn has_limits(job: &Job, during: Option<u64>) -> bool {
@@ -16,7 +16,7 @@ pub(super) fn has_limits(job: &Job, during: Option<u64>) -> bool {
 }
 
 pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
-    let job = d.tables.jobs.get_mut(&id).expect("a record names only jobs that are here");
+    let job = d.tables.jobs.named(id);
     let suspects = running_calls(job, during);
     // A crash outside any new call will come again on every start.
     job.crashes += u32::from(suspects.is_empty());
@@ -37,26 +37,22 @@ pub(super) fn kill(d: &mut Delivery, id: TaskId) {
     if !may_restart(job) {
         return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
     }
-    let first_open = job.indices().find(|index| is_open(job, *index));
+    let first_open = job.indices().find(|index| job.is_open(*index));
     let mut running = running_calls(job, first_open);
     running.retain(|index| retry_limit(job, *index).is_some());
     running.into_iter().for_each(|index| charge(d, StepId { job: id, index }));
 }
 
 fn bury(d: &mut Delivery, id: TaskId, reason: String) {
-    let death = d.tables.jobs.get(&id).and_then(|job| job.actor.as_ref()).expect("only actors restart").died(reason);
+    let death = d.tables.jobs.actor(id.actor()).expect("only actors restart").died(reason);
     d.bury(id, death, None);
-}
-
-fn is_open(job: &Job, index: u64) -> bool {
-    job.step(index).is_some_and(|step| step.progress == Progress::Open)
 }
 
 /// The open calls that may have begun, given the first step that the worker had not finished.
 fn running_calls(job: &Job, first: Option<u64>) -> Vec<u64> {
     let Some(first) = first.filter(|first| *first > 0) else { return Vec::new() };
     let end = if job.spec().is_concurrent() { job.indices().end } else { first + 1 };
-    (first..end).filter(|index| is_open(job, *index)).collect()
+    (first..end).filter(|index| job.is_open(*index)).collect()
 }
 
 fn limit(job: &Job, of: impl FnOnce(&Extras) -> Option<u32>) -> Option<u32> {
@@ -77,7 +73,7 @@ fn may_restart(job: &mut Job) -> bool {
 }
 
 fn charge(d: &mut Delivery, id: StepId) {
-    let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| is_open(job, id.index)) else { return };
+    let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
     let max_retries = retry_limit(job, id.index).unwrap_or(job.demand().max_retries);
     let function = job.step(id.index).expect("it is open").spec.label.clone();
     let crashes = job.annex.get_or_insert_default().crashes.entry(id.index).or_default();

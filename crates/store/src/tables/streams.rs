@@ -10,7 +10,7 @@ use upwell_protocol::{CallerId, Cancel, Failure, Flow, ObjectId, Spec, TaskId, V
 
 use super::cancel;
 use super::delivery::Delivery;
-use super::job::{Job, Progress, StepId};
+use super::job::{Job, StepId};
 use super::objects::{Custody, Marks};
 use super::record::Letter;
 
@@ -48,7 +48,7 @@ impl Stream {
 /// Whether recording this would do anything. Of the items that a re-run repeats, only the last is compared.
 pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
     let so_far = job.annex.as_ref().and_then(|annex| annex.yielded.get(&step).copied()).unwrap_or_default();
-    let is_open = job.step(step).is_some_and(|step| step.progress == Progress::Open) && !so_far.is_broken;
+    let is_open = job.is_open(step) && !so_far.is_broken;
     is_open
         && match yielded.item {
             None => yielded.index < so_far.count,
@@ -59,7 +59,7 @@ pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
 
 /// Passes on a new item, or ends a stream whose re-run has not repeated it.
 pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest }: Yield) {
-    let job = d.tables.jobs.get_mut(&id.job).expect("a running step's job is here");
+    let job = d.tables.jobs.named(id.job);
     let spec = job.step(id.index).expect("a running step is in its job").spec.clone();
     let so_far = job.annex.get_or_insert_default().yielded.entry(id.index).or_default();
     match item.filter(|_| index == so_far.count) {

@@ -69,11 +69,11 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Yield { step, yielded } => streams::produce(d, step, yielded),
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
         Record::Turns { step, piece } => {
-            job_mut(tables, step.job).annex.get_or_insert_default().turns.push((step.index, piece))
+            tables.jobs.named(step.job).annex.get_or_insert_default().turns.push((step.index, piece))
         }
         Record::Checkpoint { step, state } => checkpoint(tables, step, state),
         Record::Crash { job, during } => crash(d, job, during),
-        Record::Suspect(job) => job_mut(tables, job).is_suspect = true,
+        Record::Suspect(job) => tables.jobs.named(job).is_suspect = true,
         Record::Fail { job, failure } => fail_job(d, job, failure),
         Record::Move { job, to, reason } => move_job(d, job, to, reason),
 
@@ -107,10 +107,6 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
     d.finish_chores();
 }
 
-fn job_mut(tables: &mut Tables, id: TaskId) -> &mut Job {
-    tables.jobs.get_mut(&id).expect("a record names only jobs that are here")
-}
-
 /// Has the asker hold `objects`, and remember `answer` if it keeps a history.
 fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item = ObjectId>, answer: Option<Answer>) {
     match by {
@@ -118,7 +114,7 @@ fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item = ObjectId>
             tables.leases.renew(caller, number, driver).hold(objects, &mut tables.objects)
         }
         By::Step { step, slot } => {
-            let step = tables.jobs.get_mut(&step.job).expect("a running step's job is here").step_mut(step.index);
+            let step = tables.jobs.named(step.job).step_mut(step.index);
             tables.objects.hold_all(objects.into_iter().inspect(|id| step.held.push(*id)));
             if let Some((slot, answer)) = slot.zip(answer) {
                 step.remember(slot, answer);
@@ -229,7 +225,7 @@ fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = Ob
 fn finish_step(d: &mut Delivery, id: StepId, Finish { mut results, digest, checkpoint: state, .. }: Finish) {
     let is_overruled = wind_up(d, id, &mut results);
     let tables = &mut *d.tables;
-    let job = tables.jobs.get_mut(&id.job).expect("a running step's job is here");
+    let job = tables.jobs.named(id.job);
     let is_actor = job.actor.is_some();
     job.crashes = 0;
     let step = job.step_mut(id.index);
@@ -262,15 +258,17 @@ fn finish_step(d: &mut Delivery, id: StepId, Finish { mut results, digest, check
 
 /// Ends what only some steps have: a stream, and a cancellation. Returns whether the step was cancelled.
 fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
-    let job = job_mut(d.tables, id.job);
+    let job = d.tables.jobs.named(id.job);
     if job.annex.is_none() && job.step_mut(id.index).spec.extras.is_none() {
         return false;
     }
     streams::finish(d, id);
     cancel::spread(d, id);
     let is_cancelled = d.tables.cancellation(id).is_some();
-    let job = job_mut(d.tables, id.job);
-    job.annex.iter_mut().for_each(|annex| annex.close(id.index));
+    let job = d.tables.jobs.named(id.job);
+    if let Some(annex) = &mut job.annex {
+        annex.close(id.index);
+    }
     if is_cancelled && job.actor.is_some() {
         // The call may have taken effect all the same, and is replayed like any other.
         results.fill(Failure::Cancelled { function: job.step_mut(id.index).spec.label.clone() }.into());
@@ -290,12 +288,12 @@ fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
 fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
     let blob = admit_copied(tables, &state);
     tables.objects.hold_all(state.holds());
-    let freed = job_mut(tables, step.job).checkpoint(step.index, state);
+    let freed = tables.jobs.named(step.job).checkpoint(step.index, state);
     tables.objects.release_all(freed.into_iter().chain(blob));
 }
 
 fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
-    let job = job_mut(d.tables, id);
+    let job = d.tables.jobs.named(id);
     job.count_restart();
     if restarts::has_limits(job, during) {
         return restarts::crash(d, id, during);
@@ -323,7 +321,7 @@ fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
 }
 
 pub(super) fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
-    if job_mut(d.tables, id).actor.is_some() {
+    if d.tables.jobs.named(id).actor.is_some() {
         return d.bury(id, failure, None);
     }
     let job = remove_job(d, id);
