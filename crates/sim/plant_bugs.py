@@ -95,7 +95,7 @@ BUGS = {
         "|_| true",
     ),
     "let-calls-overtake": ("store/src/tables/job.rs", "if turn > *due {", "if false {"),
-    "drop-the-barrier": ("store/src/tables/transitions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
+    "drop-the-barrier": ("store/src/tables/submissions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
     "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),
     "name-a-child-that-is-still-kept": (
@@ -112,7 +112,7 @@ BUGS = {
         "Service::Hotline { task, .. } if *task == caller => Some(spec)",
         "Service::Hotline { .. } => Some(spec)",
     ),
-    "kill-across-a-hotline": ("store/src/tables/delivery.rs", "|it| it.service.is_exclusive()", "|_| false"),
+    "kill-across-a-hotline": ("store/src/tables/errands.rs", "|it| it.service.is_exclusive()", "|_| false"),
     "drop-what-a-dead-actor-answered": (
         "node/src/shard/sessions/reception.rs",
         "Standing::Early => caller.closed = Some(for_good)",
@@ -135,7 +135,7 @@ BUGS = {
         "",
     ),
     "delete-a-segment-in-use": ("store/src/copies/disk/wal.rs", "needed.unwrap_or(self.attested).min", "self.end.min"),
-    "keep-a-dead-actor": ("store/src/tables/delivery.rs", "self.tables.jobs.remove(&actor.task);", ""),
+    "keep-a-dead-actor": ("store/src/tables/errands.rs", "d.tables.jobs.remove(&actor.task);", ""),
     "keep-old-checkpoints": (
         "store/src/tables/job.rs",
         "replace(state).iter().flat_map(Value::holds)",

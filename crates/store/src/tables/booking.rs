@@ -18,7 +18,7 @@ use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 use super::delivery::Delivery;
 use super::job::{Actor, Job};
 use super::record::Errand;
-use super::{Effect, Tables};
+use super::{Effect, Tables, errands};
 
 /// Whose calls an actor is taking.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -203,14 +203,14 @@ fn let_in(d: &mut Delivery, actor: ActorId, waiting: Vec<Arc<Spec>>) {
 pub(super) fn release_kills(d: &mut Delivery, id: ActorId) {
     let actor = d.tables.jobs.actor_mut(id);
     let kills = actor.filter(|actor| !actor.service.is_exclusive()).map(|actor| std::mem::take(&mut actor.kills));
-    kills.into_iter().flatten().for_each(|kill| d.send_to_actor(id, kill));
+    kills.into_iter().flatten().for_each(|kill| errands::send(d, id, kill));
 }
 
 /// Carries out the kills that wait for a booking. It stays, in case they only restart the actor.
 pub(super) fn force_kills(d: &mut Delivery, id: ActorId) {
     let actor = d.tables.jobs.actor_mut(id);
     let kills = actor.filter(|actor| actor.service.is_booked()).map(|actor| std::mem::take(&mut actor.kills));
-    kills.into_iter().flatten().for_each(|kill| d.run_errand_at_once(id, kill));
+    kills.into_iter().flatten().for_each(|kill| errands::run_at_once(d, id, kill));
 }
 
 /// Ends the actor's booking, if it has one, however far the task has got.
@@ -250,7 +250,7 @@ fn book_streaks(tables: &mut Tables) {
 pub(super) fn end(d: &mut Delivery, task: TaskId) {
     let partner = d.tables.jobs.get_mut(&task).and_then(|job| job.partner.take());
     if let Some(Partner { actor, booked_calls: Some(calls) }) = partner {
-        d.send_to_actor(actor, Errand::Unbook { task, calls });
+        errands::send(d, actor, Errand::Unbook { task, calls });
     }
 }
 

@@ -11,7 +11,7 @@ use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, StepId};
 use super::objects::{Marks, Waiter};
 use super::record::{Errand, Letter};
-use super::{Effect, streams, transitions};
+use super::{Effect, errands, progress, streams};
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -19,7 +19,7 @@ pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
     streams::consume(d, task, u32::MAX);
     if let Some((_, actor)) = d.tables.lanes.find(task) {
         if !void(d, task) {
-            d.send_to_actor(actor, Errand::Cancel(cancel));
+            errands::send(d, actor, Errand::Cancel(cancel));
         }
     } else if d.tables.jobs.get(&task).map_or(d.tables.expectations.leg(task).is_some(), |job| job.actor.is_none()) {
         d.tables.expectations.cancels.insert(task, cancel);
@@ -87,7 +87,7 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     let job = d.tables.jobs.named(id.job);
     if job.actor.is_none() {
         d.tables.lacking.remove(&id.job);
-        return transitions::fail_job(d, id.job, failure);
+        return progress::fail_job(d, id.job, failure);
     }
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);

@@ -1,18 +1,15 @@
 //! Sending letters, and acting on them. A letter to this same shard is opened on the spot.
 
 use bytes::Bytes;
-use upwell_protocol::{ActorId, Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
+use upwell_protocol::{Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
-use super::estates;
-use super::groups;
 use super::job::Call;
 use super::lanes::completion;
-use super::loss::{self, Leg};
-use super::names::{self, Asker};
+use super::loss::Leg;
+use super::names::Asker;
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
-use super::{Effect, Tables};
-use super::{booking, cancel, restarts, streams};
+use super::{Effect, Tables, cancel, errands, estates, groups, loss, names, streams};
 
 /// The tables, while the record at `lsn` is being applied.
 pub(super) struct Delivery<'a> {
@@ -101,7 +98,7 @@ impl Delivery<'_> {
             Letter::Moved { task, to, hops } => loss::follow(self, task, Leg { from, to, hops }),
             Letter::GiveUp(task) => loss::give_up(self, task),
             Letter::ActorLost(actor) => loss::mourn(self, actor),
-            Letter::ToActor { actor, errand } => self.run_errand(actor, errand),
+            Letter::ToActor { actor, errand } => errands::run(self, actor, errand),
             Letter::Hosting(actor) => tables.objects.set_host(actor, from),
             Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
             Letter::Borrow(id) => self.lend(id, from),
@@ -163,109 +160,9 @@ impl Delivery<'_> {
         self.send(task.owner(), Letter::Results { task, values: vec![value] });
     }
 
-    fn answer_killer(&mut self, killer: Option<TaskId>) {
-        killer.into_iter().for_each(|task| self.answer(task, Value::done()));
-    }
-
     pub fn fail(&mut self, spec: &Spec, failure: &Failure) {
         let values = spec.results().map(|_| failure.clone().into()).collect();
         self.send(spec.id.owner(), Letter::Results { task: spec.id, values });
-    }
-
-    pub fn send_to_actor(&mut self, actor: ActorId, errand: Errand) {
-        self.send(self.tables.host(actor), Letter::ToActor { actor, errand });
-    }
-
-    fn run_errand(&mut self, actor: ActorId, errand: Errand) {
-        let state = self.tables.jobs.actor_mut(actor);
-        match (&errand, state.filter(|it| it.service.is_exclusive())) {
-            (Errand::Kill { .. } | Errand::Orphan, Some(state)) => {
-                state.kills.push(errand);
-                self.effects.extend([Effect::Called(actor.task), Effect::KillWaits(actor)]);
-            }
-            _ => self.run_errand_at_once(actor, errand),
-        }
-    }
-
-    pub fn run_errand_at_once(&mut self, actor: ActorId, errand: Errand) {
-        let Some(job) = self.tables.jobs.get_mut(&actor.task) else {
-            let next = self.tables.next_hop(actor);
-            if next != self.tables.shard {
-                return self.send(next, Letter::ToActor { actor, errand });
-            }
-            let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
-            return self.turn_away(actor, errand, &death);
-        };
-        let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
-        let has_kills = !state.kills.is_empty();
-        match (errand, state.death.clone()) {
-            (Errand::End, _) => {
-                let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
-                let says_farewell = state.spec.extras.as_ref().is_some_and(|extras| extras.says_farewell);
-                self.effects.extend((says_farewell && state.death.is_none()).then_some(Effect::Dismissed(actor.task)));
-                self.bury(actor.task, death, None);
-                self.tables.jobs.remove(&actor.task);
-                trail.into_iter().for_each(|shard| self.send(shard, Letter::Forget(actor)));
-            }
-            (Errand::Probe { asker, lost }, _) => {
-                if state.route().any(|shard| shard == lost) {
-                    self.send(asker, Letter::ActorLost(actor));
-                }
-            }
-            (errand, Some(death)) => self.turn_away(actor, errand, &death),
-            (Errand::Call(call), None) if job.group().is_some() => groups::describe(self, actor, call.spec.id),
-            (Errand::Call(call), None) => {
-                self.tables.objects.hold_all(call.spec.holds());
-                job.accept(call, self.lsn);
-                self.effects.push(Effect::Called(actor.task));
-                if has_kills {
-                    booking::release_kills(self, actor);
-                }
-            }
-            (Errand::Cancel(it), None) => cancel::arrive(self, actor.task, it),
-            (Errand::Unbook { task, calls }, None) => booking::unbook(self, actor, task, calls),
-            (Errand::Orphan, None) => {
-                let death = state.died("the driver that made it has gone");
-                self.bury(actor.task, death, None);
-            }
-            (Errand::Kill { task, restart: true }, None) => {
-                self.effects.push(Effect::Stopped(actor.task));
-                restarts::kill(self, actor.task);
-                self.answer(task, Value::done());
-            }
-            (Errand::Kill { task, restart: false }, None) => {
-                let death = state.died("it was killed by kill()");
-                self.bury(actor.task, death, Some(task));
-            }
-        }
-    }
-
-    fn turn_away(&mut self, actor: ActorId, errand: Errand, death: &Failure) {
-        match errand {
-            Errand::Call(call) => self.fail(&call.spec, death),
-            Errand::Kill { task, .. } => self.answer(task, Value::done()),
-            // The actor has ended, and the letter that freed its name may have been lost.
-            Errand::Probe { asker, .. } => self.send(asker, Letter::ActorLost(actor)),
-            Errand::Cancel(_) | Errand::Unbook { .. } | Errand::Orphan | Errand::End => {}
-        }
-    }
-
-    /// Kills an actor of this shard, unless it is dead already.
-    pub fn bury(&mut self, id: TaskId, death: Failure, killer: Option<TaskId>) {
-        let Some(job) = self.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
-        let holds: Vec<_> = job.holds().collect();
-        let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
-        let kills = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.kills)).unwrap_or_default();
-        job.bury(death.clone()).iter().for_each(|call| self.fail(call, &death));
-        self.tables.lacking.remove(&id);
-        self.tables.objects.release_all(holds);
-        self.effects.push(Effect::Stopped(id));
-        groups::disband(self, id.actor());
-        match key {
-            Some(key) => self.send(self.tables.registry, Letter::Unname { actor: id.actor(), key, killer }),
-            None => self.answer_killer(killer),
-        }
-        kills.into_iter().for_each(|kill| self.turn_away(id.actor(), kill, &death));
     }
 
     /// The submission lacks nothing now: a job is ready, and a call goes, with those behind it, if it is first in line.
@@ -275,7 +172,7 @@ impl Delivery<'_> {
         {
             let holds: Vec<_> = call.holds().collect();
             let turn = self.tables.objects.take_turn(actor);
-            self.send_to_actor(actor, Errand::Call(Call { spec: call.spec, turn, caller }));
+            errands::send(self, actor, Errand::Call(Call { spec: call.spec, turn, caller }));
             self.tables.objects.release_all(holds);
         }
     }

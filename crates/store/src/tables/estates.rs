@@ -12,7 +12,7 @@ use upwell_protocol::{ActorId, CallerId, GroupId, Lsn, ShardId, Spec, codec};
 use super::delivery::Delivery;
 use super::job::Job;
 use super::record::{By, Envelope, Errand, Letter};
-use super::{Effect, Tables};
+use super::{Effect, Tables, errands};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Estates {
@@ -142,7 +142,7 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             let kept = kept.remove(&driver).unwrap_or_default();
             for actor in made.remove(&driver).unwrap_or_default() {
                 if d.tables.objects.contains(actor) {
-                    d.send_to_actor(actor, Errand::Orphan);
+                    errands::send(d, actor, Errand::Orphan);
                 }
             }
             d.tables.objects.release_all(kept);

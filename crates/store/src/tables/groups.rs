@@ -12,7 +12,7 @@ use upwell_protocol::{Failure, GroupId, GroupSpec, Layout, NodeId, Resources, Sh
 use super::delivery::Delivery;
 use super::job::Job;
 use super::record::Letter;
-use super::{Effect, Tables};
+use super::{Effect, Tables, errands};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Groups {
@@ -235,7 +235,7 @@ pub(super) fn mourn(d: &mut Delivery, lost: ShardId) {
         job.spec().driver.shard == lost && options.is_some_and(|options| options.group.is_some() && !options.detached)
     };
     let abandoned: BTreeSet<_> = jobs.open().filter(|(_, job)| is_abandoned(job)).map(|(id, _)| *id).collect();
-    abandoned.into_iter().for_each(|group| d.bury(group, Failure::Lost, None));
+    abandoned.into_iter().for_each(|group| errands::bury(d, group, Failure::Lost, None));
     vacated.into_iter().for_each(|(group, round)| vacate(d, group, lost, round));
     orphans.into_iter().for_each(|group| ended(d, group));
 }

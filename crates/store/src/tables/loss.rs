@@ -10,12 +10,11 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Cancel, Failure, Map, ObjectId, ShardId, TaskId, codec};
 
 use super::delivery::Delivery;
-use super::groups::{self, Note};
+use super::groups::Note;
 use super::job::Job;
-use super::names;
 use super::objects::Marks;
 use super::record::{Envelope, Errand, Letter};
-use super::{Tables, cancel, streams};
+use super::{Tables, cancel, errands, groups, names, streams};
 
 /// Where the results of this shard's submissions must come from. Calls are not here, since their lanes tell.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -86,12 +85,12 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
 
     names::mourn_shard(d, lost);
     let named = d.tables.names.holders(d.tables.shard);
-    let actors: BTreeSet<_> = errands(d.tables).map(|(_, actor)| actor).chain(named).collect();
-    actors.into_iter().for_each(|actor| d.send_to_actor(actor, Errand::Probe { asker: d.tables.shard, lost }));
+    let actors: BTreeSet<_> = unanswered(d.tables).map(|(_, actor)| actor).chain(named).collect();
+    actors.into_iter().for_each(|actor| errands::send(d, actor, Errand::Probe { asker: d.tables.shard, lost }));
 }
 
 /// The calls and kills that wait for an actor's answer, in no particular order.
-fn errands(tables: &Tables) -> impl Iterator<Item = (TaskId, ActorId)> {
+fn unanswered(tables: &Tables) -> impl Iterator<Item = (TaskId, ActorId)> {
     tables.lanes.sent().chain(tables.expectations.kills.iter().map(|(task, actor)| (*task, *actor)))
 }
 
@@ -155,7 +154,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
 pub(super) fn bury_if_cut_off(d: &mut Delivery, id: TaskId) {
     let is_cut_off = |job: &Job| job.actor.iter().flat_map(|actor| actor.route()).any(|at| d.tables.post.is_closed(at));
     if d.tables.jobs.get(&id).is_some_and(is_cut_off) {
-        d.bury(id, Failure::Lost, None);
+        errands::bury(d, id, Failure::Lost, None);
     }
 }
 
@@ -189,6 +188,6 @@ pub(super) fn give_up(d: &mut Delivery, task: TaskId) {
 /// Fails the calls and kills that were sent to an actor that is lost, and frees its name.
 pub(super) fn mourn(d: &mut Delivery, actor: ActorId) {
     names::mourn_actor(d, actor);
-    let doomed = sorted(errands(d.tables).filter(|(_, target)| *target == actor).map(|(task, _)| task));
+    let doomed = sorted(unanswered(d.tables).filter(|(_, target)| *target == actor).map(|(task, _)| task));
     doomed.into_iter().for_each(|task| give_up(d, task));
 }

@@ -3,11 +3,16 @@
 //! The tables are a deterministic function of the records applied to them. Only a primary has them; a promoted copy
 //! rebuilds them from a snapshot and the records after it. Nothing here may act on the order of a hash map, because
 //! that order differs after a snapshot is loaded.
+//!
+//! Begin with `record`, which lists all that a log or a letter can say. `transitions` passes each record, and `delivery`
+//! each letter, to the module that it concerns.
 
 mod annex;
 mod booking;
 mod cancel;
+mod crashes;
 mod delivery;
+mod errands;
 pub mod estates;
 mod groups;
 mod job;
@@ -18,9 +23,10 @@ mod loss;
 mod names;
 mod objects;
 mod post;
+mod progress;
 mod record;
-mod restarts;
 mod streams;
+mod submissions;
 
 mod transitions;
 

@@ -1,21 +1,50 @@
-//! What the end of its worker costs an actor that has limits of its own, or whose calls have.
+//! What the end of its worker costs a job.
 //!
 //! A call that kills its worker fails alone, and its actor carries on without it. So when the engine tries such a call
 //! again without having been asked to, the restarts that this takes are not counted.
 
 use upwell_protocol::{Extras, Failure, TaskId};
 
-use super::cancel;
 use super::delivery::Delivery;
-use super::job::{Job, StepId};
+use super::job::{Job, Progress, StepId};
+use super::{cancel, errands, progress};
 
-/// Whether the crash of this job, in that step, is this module's business.
-pub(super) fn has_limits(job: &Job, during: Option<u64>) -> bool {
+/// `during` is the index of the step that was running, if one was.
+pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
+    let job = d.tables.jobs.named(id);
+    job.count_restart();
+    if has_limits(job, during) {
+        return crash_within_limits(d, id, during);
+    }
+    job.crashes += 1;
+    let (crashes, max_retries) = (job.crashes, job.demand().max_retries);
+    if crashes <= max_retries {
+        return;
+    }
+    let culprit = during.and_then(|index| job.step(index).map(|step| (index, step)));
+    let function = culprit.map_or(job.spec(), |(_, step)| &step.spec).label.clone();
+    let failure = Failure::WorkerCrashed { function: function.clone(), crashes };
+    match (&job.actor, culprit) {
+        // One poisonous call need not take its actor with it, unless the actor asked never to be restarted.
+        (Some(_), Some((index @ 1.., step))) if step.progress == Progress::Open && max_retries > 0 => {
+            job.crashes = 0;
+            cancel::skip(d, StepId { job: id, index }, Failure::CallCrashed { function, crashes });
+        }
+        (Some(actor), _) => {
+            let death = actor.died(failure.to_string());
+            errands::bury(d, id, death, None);
+        }
+        (None, _) => progress::fail_job(d, id, failure),
+    }
+}
+
+/// Whether this is an actor that may have limits of its own, or whose running call may.
+fn has_limits(job: &Job, during: Option<u64>) -> bool {
     let step = during.and_then(|index| job.step(index));
     job.actor.is_some() && (job.spec().extras.is_some() || step.is_some_and(|step| step.spec.extras.is_some()))
 }
 
-pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
+fn crash_within_limits(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     let job = d.tables.jobs.named(id);
     let suspects = running_calls(job, during);
     // A crash outside any new call will come again on every start.
@@ -45,7 +74,7 @@ pub(super) fn kill(d: &mut Delivery, id: TaskId) {
 
 fn bury(d: &mut Delivery, id: TaskId, reason: String) {
     let death = d.tables.jobs.actor(id.actor()).expect("only actors restart").died(reason);
-    d.bury(id, death, None);
+    errands::bury(d, id, death, None);
 }
 
 /// The open calls that may have begun, given the first step that the worker had not finished.

@@ -1,0 +1,105 @@
+//! Letters to an actor: how they follow it from shard to shard, what they do to it, and how it ends.
+
+use upwell_protocol::{ActorId, Failure, TaskId, Value};
+
+use super::delivery::Delivery;
+use super::record::{Errand, Letter};
+use super::{Effect, booking, cancel, crashes, groups};
+
+pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
+    d.send(d.tables.host(actor), Letter::ToActor { actor, errand });
+}
+
+/// A kill waits while the actor serves one task alone.
+pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
+    let state = d.tables.jobs.actor_mut(actor);
+    match (&errand, state.filter(|it| it.service.is_exclusive())) {
+        (Errand::Kill { .. } | Errand::Orphan, Some(state)) => {
+            state.kills.push(errand);
+            d.effects.extend([Effect::Called(actor.task), Effect::KillWaits(actor)]);
+        }
+        _ => run_at_once(d, actor, errand),
+    }
+}
+
+pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
+    let Some(job) = d.tables.jobs.get_mut(&actor.task) else {
+        let next = d.tables.next_hop(actor);
+        if next != d.tables.shard {
+            return d.send(next, Letter::ToActor { actor, errand });
+        }
+        let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
+        return turn_away(d, actor, errand, &death);
+    };
+    let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
+    let has_kills = !state.kills.is_empty();
+    match (errand, state.death.clone()) {
+        (Errand::End, _) => {
+            let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
+            let says_farewell = state.spec.extras.as_ref().is_some_and(|extras| extras.says_farewell);
+            d.effects.extend((says_farewell && state.death.is_none()).then_some(Effect::Dismissed(actor.task)));
+            bury(d, actor.task, death, None);
+            d.tables.jobs.remove(&actor.task);
+            trail.into_iter().for_each(|shard| d.send(shard, Letter::Forget(actor)));
+        }
+        (Errand::Probe { asker, lost }, _) => {
+            if state.route().any(|shard| shard == lost) {
+                d.send(asker, Letter::ActorLost(actor));
+            }
+        }
+        (errand, Some(death)) => turn_away(d, actor, errand, &death),
+        (Errand::Call(call), None) if job.group().is_some() => groups::describe(d, actor, call.spec.id),
+        (Errand::Call(call), None) => {
+            d.tables.objects.hold_all(call.spec.holds());
+            job.accept(call, d.lsn);
+            d.effects.push(Effect::Called(actor.task));
+            if has_kills {
+                booking::release_kills(d, actor);
+            }
+        }
+        (Errand::Cancel(it), None) => cancel::arrive(d, actor.task, it),
+        (Errand::Unbook { task, calls }, None) => booking::unbook(d, actor, task, calls),
+        (Errand::Orphan, None) => {
+            let death = state.died("the driver that made it has gone");
+            bury(d, actor.task, death, None);
+        }
+        (Errand::Kill { task, restart: true }, None) => {
+            d.effects.push(Effect::Stopped(actor.task));
+            crashes::kill(d, actor.task);
+            d.answer(task, Value::done());
+        }
+        (Errand::Kill { task, restart: false }, None) => {
+            let death = state.died("it was killed by kill()");
+            bury(d, actor.task, death, Some(task));
+        }
+    }
+}
+
+fn turn_away(d: &mut Delivery, actor: ActorId, errand: Errand, death: &Failure) {
+    match errand {
+        Errand::Call(call) => d.fail(&call.spec, death),
+        Errand::Kill { task, .. } => d.answer(task, Value::done()),
+        // The actor has ended, and the letter that freed its name may have been lost.
+        Errand::Probe { asker, .. } => d.send(asker, Letter::ActorLost(actor)),
+        Errand::Cancel(_) | Errand::Unbook { .. } | Errand::Orphan | Errand::End => {}
+    }
+}
+
+/// Kills an actor of this shard, unless it is dead already.
+pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<TaskId>) {
+    let Some(job) = d.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
+    let holds: Vec<_> = job.holds().collect();
+    let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
+    let kills = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.kills)).unwrap_or_default();
+    job.bury(death.clone()).iter().for_each(|call| d.fail(call, &death));
+    d.tables.lacking.remove(&id);
+    d.tables.objects.release_all(holds);
+    d.effects.push(Effect::Stopped(id));
+    groups::disband(d, id.actor());
+    match key {
+        Some(key) => d.send(d.tables.registry, Letter::Unname { actor: id.actor(), key, killer }),
+        None if let Some(killer) = killer => d.answer(killer, Value::done()),
+        None => {}
+    }
+    kills.into_iter().for_each(|kill| turn_away(d, id.actor(), kill, &death));
+}

@@ -1,0 +1,124 @@
+//! How a job gets on: its steps finish, its log is cut by checkpoints, and it fails or moves to another shard.
+
+use upwell_protocol::session::Finish;
+use upwell_protocol::{Failure, ShardId, TaskId, Value};
+
+use super::delivery::Delivery;
+use super::job::{Job, Progress, StepId};
+use super::lanes::completion;
+use super::loss::Leg;
+use super::objects::{Custody, Marks};
+use super::record::{Letter, MoveReason};
+use super::submissions::admit_copied;
+use super::{Tables, booking, cancel, errands, streams};
+
+pub(super) fn finish_step(d: &mut Delivery, id: StepId, Finish { mut results, digest, checkpoint: state, .. }: Finish) {
+    let is_overruled = wind_up(d, id, &mut results);
+    let tables = &mut *d.tables;
+    let job = tables.jobs.named(id.job);
+    let is_actor = job.actor.is_some();
+    job.crashes = 0;
+    let step = job.step_mut(id.index);
+    assert_eq!(step.progress, Progress::Open, "a result is sealed once");
+    step.progress = Progress::Finished(digest);
+
+    let mut blobs = Vec::new();
+    for (index, &blob) in (0..).zip(&results).filter_map(|(index, value)| Some((index, value.blob()?))) {
+        let lineage = || Custody::Lineage { recipe: step.spec.clone(), index, blob };
+        tables.objects.admit_blob(blob.id, || if blob.rebuild_us == 0 { Custody::Copied } else { lineage() });
+        blobs.push(blob.id);
+    }
+    let (task, shard) = (step.spec.id, tables.shard);
+    let is_implied = step.spec.deterministic && !is_overruled;
+    let marks = Marks { copied: d.lsn, reproducible: if is_implied { step.rests_on } else { d.lsn } };
+    if is_actor && task == id.job {
+        // A constructor has no results: the one that its spec may list is the registry's to give.
+    } else if task.owner() == shard {
+        d.seal_results(task, results.into_iter().map(|value| (marks, value)), shard);
+    } else {
+        d.send(task.owner(), Letter::Results { task, values: results });
+    }
+    d.tables.objects.release_all(blobs);
+    match state {
+        _ if !is_actor => drop(remove_job(d, id.job)),
+        Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
+        None => {}
+    }
+}
+
+/// Ends what only some steps have: a stream, and a cancellation. Returns whether the step was cancelled.
+fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
+    let job = d.tables.jobs.named(id.job);
+    if job.annex.is_none() && job.step_mut(id.index).spec.extras.is_none() {
+        return false;
+    }
+    streams::finish(d, id);
+    cancel::spread(d, id);
+    let is_cancelled = d.tables.cancellation(id).is_some();
+    let job = d.tables.jobs.named(id.job);
+    if let Some(annex) = &mut job.annex {
+        annex.close(id.index);
+    }
+    if is_cancelled && job.actor.is_some() {
+        // The call may have taken effect all the same, and is replayed like any other.
+        results.fill(Failure::Cancelled { function: job.step_mut(id.index).spec.label.clone() }.into());
+    }
+    is_cancelled
+}
+
+pub(super) fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
+    let blob = admit_copied(tables, &state);
+    tables.objects.hold_all(state.holds());
+    let freed = tables.jobs.named(step.job).checkpoint(step.index, state);
+    tables.objects.release_all(freed.into_iter().chain(blob));
+}
+
+pub(super) fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
+    if d.tables.jobs.named(id).actor.is_some() {
+        return errands::bury(d, id, failure, None);
+    }
+    let job = remove_job(d, id);
+    d.fail(job.spec(), &failure);
+}
+
+fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
+    booking::end(d, id);
+    let tables = &mut *d.tables;
+    let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
+    tables.objects.release_all(job.holds());
+    streams::stop_pacing_for_task(d, &job);
+    job
+}
+
+pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
+    let tables = &mut *d.tables;
+    assert!(to != tables.shard && !tables.lacking.contains_key(&id), "only a ready job moves, and only away");
+    let mut job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
+    let mut holds: Vec<_> = job.holds().collect();
+    job.barriers.retain(|_, barrier| tables.objects.is_pending(*barrier));
+    for (actor, call) in tables.lanes.last_calls(id) {
+        if job.barriers.contains_key(&actor) {
+            // No call has taken that barrier over, so the calls here are from an earlier stay, and came before it.
+            continue;
+        }
+        let barrier = completion(call);
+        if tables.objects.contains(barrier) {
+            tables.objects.hold(barrier)
+        } else {
+            tables.objects.create(barrier)
+        }
+        job.barriers.insert(actor, barrier);
+        holds.push(barrier);
+    }
+    job.moved(tables.shard, reason);
+    if job.actor.is_some() {
+        tables.forwards.insert(id.actor(), to);
+        tables.objects.set_host(id.actor(), to);
+    } else if id.owner() == tables.shard {
+        tables.expectations.expect(id, Leg { from: tables.shard, to, hops: job.hops });
+    } else {
+        d.send(id.owner(), Letter::Moved { task: id, to, hops: job.hops });
+    }
+    d.send(to, Letter::Job(Box::new(job)));
+    d.tables.objects.release_all(holds);
+}

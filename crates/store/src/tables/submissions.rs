@@ -1,0 +1,151 @@
+//! What callers make: submissions and puts, and the holds and the history that come with them.
+
+use std::sync::Arc;
+
+use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, Spec, TaskId, Value};
+
+use super::delivery::Delivery;
+use super::job::{Answer, Job};
+use super::lanes::Unsent;
+use super::loss::Leg;
+use super::names::Asker;
+use super::objects::{Custody, Marks, Waiter};
+use super::record::{By, Errand, Letter};
+use super::streams::Stream;
+use super::{Tables, booking, errands, estates, names};
+
+pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
+    let (id, tables) = (spec.id, &mut *d.tables);
+    create(tables, by, id, spec.creates());
+    tables.streams.extend(spec.stream().map(|flow| (id, Stream::new(flow))));
+    // Nothing answers the making of an actor that has no name.
+    tables.unfinished += u64::from(spec.returns > 0 || !matches!(spec.kind, Kind::Actor(..)));
+    let (caller, parent) = match by {
+        By::Lease { caller, .. } => (TaskId { caller, position: u64::MAX }, None),
+        By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),
+    };
+    let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
+    // A declared parent would submit this again, so the submission rests on no more than the parent does.
+    let rests_on = parent.filter(|(_, step)| step.spec.deterministic).map_or(d.lsn, |(_, step)| step.rests_on);
+    match &spec.kind {
+        Kind::Task(_) => add_job(d, spec, depth, rests_on),
+        Kind::Actor(_, options) => {
+            if !options.detached {
+                estates::note_making(d, by, &spec, options.group.is_some());
+            }
+            if let Some(name) = options.name.clone() {
+                ask_registry(d, id, Letter::Claim { actor: id.actor(), name });
+            }
+            add_job(d, spec, depth, rests_on);
+            d.tables.objects.release_all([id.actor()]);
+        }
+        &Kind::Call(actor) => {
+            // The call takes over the job's barrier, with its hold. Later calls are behind this one.
+            let barrier = tables.jobs.get_mut(&caller).and_then(|job| job.barriers.remove(&actor));
+            tables.objects.hold_all(spec.holds().chain([actor]));
+            let call = Unsent { spec: spec.clone(), barrier };
+            let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
+            let goes_alone = !lacks_nothing && barrier.is_none() && spec.is_concurrent();
+            tables.lanes.push(if goes_alone { id } else { caller }, actor, call);
+            booking::call(d, caller, actor, &spec, |d| {
+                if lacks_nothing {
+                    d.proceed(id);
+                }
+            });
+        }
+        &Kind::Kill { actor, restart } => {
+            tables.expectations.expect_kill(id, actor);
+            errands::send(d, actor, Errand::Kill { task: id, restart });
+        }
+        Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
+        Kind::Lookup(key) => look_up(d, id, key),
+    }
+}
+
+/// The submission must not run, so its results are the failure from the start, and its stream is empty.
+pub(super) fn refuse(d: &mut Delivery, by: By, spec: &Spec, failure: &Failure) {
+    create(d.tables, by, spec.id, spec.creates());
+    let (objects, marks) = (&mut d.tables.objects, Marks::at(d.lsn));
+    spec.results().for_each(|id| objects.seal(id, failure.clone().into(), marks));
+    objects.seal(spec.id.link(0), Value::done(), marks);
+    objects.release_all(spec.creates());
+}
+
+pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value) {
+    let blob = admit_copied(d.tables, &value);
+    create(d.tables, by, id, [id.result(0)]);
+    d.tables.objects.seal(id.result(0), value, Marks::at(d.lsn));
+    d.tables.objects.release_all(blob.into_iter().chain([id.result(0)]));
+}
+
+fn look_up(d: &mut Delivery, id: TaskId, key: &str) {
+    let Tables { shard, registry, expectations, names, post, .. } = &mut *d.tables;
+    if names.route.is_empty() || post.is_closed(*registry) {
+        return ask_registry(d, id, Letter::Lookup { task: id, key: key.to_owned() });
+    }
+    expectations.expect(id, Leg { from: *shard, to: *registry, hops: 0 });
+    let route = names.route.clone();
+    names::look_up(d, key, vec![Asker::Task(id)], route);
+}
+
+fn ask_registry(d: &mut Delivery, id: TaskId, question: Letter) {
+    let Tables { shard, registry, expectations, .. } = &mut *d.tables;
+    expectations.expect(id, Leg { from: *shard, to: *registry, hops: 0 });
+    d.send(d.tables.registry, question);
+}
+
+fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, rests_on: Lsn) {
+    let (id, tables) = (spec.id, &mut *d.tables);
+    // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
+    let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));
+    let job = Job::new(spec, depth, rests_on);
+    tables.objects.hold_all(job.holds());
+    let lacks_nothing = await_values(tables, id, job.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
+    tables.jobs.insert(id, job);
+    if lacks_nothing {
+        d.proceed(id);
+    }
+}
+
+/// Returns whether the values are all here already.
+fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = ObjectId>) -> bool {
+    let lacking = values.filter(|value| tables.objects.want(*value, Some(Waiter::Submission(id)))).count();
+    if lacking > 0 {
+        tables.lacking.insert(id, lacking as u32);
+    }
+    lacking == 0
+}
+
+/// Has the asker hold `objects`, and remember `answer` if it keeps a history.
+pub(super) fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item = ObjectId>, answer: Option<Answer>) {
+    match by {
+        By::Lease { caller, number, driver } => {
+            tables.leases.renew(caller, number, driver).hold(objects, &mut tables.objects)
+        }
+        By::Step { step, slot } => {
+            let step = tables.jobs.named(step.job).step_mut(step.index);
+            tables.objects.hold_all(objects.into_iter().inspect(|id| step.held.push(*id)));
+            if let Some((slot, answer)) = slot.zip(answer) {
+                step.remember(slot, answer);
+            }
+        }
+    }
+}
+
+/// Creates objects for the asker. Each has one hold more, which belongs to the work that will seal it.
+fn create(tables: &mut Tables, by: By, id: TaskId, objects: impl IntoIterator<Item = ObjectId> + Clone) {
+    objects.clone().into_iter().for_each(|id| tables.objects.create(id));
+    hold(tables, by, objects, Some(Answer::Made(id)));
+}
+
+/// Takes a hold on the value's blob, which the caller gives up once the value is stored.
+pub(super) fn admit_copied(tables: &mut Tables, value: &Value) -> Option<BlobId> {
+    let blob = value.blob()?.id;
+    tables.objects.admit_blob(blob, || Custody::Copied);
+    Some(blob)
+}
+
+/// Counts a request that holds nothing as applied, so that a driver does not repeat it.
+pub(super) fn note_request(tables: &mut Tables, by: By) {
+    hold(tables, by, [], None);
+}
