@@ -2,14 +2,36 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use upwell_protocol::session::{Notice, Reply};
-use upwell_protocol::{CallerId, Message, NodeId, Peer, SessionId, Time, View};
+use upwell_protocol::{CallerId, Durability, Message, NodeId, Peer, SessionId, Time, View};
 use upwell_store::copies::Copies;
 
 use crate::Output;
 use crate::blobs::Blobs;
 use crate::chronicle::Chronicle;
+
+/// The parts of a node that all its shards share.
+pub(crate) struct Commons {
+    /// The last view that the parts were given. `None` until the node has joined.
+    pub view: Option<Arc<View>>,
+    pub copies: Copies,
+    pub blobs: Blobs,
+    pub outbox: Outbox,
+    pub chronicle: Chronicle,
+}
+
+impl Commons {
+    pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
+        let Commons { view, copies, blobs, outbox, chronicle } = self;
+        Some(Context { now, view: view.as_deref()?, copies, blobs, outbox, chronicle })
+    }
+
+    pub fn durability(&self) -> Durability {
+        self.view.as_ref().map(|view| view.charter.durability).unwrap_or_default()
+    }
+}
 
 pub(crate) struct Context<'a> {
     pub now: Time,
@@ -52,6 +74,10 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    pub fn new(me: Peer) -> Self {
+        Outbox { me, outputs: Vec::new(), loopback: VecDeque::new() }
+    }
+
     pub fn push(&mut self, output: Output) {
         self.outputs.push(output);
     }

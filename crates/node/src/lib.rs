@@ -10,6 +10,7 @@ mod replay;
 mod retirement;
 mod scheduling;
 mod shard;
+mod shards;
 mod spreading;
 
 pub use io::*;
