@@ -26,7 +26,7 @@ pub type Tenant = (CallerId, u64);
 
 struct Worker {
     /// Whose task it last took. A process has one program's modules, directory and variables at a time.
-    driver: Option<Tenant>,
+    tenant: Option<Tenant>,
     tasks: u32,
     blocked: u32,
     active_at: Time,
@@ -39,7 +39,7 @@ impl Pool {
 
     pub fn add(&mut self, now: Time, session: SessionId) {
         self.starting = self.starting.saturating_sub(1);
-        self.workers.insert(session, Worker { driver: None, tasks: 0, blocked: 0, active_at: now });
+        self.workers.insert(session, Worker { tenant: None, tasks: 0, blocked: 0, active_at: now });
         self.idle.push_front(session);
     }
 
@@ -52,13 +52,13 @@ impl Pool {
         self.workers.len() + self.starting >= self.warm + MAX_EXTRA_PROCESSES
     }
 
-    /// The warmest idle worker or, in a full pool, the one of this driver's whose tasks have been blocked for longest.
-    pub fn claim_for_task(&mut self, now: Time, driver: Tenant) -> Option<SessionId> {
+    /// The warmest idle worker or, in a full pool, the one of this tenant's whose tasks have been blocked for longest.
+    pub fn claim_for_task(&mut self, now: Time, tenant: Tenant) -> Option<SessionId> {
         let session = self.idle.pop_back().or_else(|| {
-            let stalled = self.workers.iter().filter(|(_, it)| it.blocked == it.tasks && it.driver == Some(driver));
+            let stalled = self.workers.iter().filter(|(_, it)| it.blocked == it.tasks && it.tenant == Some(tenant));
             self.is_full().then(|| stalled.min_by_key(|(_, worker)| worker.active_at))?.map(|(session, _)| *session)
         })?;
-        self.update(now, session, |worker| (worker.tasks, worker.driver) = (worker.tasks + 1, Some(driver)));
+        self.update(now, session, |worker| (worker.tasks, worker.tenant) = (worker.tasks + 1, Some(tenant)));
         Some(session)
     }
 
@@ -74,7 +74,7 @@ impl Pool {
 
     /// A worker that has run nothing, which leaves the pool. A process chooses its GPUs once, when it first uses any.
     pub fn claim_unused(&mut self) -> Option<SessionId> {
-        self.idle.front().filter(|session| self.workers[session].driver.is_none())?;
+        self.idle.front().filter(|session| self.workers[session].tenant.is_none())?;
         self.claim_for_actor()
     }
 
@@ -131,14 +131,14 @@ mod tests {
 
     use super::*;
 
-    const DRIVER: Tenant = (CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, 0);
+    const TENANT: Tenant = (CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, 0);
 
     #[test]
     fn blocked_tasks_stop_costing_processes_once_the_pool_is_full() {
         let (mut pool, mut forked) = (Pool::new(2), 0);
         for task in 0..1000 {
             let session = loop {
-                if let Some(session) = pool.claim_for_task(Time(task), DRIVER) {
+                if let Some(session) = pool.claim_for_task(Time(task), TENANT) {
                     break session;
                 }
                 for _ in 0..pool.poll_starts(1) {
@@ -162,9 +162,9 @@ mod tests {
         let mut pool = Pool::new(1);
         for session in 0..2 * MAX_EXTRA_PROCESSES as u64 {
             pool.add(Time(0), SessionId(session));
-            assert_eq!(pool.claim_for_task(Time(0), DRIVER), Some(SessionId(session)));
+            assert_eq!(pool.claim_for_task(Time(0), TENANT), Some(SessionId(session)));
         }
-        assert_eq!(pool.claim_for_task(Time(0), DRIVER), None);
+        assert_eq!(pool.claim_for_task(Time(0), TENANT), None);
     }
 
     #[test]
@@ -172,12 +172,12 @@ mod tests {
         let mut pool = Pool::new(1);
         for session in (0..2 * MAX_EXTRA_PROCESSES as u64).map(SessionId) {
             pool.add(Time(0), session);
-            pool.claim_for_task(Time(0), DRIVER);
+            pool.claim_for_task(Time(0), TENANT);
             pool.block(Time(0), session);
         }
-        assert_eq!(pool.claim_for_task(Time(0), (CallerId { serial: 2, ..DRIVER.0 }, 0)), None);
+        assert_eq!(pool.claim_for_task(Time(0), (CallerId { serial: 2, ..TENANT.0 }, 0)), None);
         assert_eq!(pool.poll_starts(1), 1);
-        assert!(pool.claim_for_task(Time(0), DRIVER).is_some());
+        assert!(pool.claim_for_task(Time(0), TENANT).is_some());
     }
 
     #[test]
@@ -185,7 +185,7 @@ mod tests {
         let mut pool = Pool::new(4);
         let sessions = || (0..4).map(SessionId);
         sessions().for_each(|session| pool.add(Time(0), session));
-        sessions().for_each(|_| _ = pool.claim_for_task(Time(0), DRIVER));
+        sessions().for_each(|_| _ = pool.claim_for_task(Time(0), TENANT));
         sessions().for_each(|session| pool.finish(Time(0), session));
         assert_eq!((pool.claim_unused(), pool.poll_starts(1)), (None, 1));
         pool.add(Time(0), SessionId(4));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
-use self::queue::{PATIENCE, Queue};
+use self::queue::{End, PATIENCE, Queue};
 use crate::gpus::Gpus;
 
 /// A job that moves gets its result home about this many saves later than one that starts at once.
@@ -19,6 +19,7 @@ const RELUCTANCE: Duration = Duration::from_secs(1);
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
+/// How far [`Mobility::Guest`]s may overcommit a node.
 const GUEST_CPU: i64 = 2 * UNIT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,12 +94,13 @@ impl Local {
             now - queue.shallowest_since() >= STARVATION && shape.terms.priority == first.0.terms.priority
         };
         let starved = (now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
-        let (key, starved) = (starved.map_or(first, |(key, _)| key).clone(), starved.is_some());
-        if starved {
+        let (key, end) = starved.map_or((first, End::Deepest), |(key, _)| (key, End::Shallowest));
+        let key = key.clone();
+        if end == End::Shallowest {
             self.next_starved_turn = now + STARVED_TURN_GAP;
         }
         self.queues.get_mut(&key)?.served_at = now;
-        let job = self.pop(&key, starved)?;
+        let job = self.pop(&key, end)?;
         let (mut taken, _) = key;
         if taken.class == Class::DisplacedActor {
             // Tasks keep a core, or a run that filled its cluster would stop for good on losing a machine.
@@ -118,7 +120,7 @@ impl Local {
     pub fn take_next(&mut self, shape: &Shape, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
         let mut alike = self.queues.iter().filter(|((queued, _), _)| queued == shape);
         let key = alike.find(|(_, queue)| wanted(queue.deepest()))?.0.clone();
-        self.pop(&key, false)
+        self.pop(&key, End::Deepest)
     }
 
     /// Returns a job that was taken to the head of its queue.
@@ -241,7 +243,7 @@ impl Local {
             .filter(|(key, queue, _)| key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue)));
         let key = alike.find(|((_, mobility), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
         drop(alike);
-        self.pop(&key, true)
+        self.pop(&key, End::Shallowest)
     }
 
     /// Gives up every waiting job that could run elsewhere.
@@ -256,9 +258,9 @@ impl Local {
         jobs
     }
 
-    fn pop(&mut self, key: &(Shape, Mobility), shallowest: bool) -> Option<TaskId> {
+    fn pop(&mut self, key: &(Shape, Mobility), end: End) -> Option<TaskId> {
         let queue = self.queues.get_mut(key)?;
-        let job = queue.pop(shallowest);
+        let job = queue.pop(end);
         if queue.len == 0 {
             self.queues.remove(key);
         }

@@ -28,6 +28,12 @@ pub(super) struct Queue {
     pub has_visitors: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum End {
+    Shallowest,
+    Deepest,
+}
+
 impl Queue {
     pub fn new(run_time: Duration) -> Self {
         Queue { run_time, ..Queue::default() }
@@ -76,8 +82,11 @@ impl Queue {
         self.levels.values().next_back().expect("an empty queue is removed")[0].0
     }
 
-    pub fn pop(&mut self, shallowest: bool) -> TaskId {
-        let level = if shallowest { self.levels.first_entry() } else { self.levels.last_entry() };
+    pub fn pop(&mut self, end: End) -> TaskId {
+        let level = match end {
+            End::Shallowest => self.levels.first_entry(),
+            End::Deepest => self.levels.last_entry(),
+        };
         let mut level = level.expect("an empty queue is removed");
         let (job, _) = level.get_mut().pop_front().expect("an empty level is removed");
         if level.get().is_empty() {

@@ -214,7 +214,9 @@ impl Executor {
     /// Takes note of a kept child that its worker has begun. It runs in its parent's stead, so it need not wait for a core.
     pub fn adopt(&mut self, now: Time, ledger: &Ledger, session: SessionId, parent: Option<TaskId>, id: TaskId) {
         let Some(shape) = ledger.tables().job(id).map(shape_of) else { return };
-        parent.into_iter().for_each(|parent| self.set_blocked(now, session, parent, true));
+        if let Some(parent) = parent {
+            self.block(now, session, parent);
+        }
         self.staffing.squeeze_in(now, session, id, shape);
         self.adopted.insert(id);
         self.begin_task(now, ledger, id, session, VecDeque::new());
@@ -284,11 +286,19 @@ impl Executor {
     }
 
     /// A task that waits for other work lends out its CPU, and its process. An actor keeps both.
-    pub fn set_blocked(&mut self, now: Time, session: SessionId, task: TaskId, blocked: bool) {
+    pub fn block(&mut self, now: Time, session: SessionId, task: TaskId) {
         let Some(attempt) = self.attempt(session, Some(task)) else { return };
-        attempt.blocked = if blocked { attempt.blocked + 1 } else { attempt.blocked.saturating_sub(1) };
-        if attempt.blocked == u32::from(blocked) && !self.hosted_by.contains_key(&session) {
-            self.staffing.lend(now, session, task, blocked);
+        attempt.blocked += 1;
+        if attempt.blocked == 1 && !self.hosted_by.contains_key(&session) {
+            self.staffing.block(now, session, task);
+        }
+    }
+
+    pub fn unblock(&mut self, now: Time, session: SessionId, task: TaskId) {
+        let Some(attempt) = self.attempt(session, Some(task)) else { return };
+        attempt.blocked = attempt.blocked.saturating_sub(1);
+        if attempt.blocked == 0 && !self.hosted_by.contains_key(&session) {
+            self.staffing.unblock(now, session, task);
         }
     }
 
@@ -319,9 +329,11 @@ impl Executor {
         let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
         if !self.hosts.contains_key(&attempt.step.job) {
             if attempt.blocked > 0 {
-                self.staffing.lend(now, attempt.session, task, false);
+                self.staffing.unblock(now, attempt.session, task);
             }
-            attempt.parent.into_iter().for_each(|parent| self.set_blocked(now, attempt.session, parent, false));
+            if let Some(parent) = attempt.parent {
+                self.unblock(now, attempt.session, parent);
+            }
             if let Some(next) = attempt.followers.pop_front() {
                 self.staffing.pass_on(task, next);
                 self.begin_task(now, ledger, next, attempt.session, std::mem::take(&mut attempt.followers));

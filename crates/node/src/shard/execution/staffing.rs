@@ -106,14 +106,14 @@ impl Staffing {
         }
     }
 
-    pub fn lend(&mut self, now: Time, session: SessionId, task: TaskId, blocked: bool) {
-        if blocked {
-            self.local.block(&self.taken[&task]);
-            self.pool.block(now, session);
-        } else {
-            self.local.unblock(&self.taken[&task]);
-            self.pool.unblock(now, session);
-        }
+    pub fn block(&mut self, now: Time, worker: SessionId, task: TaskId) {
+        self.local.block(&self.taken[&task]);
+        self.pool.block(now, worker);
+    }
+
+    pub fn unblock(&mut self, now: Time, worker: SessionId, task: TaskId) {
+        self.local.unblock(&self.taken[&task]);
+        self.pool.unblock(now, worker);
     }
 
     /// Takes a running task's CPU from it, whether it is blocked or not, and returns how much that was.

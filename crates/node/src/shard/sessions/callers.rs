@@ -25,20 +25,37 @@ pub(crate) struct Caller {
     pub closed: Option<bool>,
 }
 
+impl Caller {
+    fn new(id: CallerId) -> Self {
+        Caller { id, driver: false, welcomed_at: Lsn(0), backlog: VecDeque::new(), closed: None }
+    }
+}
+
 impl Callers {
     pub fn new(last: CallerId) -> Self {
         Callers { last, sessions: Map::default(), session_of: Map::default(), absent: BTreeMap::new() }
     }
 
-    pub fn add(&mut self, session: SessionId, resume: Option<CallerId>, driver: bool) -> CallerId {
-        let id = resume.unwrap_or_else(|| {
-            self.last.serial += 1;
-            self.last
-        });
+    pub fn add_worker(&mut self, session: SessionId) -> CallerId {
+        let id = self.next_id();
+        self.add(session, Caller::new(id))
+    }
+
+    pub fn add_driver(&mut self, session: SessionId, resume: Option<CallerId>) -> CallerId {
+        let id = resume.unwrap_or_else(|| self.next_id());
         self.absent.remove(&id);
+        self.add(session, Caller { driver: true, ..Caller::new(id) })
+    }
+
+    fn next_id(&mut self) -> CallerId {
+        self.last.serial += 1;
+        self.last
+    }
+
+    fn add(&mut self, session: SessionId, caller: Caller) -> CallerId {
+        let id = caller.id;
         self.session_of.insert(id, session);
-        self.sessions
-            .insert(session, Caller { id, driver, welcomed_at: Lsn(0), backlog: VecDeque::new(), closed: None });
+        self.sessions.insert(session, caller);
         id
     }
 

@@ -167,7 +167,7 @@ impl Reads {
             Kind::Wait { .. } | Kind::Room { .. } => {}
         }
         if let (false, Some(task)) = (std::mem::replace(&mut read.blocked, true), read.reader.task) {
-            executor.set_blocked(cx.now, id.session, task, true);
+            executor.block(cx.now, id.session, task);
         }
     }
 
@@ -187,7 +187,7 @@ impl Reads {
         };
         parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
         if let (true, Some(task)) = (read.blocked, read.reader.task) {
-            executor.set_blocked(now, id.session, task, false);
+            executor.unblock(now, id.session, task);
         }
     }
 

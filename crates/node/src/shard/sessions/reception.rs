@@ -54,7 +54,7 @@ fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
 
 impl Reception<'_> {
     pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId) {
-        let caller = self.callers.add(session, None, false);
+        let caller = self.callers.add_worker(session);
         cx.reply(session, welcome(cx, caller, 0));
         self.desk.executor.staffing.add_worker(cx.now, session);
     }
@@ -63,7 +63,7 @@ impl Reception<'_> {
         if let Some(earlier) = resume.and_then(|caller| self.callers.session_of(caller)) {
             self.close(cx, earlier);
         }
-        let caller = self.callers.add(session, resume, true);
+        let caller = self.callers.add_driver(session, resume);
         let applied = self.desk.ledger.tables().leases().get(caller).map_or(0, |lease| lease.applied);
         let welcome = welcome(cx, caller, applied);
         if resume.is_none() {
