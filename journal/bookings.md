@@ -34,6 +34,12 @@ nothing: another caller just ends the streak.
 what it had glimpsed. It does now, and a named case fails without them; 2,000 random seeds do not, so that case matters.
 The audit then found three bugs in the rules for ending a booking, which are in [bugs.md](bugs.md).
 
+**Kills and cancellations wait too**, but may be meant for a call that hangs. Waiting without limit would block the very watchdog that
+is to end the hang. A limit of 30 s on the whole wait let a slow replay or an outage fail a call whose reply had been seen. Nothing but
+time tells a hang from a call that was once quick, so the clock now runs only while an open call is in the actor's own code, and
+a reply that took over half a second waits for its save. Holding every kill after a crash until all open declared calls have run
+would also cover readers outside a streak, but it has no bound, and no way out if the actor has nowhere to run.
+
 **Left open.** Only tasks book, and only for calls without ref arguments. A rollout that reads anything else between
 steps gets the first design.
 

@@ -261,3 +261,16 @@ restarted and offered their logs, but not as intact: a copy claimed that only if
 Counting learners too would be wrong: a backup that is killed may return as a learner, and end in good order before it has caught
 up. So `last_proven` now names the life that was proven, and a node hands down the lives that it has ended in good order. An offer
 is intact if the one is among the others, whatever views arrived.
+
+## A kill that tired of waiting for a booking failed a call whose reply had been seen
+
+Its 30 s included the actor's replay, and any wait for a worker or a shard. So one result was read as a value, and then as
+`ActorDiedError`. See [bookings](bookings.md). Guarded by `a_kill_waits_for_a_booking_however_slow_the_actor_is_to_come_back`.
+
+Reading that code showed a second fault. A declared call's reply rested only on its place in the order, although it also depends on
+whether a cancelled call before it had run. It now waits for that call's end to be saved.
+
+## The cancellation of a call on a hotline, or of a booked actor's, was dropped
+
+A method that ran until `is_canceled()` then never ended. Such a cancellation is now held, like a kill. An actor on a hotline hangs
+up in the middle of the call, whose results then go to the node alone.

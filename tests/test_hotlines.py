@@ -199,6 +199,47 @@ def test_a_call_that_is_cancelled_behind_a_booking_takes_no_effect(own_cluster, 
     cancel_a_call_that_is_held_up(simulator, stepping, tmp_path)
 
 
+def test_a_call_that_is_running_on_a_hotline_can_be_cancelled(on_cluster, tmp_path):
+    def until_cancelled():
+        (tmp_path / "begun").touch()
+        until(upwell.get_runtime_context().is_canceled)
+
+    @remote(deterministic=True)
+    def impatient(simulator):
+        for action in range(6):
+            get(simulator.step.remote(action))
+        call = simulator.apply.remote(until_cancelled)
+        until((tmp_path / "begun").exists)
+        upwell.cancel(call)
+        with pytest.raises(TaskCancelledError):
+            get(call)
+        return get(simulator.step.remote(6))
+
+    assert get(impatient.remote(Simulator.remote()), timeout=PATIENCE_S / 2) == 7
+
+
+def test_a_cancellation_that_waits_for_a_booking_takes_effect_after_it(own_cluster, tmp_path):
+    own_cluster.up(CLUSTER_NODES, CPUS // 2)
+    upwell.init(own_cluster.address)
+    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    there = on_node(victim["id"], soft=True)
+
+    @remote(deterministic=True, **there)
+    def dying_once(simulator):
+        replies = [get(simulator.step.remote(action)) for action in range(20)]
+        if attempt(tmp_path / "struck") == 1:
+            os.kill(victim["pid"], signal.SIGKILL)
+            time.sleep(PATIENCE_S)
+        call = simulator.apply.remote(lambda: until(upwell.get_runtime_context().is_canceled))
+        upwell.cancel(call)
+        return replies, call
+
+    replies, call = get(dying_once.remote(Simulator.options(**there).remote()))
+    assert replies == list(range(1, 21))
+    with pytest.raises(TaskCancelledError):
+        get(call, timeout=PATIENCE_S / 3)
+
+
 def test_a_kill_after_the_node_has_died_fails_no_call_whose_reply_was_shown(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)

@@ -62,6 +62,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
         Reply::Farewell => state.work.push(Order::Farewell),
         Reply::Cancel(step) => {
             state.calling.take_if(|calling| calling.task == step);
+            answering::handle_cancel(state, step);
             if state.work.cancel(step) {
                 state.queue(Some(step), Op::Withdraw);
                 state.write();

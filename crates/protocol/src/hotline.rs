@@ -2,7 +2,7 @@
 //!
 //! The node still logs every call and result, but afterwards. It is safe to show a reply first because:
 //!
-//! - Until the actor has hung up, the node gives it nothing, and keeps other callers and kills waiting.
+//! - Until the actor has hung up, the node gives it nothing, and keeps other callers, kills and cancellations waiting.
 //! - Each end has written to the node before it writes to the other, and the node reads all that a worker wrote before
 //!   it acts on that worker's death. A request with a blob can hold up those behind it, so a task that sends one hangs
 //!   up, and an actor that has sent one leaves its next reply to the node.
@@ -24,6 +24,11 @@ const CALLS_PER_CONFIRMATION: u32 = 8;
 /// A longer pause between two calls ends a streak.
 pub const MAX_PAUSE: Duration = Duration::from_millis(500);
 
+/// A slow call's reply is never shown before it is saved. So a call that hangs in a re-run had shown nothing before.
+pub fn is_slow(took_us: u32) -> bool {
+    Duration::from_micros(took_us.into()) > MAX_PAUSE
+}
+
 /// What the actor sends back for each [`Spec`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
@@ -36,7 +41,7 @@ impl Response {
     /// A ref or a blob would mean nothing to the node before it had read the actor's own requests.
     pub fn of(Finish { results, took_us, .. }: &Finish) -> Self {
         let is_plain = results.iter().all(|value| value.holds().next().is_none());
-        Response { results: is_plain.then(|| results.clone()), took_us: *took_us }
+        Response { results: (is_plain && !is_slow(*took_us)).then(|| results.clone()), took_us: *took_us }
     }
 }
 

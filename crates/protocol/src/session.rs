@@ -106,8 +106,12 @@ pub enum Op {
         took_us: u32,
     },
     /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished those
-    /// that it took.
-    HangUp,
+    /// that it took, unless it has been told to cancel one. That one's results go to the node alone.
+    HangUp {
+        unfinished: Option<TaskId>,
+    },
+    /// Answers [`Reply::Restore`].
+    Restored,
     /// The actor that this worker hosts ends for good, say because its constructor raised.
     Exit {
         reason: String,
@@ -140,8 +144,12 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. } | Op::IsCall(_) | Op::Withdraw | Op::Turns(_) | Op::Unsure | Op::Retire => {}
             Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
-            Op::Remark(_) => {}
-            Op::Decline | Op::HangUp | Op::Checkpoint { state: None, .. } | Op::Exit { .. } | Op::Notify { .. } => {}
+            Op::Remark(_) | Op::Restored => {}
+            Op::Decline
+            | Op::HangUp { .. }
+            | Op::Checkpoint { state: None, .. }
+            | Op::Exit { .. }
+            | Op::Notify { .. } => {}
         }
     }
 }

@@ -97,6 +97,10 @@ impl Performer {
         self.client().note_turn(entry, is_urgent).or_raise()
     }
 
+    fn report_restored(&self) -> PyResult<()> {
+        self.client().report_restored().or_raise()
+    }
+
     fn report_unsure(&self) -> PyResult<()> {
         self.client().report_unsure().or_raise()
     }

@@ -127,6 +127,48 @@ fn a_booking_outlasts_an_actor_that_is_slow_to_come_back() {
 }
 
 #[test]
+fn a_kill_waits_for_a_booking_however_slow_the_actor_is_to_come_back() {
+    let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, 6 * PAUSE, Duration::ZERO, PAUSE);
+    stage(write, |sim, step| {
+        sim.run_for(2 * PAUSE)?;
+        run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
+        sim.strike(destroy(AWAY));
+        sim.run_for(PATIENCE)?;
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().failures_shown(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_kill_ends_a_booked_actor_that_hangs_in_a_call() {
+    let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, Duration::ZERO, 100 * PATIENCE, PAUSE);
+    stage(write, |sim, step| {
+        run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
+        sim.strike(destroy(AWAY));
+        sim.run_for(3 * PAUSE)?;
+        assert_eq!(sim.oracle().failures_shown(), [], "the kill did not wait");
+        sim.run_for(PATIENCE / 2)?;
+        finish_work(sim)?;
+        assert!(matches!(sim.oracle().failures_shown(), [Failure::ActorDied { .. }]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_call_that_is_running_on_a_hotline_can_be_cancelled() {
+    stage(
+        |library| stepping::cancelled_step(library, GO_AWAY),
+        |sim, call| {
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(call).len(), 1);
+            assert!(matches!(sim.oracle().failures_shown(), [Failure::Cancelled { .. }]));
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice() {
     stage(rollout(false, false, Checkpoints::OnRequest), |sim, step| {
         run_until_started(sim, step, STEPS / 2)?;

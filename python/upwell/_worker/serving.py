@@ -219,6 +219,7 @@ class Worker:
             self._become_actor(order, code, self._library.load(payload)).restore(checkpoint)
         except Exception as error:
             self._session.exit(f"its checkpoint could not be restored:\n{_errors.user_traceback(error)}")
+        self._performer.report_restored()
 
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> HostedActor:
         self._output.driver, self._output.owner = order.driver, loaded.target.__name__

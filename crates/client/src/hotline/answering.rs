@@ -64,9 +64,21 @@ pub fn hang_up(state: &mut State) {
     report_if_over(state);
 }
 
+/// If the step came by the hotline and is not over, it goes on as if the node had sent it.
+pub fn handle_cancel(state: &mut State, step: TaskId) {
+    if let Some(answering) = state.answering.take_if(|answering| answering.taken == Some(step)) {
+        answering.end.inspect(|end| end.hang_up());
+        report(state, Some(step));
+    }
+}
+
 fn report_if_over(state: &mut State) {
     if state.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
-        state.queue(None, Op::HangUp);
-        state.write();
+        report(state, None);
     }
+}
+
+fn report(state: &mut State, unfinished: Option<TaskId>) {
+    state.queue(None, Op::HangUp { unfinished });
+    state.write();
 }

@@ -108,6 +108,10 @@ impl Performer<'_> {
         if is_due { self.say(Op::Flush) } else { Ok(()) }
     }
 
+    pub fn report_restored(self) -> Result<(), Error> {
+        self.say(Op::Restored)
+    }
+
     pub fn report_unsure(self) -> Result<(), Error> {
         self.say(Op::Unsure)
     }

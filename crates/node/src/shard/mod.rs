@@ -150,7 +150,7 @@ impl Shard {
                 .worker_of(actor)
                 .into_iter()
                 .for_each(|worker| self.interruptions.dismiss(cx, executor, worker)),
-            Effect::KillWaits(actor) => self.interruptions.condemn(cx.now, actor),
+            Effect::Held(actor) => self.interruptions.suspect(cx.now, actor),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),

@@ -122,7 +122,7 @@ impl Process {
             }
         }
         if self.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
-            self.caller.send(None, false, Op::HangUp, cx);
+            self.caller.send(None, false, Op::HangUp { unfinished: None }, cx);
         }
         if let Some(bundle) = self.bundle.take() {
             self.caller.send(Some(bundle.current), false, Op::Decline, cx);
@@ -137,6 +137,7 @@ impl Process {
                 let checkpoint = unpack(&checkpoint, &loans, &mut cx.meter.wrong);
                 self.caller.spend(cx.shape.costs.handling_us(checkpoint.size_bytes));
                 self.state = checkpoint.word;
+                self.caller.send(None, false, Op::Restored, cx);
             }
             _ => {
                 let (began, state) = (self.caller.clock, self.checkpoint(cx));

@@ -107,6 +107,10 @@ impl Work {
     }
 
     fn cancel(&mut self, id: TaskId, cx: &mut Context) {
+        if let Some(answering) = self.answering.take_if(|answering| answering.taken == Some(id)) {
+            answering.end.into_iter().for_each(|mut end| end.send(Signal::HungUp, cx));
+            self.caller.send(None, false, Op::HangUp { unfinished: Some(id) }, cx);
+        }
         let is_it = |order: &Delivery| matches!(&order.reply, Reply::Run(run) if run.spec.id == id);
         let queued = self.orders.iter().position(is_it).filter(|_| !self.steps.is_empty() && !self.is_concurrent(cx));
         if queued.and_then(|place| self.orders.remove(place)).is_some() {
@@ -149,7 +153,7 @@ impl Work {
     /// Tells the node of an actor's hanging up, and each thread of what it awaits from its hotline.
     pub fn settle_hotlines(&mut self, cx: &mut Context) {
         if self.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
-            self.caller.send(None, false, Op::HangUp, cx);
+            self.caller.send(None, false, Op::HangUp { unfinished: None }, cx);
         }
         for step in &mut self.steps {
             step.is_runnable |= step.thread.hear_hotline(&mut self.caller, cx);
@@ -196,6 +200,7 @@ impl Work {
                 if self.actor.is_none() {
                     cx.oracle.flag(Promise::ActorCalls, format!("{:?} is to be restored from {checkpoint:?}", spec.id));
                 }
+                self.caller.send(None, false, Op::Restored, cx);
             }
             _ => {
                 let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };

@@ -4,8 +4,11 @@ use upwell_protocol::{Duration, Placement};
 
 use super::Instruction::*;
 use super::scenes::Scene;
-use super::{Function, FunctionId, Instruction, Library};
+use super::{Checkpoints, Function, FunctionId, Instruction, Library};
 use crate::rng::Rng;
+
+/// Enough for a hotline, and fewer than a booking reaches.
+pub const FEW_STEPS: usize = 24;
 
 /// A rollout has a simulator to itself, but for one call of the driver's after a pause. The star is the step.
 pub fn interrupted_once(library: &mut Library, placement: Placement, pause: Duration) -> Scene {
@@ -19,12 +22,53 @@ pub fn interrupted_once(library: &mut Library, placement: Placement, pause: Dura
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// A rollout makes fewer calls than a booking reaches, of which the last takes `last_step`. After a pause the driver kills
+/// the simulator, which has no checkpoints and takes `start` to construct. The star is the quick step.
+pub fn killed_late(
+    library: &mut Library,
+    placement: Placement,
+    start: Duration,
+    last_step: Duration,
+    pause: Duration,
+) -> Scene {
+    library.max_retries = 1;
+    let [simulator, star, last] = [start, pause / 800, last_step].map(|time| {
+        library.add(Function { declared: true, checkpoints: Checkpoints::Never, ..Function::of([Compute(time)]) })
+    });
+    let turn = |method: FunctionId, reply| [Call(0, method.with(&[], &[])), Get(vec![reply])];
+    let steps = (1..FEW_STEPS).flat_map(|reply| turn(star, reply)).chain(turn(last, FEW_STEPS));
+    let rollout = library.add(Function { declared: true, ..Function::of(steps) });
+    let body = [Actor(simulator.with(&[], &[]), placement, None)].into_iter().chain(turn(star, 1)).chain([
+        Task(rollout.with(&[], &[0]), placement),
+        Compute(pause),
+        Kill { actor: 0, restart: false },
+        Get(vec![2, 3]),
+    ]);
+    Scene { script: library.add(Function::of(body)), star }
+}
+
+/// A rollout cancels its last call, once that has begun. The star is that call.
+pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
+    library.max_retries = 1;
+    let declared = |body: Vec<Instruction>| Function { declared: true, ..Function::of(body) };
+    let [simulator, step] = [vec![], vec![]].map(|body| library.add(declared(body)));
+    let star = library.add(Function { may_be_cancelled: true, ..declared(vec![Compute(Duration::from_millis(300))]) });
+    let steps = (1..FEW_STEPS).flat_map(|reply| [Call(0, step.with(&[], &[])), Get(vec![reply])]);
+    let cancel = Cancel { slot: FEW_STEPS, force: false, recursive: false };
+    let last = [Call(0, star.with(&[], &[])), Compute(Duration::from_millis(20)), cancel, Get(vec![FEW_STEPS])];
+    let rollout = library.add(declared(steps.chain(last).collect()));
+    let body =
+        [Actor(simulator.with(&[], &[]), placement, None), Task(rollout.with(&[], &[0]), placement), Get(vec![1])];
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile. The star is the plain step.
 pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {
     let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
     let declared =
         |body: Vec<Instruction>| Function { declared: true, checkpoints: class.checkpoints, ..Function::of(body) };
     let star = library.add(declared(vec![Compute(step_time)]));
+    let unwanted = library.add(Function { may_be_cancelled: true, ..declared(vec![Compute(step_time)]) });
     let reward = library.add(Function { declared: rng.percent(50), ..Function::default() });
     // A method's slot 0 is the one that it last kept.
     let odd_steps = [
@@ -44,10 +88,15 @@ pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, pla
     }
     let interruptions = rng.within(0..=6);
     for reply in (1 + rollouts..).take(interruptions) {
-        let order =
-            if rng.percent(25) { Kill { actor: 0, restart: rng.percent(50) } } else { Call(0, star.with(&[], &[])) };
+        // With two rollouts there is no booking, and a cancellation may overtake what one glimpsed before it died.
+        let cancel = Cancel { slot: reply, force: false, recursive: false };
+        let order = match rng.below(4) {
+            0 => vec![Kill { actor: 0, restart: rng.percent(50) }],
+            1 if rollouts == 1 => vec![Call(0, unwanted.with(&[], &[])), Compute(rng.around(step_time)), cancel],
+            _ => vec![Call(0, star.with(&[], &[]))],
+        };
         let pause = rng.around((step_time + Duration::from_millis(1)) * (steps / interruptions) as u32);
-        body.extend([Compute(pause), order, Get(vec![reply])]);
+        body.extend([Compute(pause)].into_iter().chain(order).chain([Get(vec![reply])]));
     }
     body.push(Get((1..=rollouts).collect()));
     Scene { script: library.add(Function::of(body)), star }

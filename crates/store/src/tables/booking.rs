@@ -7,7 +7,8 @@
 //!
 //! A streak may go on by a [`upwell_protocol::hotline`]. The actor then runs ahead of the log, so others wait too.
 //!
-//! So does a kill, in both cases. It might otherwise fail a call whose reply the task has seen, and acted on.
+//! In both cases kills and cancellations are *held*. They might otherwise fail a call whose reply the task has seen, and
+//! acted on.
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 use super::delivery::Delivery;
 use super::job::{Actor, Job};
 use super::record::Errand;
-use super::{Effect, Tables, errands};
+use super::{Effect, Tables, cancel, errands};
 
 /// Whose calls an actor is taking.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub(super) enum Service {
         task: TaskId,
         #[serde(skip)]
         since: Lsn,
+        /// The index of the first step that it can carry.
+        first: u64,
         waiting: Vec<Arc<Spec>>,
     },
     /// Only this task's, until it has made `until` of them.
@@ -47,6 +50,8 @@ pub(super) enum Service {
 pub enum Queue {
     Nobody,
     Callers,
+    /// This call, which came by the hotline, is to be cancelled.
+    Canceller(TaskId),
     Killers,
 }
 
@@ -114,6 +119,11 @@ impl Service {
         matches!(self, Service::Hotline { .. } | Service::Booked { .. })
     }
 
+    /// Whether a reply may have been shown that depends on this step, although the log shows it as open.
+    pub fn is_unsure_of(&self, index: u64) -> bool {
+        self.is_booked() || matches!(self, Service::Hotline { first, .. } if index >= *first)
+    }
+
     pub fn is_booked(&self) -> bool {
         matches!(self, Service::Booked { .. })
     }
@@ -122,11 +132,29 @@ impl Service {
 /// `None` unless the actor is on a hotline.
 pub(super) fn queue(actor: &Actor) -> Option<Queue> {
     let Service::Hotline { waiting, .. } = &actor.service else { return None };
-    Some(match (waiting.is_empty(), actor.kills.is_empty()) {
-        (_, false) => Queue::Killers,
-        (false, true) => Queue::Callers,
-        (true, true) => Queue::Nobody,
+    Some(match actor.held.last() {
+        None if waiting.is_empty() => Queue::Nobody,
+        None => Queue::Callers,
+        Some(Errand::Cancel(cancel)) if actor.held.iter().all(|it| matches!(it, Errand::Cancel(_))) => {
+            Queue::Canceller(cancel.task)
+        }
+        Some(_) => Queue::Killers,
     })
+}
+
+/// A step has ended in a way that a re-run might not repeat: it was cancelled or skipped, or was slow enough to be taken
+/// for one that hangs. So no later reply is shown until this record is saved, and a streak begins afresh.
+pub(super) fn upset(job: &mut Job, lsn: Lsn) {
+    let Some(actor) = &mut job.actor else { return };
+    actor.upset_at = lsn;
+    if let Service::Streak { .. } = actor.service {
+        actor.service = Service::Anyone;
+    }
+}
+
+pub(super) fn hold(d: &mut Delivery, id: ActorId, errand: Errand) {
+    d.tables.jobs.actor_mut(id).expect("it has a service").held.push(errand);
+    d.effects.extend([Effect::Called(id.task), Effect::Held(id)]);
 }
 
 impl Partner {
@@ -176,9 +204,10 @@ pub(super) fn call(d: &mut Delivery, caller: TaskId, actor: ActorId, spec: &Spec
 }
 
 pub(super) fn open_hotline(tables: &mut Tables, actor: ActorId) {
-    let service = service(tables, actor).expect("a record names only jobs that are here");
+    let first = tables.jobs.named(actor.task).indices().end;
+    let service = service(tables, actor).expect("only an actor is given a hotline");
     let (task, since) = service.streak().expect("only a streak is given a hotline");
-    *service = Service::Hotline { task, since, waiting: Vec::new() };
+    *service = Service::Hotline { task, since, first, waiting: Vec::new() };
 }
 
 /// Lets in those that were waiting. If nobody was, the streak goes on.
@@ -196,21 +225,32 @@ pub(super) fn hang_up(d: &mut Delivery, actor: ActorId) {
 fn let_in(d: &mut Delivery, actor: ActorId, waiting: Vec<Arc<Spec>>) {
     d.tables.jobs.get_mut(&actor.task).expect("it has a service").append(waiting, d.lsn);
     d.effects.push(Effect::Called(actor.task));
-    release_kills(d, actor);
+    release_held(d, actor);
 }
 
-/// Carries out the kills that were waiting, unless they still must.
-pub(super) fn release_kills(d: &mut Delivery, id: ActorId) {
+/// Carries out what was held, unless it still must be.
+pub(super) fn release_held(d: &mut Delivery, id: ActorId) {
     let actor = d.tables.jobs.actor_mut(id);
-    let kills = actor.filter(|actor| !actor.service.is_exclusive()).map(|actor| std::mem::take(&mut actor.kills));
-    kills.into_iter().flatten().for_each(|kill| errands::send(d, id, kill));
+    let held = actor.filter(|actor| !actor.service.is_exclusive()).map(|actor| std::mem::take(&mut actor.held));
+    for errand in held.into_iter().flatten() {
+        errands::send(d, id, errand);
+    }
 }
 
-/// Carries out the kills that wait for a booking. It stays, in case they only restart the actor.
-pub(super) fn force_kills(d: &mut Delivery, id: ActorId) {
+/// Carries out what is held for a booking. That stays, in case the actor lives on.
+pub(super) fn force_held(d: &mut Delivery, id: ActorId) {
     let actor = d.tables.jobs.actor_mut(id);
-    let kills = actor.filter(|actor| actor.service.is_booked()).map(|actor| std::mem::take(&mut actor.kills));
-    kills.into_iter().flatten().for_each(|kill| errands::run_at_once(d, id, kill));
+    let held = actor.filter(|actor| actor.service.is_booked()).map(|actor| std::mem::take(&mut actor.held));
+    for errand in held.into_iter().flatten() {
+        match errand {
+            Errand::Cancel(it) => {
+                if let Some(step) = cancel::find(d, id.task, it) {
+                    cancel::mark(d, step, it);
+                }
+            }
+            kill => errands::run_at_once(d, id, kill),
+        }
+    }
 }
 
 /// Ends the actor's booking, if it has one, however far the task has got.
@@ -232,7 +272,7 @@ fn actors_where(tables: &Tables, test: impl Fn(&Actor) -> bool) -> Vec<ActorId> 
 pub(super) fn resume(d: &mut Delivery) {
     book_streaks(d.tables);
     actors_where(d.tables, |actor| queue(actor).is_some()).into_iter().for_each(|actor| hang_up(d, actor));
-    d.effects.extend(actors_where(d.tables, |actor| !actor.kills.is_empty()).into_iter().map(Effect::KillWaits));
+    d.effects.extend(actors_where(d.tables, |actor| !actor.held.is_empty()).into_iter().map(Effect::Held));
 }
 
 fn book_streaks(tables: &mut Tables) {

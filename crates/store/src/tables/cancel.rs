@@ -11,7 +11,7 @@ use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, StepId};
 use super::objects::{Marks, Waiter};
 use super::record::{Errand, Letter};
-use super::{Effect, errands, progress, streams};
+use super::{Effect, booking, errands, progress, streams};
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -43,15 +43,19 @@ pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
         d.fail(&call, &Failure::Cancelled { function: call.label.clone() });
         return d.tables.objects.release_all(call.holds());
     }
-    let Some(here) = d.tables.job(job).filter(|here| here.actor.is_none() || job != cancel.task) else { return };
-    if here.actor.as_ref().is_some_and(|actor| actor.service.is_exclusive()) {
-        // The reply may have been shown already.
-        return;
+    let Some(step) = find(d, job, cancel) else { return };
+    match d.tables.jobs.actor(job.actor()) {
+        Some(actor) if actor.service.is_unsure_of(step.index) => booking::hold(d, job.actor(), Errand::Cancel(cancel)),
+        _ => mark(d, step, cancel),
     }
-    let is_it = |index: &u64| here.step(*index).is_some_and(|step| step.spec.id == cancel.task);
-    if let Some(index) = here.indices().rev().find(is_it) {
-        mark(d, StepId { job, index }, cancel);
-    }
+}
+
+/// The job's step that is meant, if it is open and is no constructor.
+pub(super) fn find(d: &Delivery, job: TaskId, cancel: Cancel) -> Option<StepId> {
+    let here = d.tables.job(job).filter(|here| here.actor.is_none() || job != cancel.task)?;
+    let mut steps = here.indices().rev().filter_map(|index| Some((index, here.step(index)?)));
+    let (index, step) = steps.find(|(_, step)| step.spec.id == cancel.task)?;
+    (step.progress == Progress::Open).then_some(StepId { job, index })
 }
 
 pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
@@ -92,6 +96,7 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);
     }
+    booking::upset(job, d.lsn);
     let step = job.step_mut(id.index);
     step.progress = Progress::Skipped;
     let spec = step.spec.clone();

@@ -79,7 +79,7 @@ impl Delivery<'_> {
                 self.effects.push(Effect::Ready(id));
                 if is_actor {
                     tables.forwards.remove(&id.actor());
-                    self.effects.extend(tables.awaits_kill(id.actor()).then_some(Effect::KillWaits(id.actor())));
+                    self.effects.extend(tables.has_held(id.actor()).then_some(Effect::Held(id.actor())));
                     self.send(id.owner(), Letter::Hosting(id.actor()));
                     loss::bury_if_cut_off(self, id);
                 } else if id.owner() == tables.shard {

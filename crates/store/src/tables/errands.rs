@@ -12,12 +12,9 @@ pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
 
 /// A kill waits while the actor serves one task alone.
 pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
-    let state = d.tables.jobs.actor_mut(actor);
-    match (&errand, state.filter(|it| it.service.is_exclusive())) {
-        (Errand::Kill { .. } | Errand::Orphan, Some(state)) => {
-            state.kills.push(errand);
-            d.effects.extend([Effect::Called(actor.task), Effect::KillWaits(actor)]);
-        }
+    let is_exclusive = d.tables.jobs.actor(actor).is_some_and(|it| it.service.is_exclusive());
+    match errand {
+        Errand::Kill { .. } | Errand::Orphan if is_exclusive => booking::hold(d, actor, errand),
         _ => run_at_once(d, actor, errand),
     }
 }
@@ -32,7 +29,7 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
         return turn_away(d, actor, errand, &death);
     };
     let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
-    let has_kills = !state.kills.is_empty();
+    let has_held = !state.held.is_empty();
     match (errand, state.death.clone()) {
         (Errand::End, _) => {
             let (death, trail) = (state.died("its last handle was dropped"), state.trail.clone());
@@ -53,8 +50,8 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             d.tables.objects.hold_all(call.spec.holds());
             job.accept(call, d.lsn);
             d.effects.push(Effect::Called(actor.task));
-            if has_kills {
-                booking::release_kills(d, actor);
+            if has_held {
+                booking::release_held(d, actor);
             }
         }
         (Errand::Cancel(it), None) => cancel::arrive(d, actor.task, it),
@@ -90,7 +87,7 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
     let Some(job) = d.tables.jobs.get_mut(&id).filter(|job| !job.is_dead()) else { return };
     let holds: Vec<_> = job.holds().collect();
     let key = job.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
-    let kills = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.kills)).unwrap_or_default();
+    let held = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.held)).unwrap_or_default();
     job.bury(death.clone()).iter().for_each(|call| d.fail(call, &death));
     d.tables.lacking.remove(&id);
     d.tables.objects.release_all(holds);
@@ -101,5 +98,5 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
         None if let Some(killer) = killer => d.answer(killer, Value::done()),
         None => {}
     }
-    kills.into_iter().for_each(|kill| turn_away(d, id.actor(), kill, &death));
+    held.into_iter().for_each(|errand| turn_away(d, id.actor(), errand, &death));
 }

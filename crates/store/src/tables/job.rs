@@ -89,8 +89,11 @@ pub struct Actor {
     /// Calls that overtook an earlier one, because the route to the actor changed.
     early: BTreeMap<(ShardId, Turn), Call>,
     pub(super) service: Service,
-    /// Those that wait for the service to stop being exclusive.
-    pub(super) kills: Vec<Errand>,
+    /// The kills and cancellations that wait for the service to stop being exclusive.
+    pub(super) held: Vec<Errand>,
+    /// Its state rests on this record, besides those that order its calls.
+    #[serde(skip)]
+    pub(super) upset_at: Lsn,
     /// The shards that forward letters to this actor.
     pub(super) trail: Vec<ShardId>,
 }
@@ -161,6 +164,11 @@ impl Job {
 
     pub(super) fn step_mut(&mut self, index: u64) -> &mut Step {
         &mut self.steps[(index - self.cut) as usize]
+    }
+
+    /// Once the log is saved this far, a declared step of this job is sure to do again what it does now.
+    pub(super) fn basis_of(&self, step: &Step) -> Lsn {
+        self.actor.as_ref().map_or(step.rests_on, |actor| actor.upset_at.max(step.rests_on))
     }
 
     /// Whether this is an actor whose constructor has returned.
@@ -319,7 +327,8 @@ impl Actor {
             due: BTreeMap::new(),
             early: BTreeMap::new(),
             service: Service::Anyone,
-            kills: Vec::new(),
+            held: Vec::new(),
+            upset_at: Lsn(0),
             trail: Vec::new(),
         }
     }

@@ -81,8 +81,8 @@ pub enum Effect {
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),
     Cancelled(StepId),
-    /// A kill is waiting for the actor's hotline or booking to end.
-    KillWaits(ActorId),
+    /// A kill or a cancellation is waiting for the actor's hotline or booking to end.
+    Held(ActorId),
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
     BlobFreed(BlobId),
@@ -245,8 +245,9 @@ impl Tables {
         booking::queue(self.jobs.actor(actor)?)
     }
 
-    pub fn awaits_kill(&self, actor: ActorId) -> bool {
-        self.jobs.actor(actor).is_some_and(|actor| !actor.kills.is_empty())
+    /// Whether a kill or a cancellation is waiting for the actor's hotline or booking to end.
+    pub fn has_held(&self, actor: ActorId) -> bool {
+        self.jobs.actor(actor).is_some_and(|actor| !actor.held.is_empty())
     }
 
     /// This shard's best guess at where the actor is.

@@ -1,5 +1,6 @@
 //! How a job gets on: its steps finish, its log is cut by checkpoints, and it fails or moves to another shard.
 
+use upwell_protocol::hotline::is_slow;
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Failure, ShardId, TaskId, Value};
 
@@ -12,12 +13,20 @@ use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
 use super::{Tables, booking, cancel, errands, streams};
 
-pub(super) fn finish_step(d: &mut Delivery, id: StepId, Finish { mut results, digest, checkpoint: state, .. }: Finish) {
+pub(super) fn finish_step(
+    d: &mut Delivery,
+    id: StepId,
+    Finish { mut results, digest, checkpoint: state, took_us }: Finish,
+) {
     let is_overruled = wind_up(d, id, &mut results);
     let tables = &mut *d.tables;
     let job = tables.jobs.named(id.job);
     let is_actor = job.actor.is_some();
     job.crashes = 0;
+    if is_overruled || is_slow(took_us) {
+        booking::upset(job, d.lsn);
+    }
+    let basis = job.basis_of(job.step(id.index).expect("a running step is in its job"));
     let step = job.step_mut(id.index);
     assert_eq!(step.progress, Progress::Open, "a result is sealed once");
     step.progress = Progress::Finished(digest);
@@ -30,7 +39,7 @@ pub(super) fn finish_step(d: &mut Delivery, id: StepId, Finish { mut results, di
     }
     let (task, shard) = (step.spec.id, tables.shard);
     let is_implied = step.spec.deterministic && !is_overruled;
-    let marks = Marks { copied: d.lsn, reproducible: if is_implied { step.rests_on } else { d.lsn } };
+    let marks = Marks { copied: d.lsn, reproducible: if is_implied { basis } else { d.lsn } };
     if is_actor && task == id.job {
         // A constructor has no results: the one that its spec may list is the registry's to give.
     } else if task.owner() == shard {

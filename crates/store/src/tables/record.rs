@@ -137,8 +137,8 @@ pub enum Record {
     Hotline(ActorId),
     /// Every call that the actor answered on its hotline is in the log, with its results.
     HangUp(ActorId),
-    /// A kill has waited long enough for the actor's booking to end.
-    ForceKills(ActorId),
+    /// The booked actor seems to hang, so kills and cancellations wait for it no longer.
+    Hung(ActorId),
     /// Gives other shards back the holds that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.

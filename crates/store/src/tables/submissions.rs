@@ -26,7 +26,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     };
     let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
     // A declared parent would submit this again, so the submission rests on no more than the parent does.
-    let rests_on = parent.filter(|(_, step)| step.spec.deterministic).map_or(d.lsn, |(_, step)| step.rests_on);
+    let rests_on = parent.filter(|(_, step)| step.spec.deterministic).map_or(d.lsn, |(job, step)| job.basis_of(step));
     match &spec.kind {
         Kind::Task(_) => add_job(d, spec, depth, rests_on),
         Kind::Actor(_, options) => {

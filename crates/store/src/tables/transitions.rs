@@ -79,7 +79,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Hotline(actor) => booking::open_hotline(tables, actor),
         Record::HangUp(actor) => booking::hang_up(d, actor),
-        Record::ForceKills(actor) => booking::force_kills(d, actor),
+        Record::Hung(actor) => booking::force_held(d, actor),
         Record::Unbook(task) => booking::end(d, task),
         Record::Settle => tables.objects.settle(),
         Record::Age => tables.leases.age(&mut tables.objects),

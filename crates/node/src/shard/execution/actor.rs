@@ -40,6 +40,8 @@ pub(crate) struct Host {
     pub next: Option<u64>,
     /// Sent and not finished, so the first is running.
     pub in_flight: VecDeque<StepId>,
+    /// The worker has yet to say that it has loaded its checkpoint.
+    pub is_restoring: bool,
     /// The next step lacks something, and will be retried when that comes.
     pub stalled: bool,
     checkpoint: Checkpoint,
@@ -98,6 +100,7 @@ impl Host {
             gpus,
             next: None,
             in_flight,
+            is_restoring: false,
             stalled: false,
             checkpoint,
             covered: 0,
@@ -177,6 +180,13 @@ impl Host {
         self.in_flight.push_back(step);
     }
 
+    /// The step that the worker is running, unless it is loading or taking a checkpoint.
+    pub fn running(&self) -> Option<StepId> {
+        let is_behind_checkpoint =
+            |step: &StepId| matches!(self.checkpoint, Checkpoint::Ordered { index } if index <= step.index);
+        self.in_flight.front().copied().filter(|step| !self.is_restoring && !is_behind_checkpoint(step))
+    }
+
     /// Whether the node has an order for the actor, whose log ends before step `end`.
     pub fn is_needed(&self, now: Time, end: u64) -> bool {
         self.is_leaving || self.next != Some(end) || self.checkpoint_at().is_some_and(|at| at <= now)
@@ -196,7 +206,7 @@ impl Host {
             return None;
         }
         cx.reply(self.session, Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone() });
-        self.covered = first;
+        (self.covered, self.is_restoring) = (first, true);
         self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
         Some(first)
     }

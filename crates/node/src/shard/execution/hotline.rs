@@ -141,6 +141,10 @@ pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
     match (queue, hotline.closing_for) {
         (_, Some(Queue::Killers)) => {}
         (Queue::Killers, _) => cx.outbox.push(Output::Dismiss(host.session)),
+        (Queue::Canceller(call), told) if told != Some(queue) => {
+            cx.reply(host.session, Reply::HangUp);
+            cx.reply(host.session, Reply::Cancel(call));
+        }
         (_, Some(_)) => {}
         _ if is_over => cx.reply(host.session, Reply::HangUp),
         _ => executor.alarms.extend(checkpoint_at.map(|at| (at, actor))),
@@ -149,12 +153,18 @@ pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
     true
 }
 
-/// The actor has finished all that it took from its hotline, so any other call that counted as sent is sent now.
-pub(crate) fn handle_hang_up(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
+/// The actor has finished all that it took from its hotline, but for `unfinished`, so any other call that counted as sent is sent now.
+pub(crate) fn handle_hang_up(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    executor: &mut Executor,
+    session: SessionId,
+    unfinished: Option<TaskId>,
+) {
     let Some(actor) = executor.actor_on(session) else { return };
     let Some(first) = close(cx, ledger, executor, actor) else { return };
     let untaken = executor.hosts[&actor].in_flight.iter().filter(|step| step.index >= first);
-    for step in untaken.filter(|step| ledger.tables().step(**step).is_some()) {
+    for step in untaken.filter(|step| ledger.tables().step(**step).is_some_and(|it| Some(it.spec.id) != unfinished)) {
         cx.reply(session, Reply::Run(bundle::order(ledger, *step, Vec::new(), Vec::new())));
     }
 }

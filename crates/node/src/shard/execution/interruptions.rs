@@ -7,13 +7,12 @@ use upwell_protocol::{ActorId, Duration, Failure, SessionId, Time};
 use upwell_store::tables::{Record, StepId};
 
 use super::executor::{Executor, Whereabouts};
+use super::hang::HangWatch;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
 /// How long an actor whose last handle has gone may take to clean up.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
-/// A kill may be meant for a call that hangs, and then the booking that it waits for would never end.
-const KILL_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Interruptions {
@@ -23,8 +22,8 @@ pub(crate) struct Interruptions {
     retiring: BTreeSet<SessionId>,
     /// Workers whose actors have ended, and when they go if they have not by themselves.
     departing: BTreeMap<SessionId, Time>,
-    /// Actors for which a kill may still be waiting, and when it stops.
-    condemned: BTreeMap<ActorId, Time>,
+    /// Actors for which a kill or a cancellation may still be held.
+    suspects: BTreeMap<ActorId, HangWatch>,
 }
 
 impl Interruptions {
@@ -32,8 +31,8 @@ impl Interruptions {
         self.cancelled.entry(step).or_default();
     }
 
-    pub fn condemn(&mut self, now: Time, actor: ActorId) {
-        self.condemned.insert(actor, now + KILL_PATIENCE);
+    pub fn suspect(&mut self, now: Time, actor: ActorId) {
+        self.suspects.entry(actor).or_insert_with(|| HangWatch::new(now));
     }
 
     pub fn retire(&mut self, executor: &mut Executor, worker: SessionId) {
@@ -61,12 +60,12 @@ impl Interruptions {
 
     /// Call this before starting jobs, so that a cancelled step is not run again. Returns a worker that must go.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
-        let now = cx.now;
-        for (actor, _) in self.condemned.extract_if(.., |_, at| *at <= now) {
-            if ledger.tables().awaits_kill(actor) {
-                ledger.commit(cx, Record::ForceKills(actor));
+        self.suspects.retain(|actor, watch| {
+            if ledger.tables().has_held(*actor) && watch.has_hung(cx.now, ledger, executor, *actor) {
+                ledger.commit(cx, Record::Hung(*actor));
             }
-        }
+            ledger.tables().has_held(*actor)
+        });
         let mut doomed = None;
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
@@ -102,6 +101,6 @@ impl Interruptions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.departing.values().chain(self.condemned.values()).min().copied()
+        self.departing.values().copied().chain(self.suspects.values().map(|watch| watch.look_at)).min()
     }
 }

@@ -5,6 +5,7 @@ mod attempt;
 mod booking;
 mod bundle;
 mod executor;
+mod hang;
 pub(crate) mod hotline;
 mod interruptions;
 mod outcome;

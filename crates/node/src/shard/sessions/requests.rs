@@ -159,7 +159,10 @@ impl Desk<'_> {
                 let took = Duration::from_micros(took_us.into());
                 self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
             }
-            Op::HangUp => hotline::handle_hang_up(cx, self.ledger, self.executor, id.session),
+            Op::HangUp { unfinished } => {
+                hotline::handle_hang_up(cx, self.ledger, self.executor, id.session, unfinished)
+            }
+            Op::Restored => self.executor.host_on(id.session).into_iter().for_each(|host| host.is_restoring = false),
             Op::Exit { reason } => {
                 let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));
                 if let Some(actor) = job.and_then(|job| job.actor.as_ref()) {
