@@ -15,6 +15,7 @@ from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 CPUS = 4
 CLUSTER_NODES = 3
 PATIENCE_S = 60
+UPWELL = [sys.executable, "-m", "upwell"]
 
 
 class LocalCluster:
@@ -23,7 +24,7 @@ class LocalCluster:
         self.address = None
 
     def command_line(self, verb, *flags):
-        return [sys.executable, "-m", "upwell", verb, "--dir", self.directory, *map(str, flags)]
+        return [*UPWELL, verb, "--dir", self.directory, *map(str, flags)]
 
     def command(self, verb, *flags):
         command = self.command_line(verb, *flags)
@@ -41,14 +42,41 @@ class LocalCluster:
     def node(self, node_id):
         return next(node for node in self.nodes() if node["id"] == node_id)
 
+    def other_node(self):
+        """One that the driver is not at."""
+        own = here()
+        return next(node for node in self.nodes() if node["id"] != own)
+
     def down(self):
         self.command("down")
 
 
+def run_upwell(*arguments, **options):
+    command = [*UPWELL, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, **options)
+
+
+def here(*_ignored):
+    """The ID of the caller's node."""
+    return upwell.get_runtime_context().get_node_id()
+
+
 def kill_node_of(cluster, actor):
     """Kills the node that the actor is on, as a power cut would."""
-    node = upwell.get(actor.__ray_call__.remote(lambda _: upwell.get_runtime_context().get_node_id()))
+    node = upwell.get(actor.__ray_call__.remote(here))
     os.kill(cluster.node(node)["pid"], signal.SIGKILL)
+
+
+def kill_process_of(actor, folder):
+    """The ID leaves by a file, so that the call gives the same reply when it is replayed."""
+
+    def sign(_self, path):
+        path.write_text(str(os.getpid()))
+
+    upwell.get(actor.__ray_call__.remote(sign, folder / "pid"))
+    pid = int((folder / "pid").read_text())
+    os.kill(pid, signal.SIGKILL)
+    until(lambda: not is_running(pid))
 
 
 def until(condition):

@@ -52,8 +52,7 @@ def in_parent(then):
 def test_a_kept_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it_again(own_cluster, tmp_path):
     own_cluster.up(3, 2)
     upwell.init(own_cluster.address)
-    here = upwell.get_runtime_context().get_node_id()
-    victim = next(node for node in own_cluster.nodes() if node["id"] != here)
+    victim = own_cluster.other_node()
 
     @upwell.remote(deterministic=True, **on_node(victim["id"], soft=True))
     def writer():

@@ -1,22 +1,17 @@
 """What only shows with several nodes, or several drivers."""
 
-import json
 import os
-import signal
 import socket
 
 import numpy
 import pytest
 
 import upwell
-from support import CLUSTER_NODES, CPUS, Counter, LocalCluster, echo, on_node, run_script, until
+from support import CLUSTER_NODES, CPUS, Counter, echo, here, on_node, run_script, until
 from upwell import ObjectRef, get, put, remote
 from upwell.exceptions import TaskUnschedulableError
 
-
-@remote
-def where(*_ignored):
-    return upwell.get_runtime_context().get_node_id()
+where = remote(here)
 
 
 def node_ids():
@@ -25,7 +20,7 @@ def node_ids():
 
 def test_nodes_and_their_resources_are_listed(on_cluster):
     assert len(set(node_ids())) == CLUSTER_NODES
-    assert upwell.get_runtime_context().get_node_id() in node_ids()
+    assert here() in node_ids()
     assert upwell.cluster_resources()["CPU"] == CLUSTER_NODES * CPUS // 2
 
 
@@ -33,7 +28,7 @@ def test_affinity_places_tasks_and_actors(on_cluster):
     for node in node_ids():
         assert get(where.options(**on_node(node)).remote()) == node
         actor = Counter.options(**on_node(node)).remote()
-        assert get(actor.__ray_call__.remote(where._function)) == node
+        assert get(actor.__ray_call__.remote(here)) == node
 
 
 def test_affinity_for_a_missing_node_gives_way_only_if_soft(on_cluster):
@@ -103,29 +98,6 @@ def test_a_later_driver_sees_a_module_as_it_is_now(shared_cluster, tmp_path):
     for version in ("first", "the second"):
         (tmp_path / "edited.py").write_text(f"def version(): return {version!r}")
         assert run_script(source, shared_cluster.address, cwd=tmp_path).stdout == f"{version}\n"
-
-
-def test_a_lost_result_is_recomputed_even_if_its_class_was_defined_in_the_task(tmp_path):
-    @remote(deterministic=True)
-    def make():
-        class Batch:
-            def __init__(self):
-                self.rows = bytes(1 << 17)
-
-        return Batch()
-
-    cluster = LocalCluster(tmp_path / "cluster")
-    try:
-        cluster.up(4, 1)
-        here = upwell.init(cluster.address)["node_id"]
-        victim = next(node for node in json.loads(cluster.command("status", "--json"))["nodes"] if node["id"] != here)
-        ref = make.options(**on_node(victim["id"], soft=True)).remote()
-        upwell.wait([ref], fetch_local=False)
-        os.kill(victim["pid"], signal.SIGKILL)
-        assert get(ref).rows == bytes(1 << 17)
-    finally:
-        upwell.shutdown()
-        cluster.down()
 
 
 def test_a_dead_address_is_a_clear_error(disconnected):

@@ -5,14 +5,12 @@ import concurrent.futures
 import contextlib
 import os
 import random
-import signal
 import threading
-from pathlib import Path
 
 import pytest
 
 import upwell
-from support import Counter, attempt, crash, echo, is_running, once_exists, until
+from support import Counter, attempt, crash, echo, kill_process_of, once_exists, until
 from upwell import get, method, remote
 from upwell.actor import exit_actor
 from upwell.exceptions import ActorDiedError, PendingCallsLimitExceeded, RayTaskError
@@ -36,18 +34,6 @@ class Gate:
 
     def count(self):
         return self.waiting
-
-
-def crash_process_of(actor, tmp_path):
-    """No reply has the process's ID, since a replay would not repeat it."""
-    get(
-        actor.__ray_call__.remote(
-            lambda _self, path: Path(path).write_text(str(os.getpid())) and None, tmp_path / "pid"
-        )
-    )
-    pid = int((tmp_path / "pid").read_text())
-    os.kill(pid, signal.SIGKILL)
-    until(lambda: not is_running(pid))
 
 
 def test_an_async_actor_serves_calls_while_hundreds_wait():
@@ -162,7 +148,7 @@ def test_a_restored_async_actor_has_taken_its_turns_in_the_same_order(tmp_path):
     racer = Racer.remote(counter)
     get([racer.race.remote(name) for name in range(20)])
     before = get(racer.read.remote())
-    crash_process_of(racer, tmp_path)
+    kill_process_of(racer, tmp_path)
     assert get(racer.read.remote()) == before
     assert get(counter.add.remote(0)) == 60
 
@@ -196,7 +182,7 @@ def test_calls_that_were_waiting_go_on_waiting_in_the_restored_actor(tmp_path):
     gate = Gate.remote()
     waits = [gate.wait.remote() for _ in range(5)]
     until(lambda: get(gate.count.remote()) == 5)
-    crash_process_of(gate, tmp_path)
+    kill_process_of(gate, tmp_path)
     gate.open.remote()
     assert get(waits) == [5] * 5
 
@@ -213,7 +199,7 @@ def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tm
 
     racer = Racer.remote()
     get([racer.race.remote(), racer.race.remote()])
-    crash_process_of(racer, tmp_path)
+    kill_process_of(racer, tmp_path)
     with pytest.raises(ActorDiedError, match="race did something different"):
         until(lambda: get(racer.__ray_ready__.remote()) is None)
 
@@ -231,7 +217,7 @@ def test_an_actor_whose_background_task_made_calls_is_not_replayed(tmp_path):
     counter, reporter = Counter.remote(), Reporter.remote()
     get(reporter.start.remote(counter))
     until(lambda: get(counter.add.remote(0)) == 1)
-    crash_process_of(reporter, tmp_path)
+    kill_process_of(reporter, tmp_path)
     with pytest.raises(ActorDiedError, match="outlived its method"):
         get(reporter.__ray_ready__.remote())
     assert get(counter.add.remote(0)) == 1

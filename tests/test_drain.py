@@ -8,7 +8,7 @@ import numpy
 import pytest
 
 import upwell
-from support import attempt, is_running, on_node, until
+from support import attempt, here, is_running, on_node, until
 from upwell import get, remote
 
 
@@ -23,14 +23,14 @@ class Tally:
         return self.count
 
     def node(self):
-        return upwell.get_runtime_context().get_node_id()
+        return here()
 
 
 @remote
 def held_back(runs, gate):
     attempt(runs)
     until(gate.exists)
-    return upwell.get_runtime_context().get_node_id()
+    return here()
 
 
 @remote(deterministic=True)
@@ -43,8 +43,7 @@ def large(runs):
 def test_a_drain_moves_actors_finishes_tasks_and_runs_nothing_twice(own_cluster, tmp_path, how):
     own_cluster.up(4, 1)
     upwell.init(own_cluster.address)
-    here = upwell.get_runtime_context().get_node_id()
-    victim = next(node for node in own_cluster.nodes() if node["id"] != here)
+    victim = own_cluster.other_node()
     there = on_node(victim["id"], soft=True)
     result = large.options(**there).remote(tmp_path / "large")
     upwell.wait([result])
@@ -74,7 +73,7 @@ def test_the_leader_and_the_drivers_own_node_can_be_drained_and_come_back(own_cl
     upwell.init(own_cluster.address)
     value = upwell.put(numpy.ones(1 << 17))
     leader = next(node["id"] for node in own_cluster.nodes() if "leader" in node["roles"])
-    for node in {leader, upwell.get_runtime_context().get_node_id()}:
+    for node in {leader, here()}:
         own_cluster.command("drain", node)
     assert get(remote(numpy.sum).remote(value)) == 1 << 17
     own_cluster.command("up")
@@ -109,8 +108,7 @@ def test_a_node_with_nobody_to_hand_over_to_refuses_the_command_and_obeys_the_si
 def test_a_drain_lets_overlapping_calls_finish_and_then_checkpoints_their_actor(own_cluster, tmp_path):
     own_cluster.up(4, 1)
     upwell.init(own_cluster.address)
-    here = upwell.get_runtime_context().get_node_id()
-    victim = next(node for node in own_cluster.nodes() if node["id"] != here)
+    victim = own_cluster.other_node()
     tally = Tally.options(max_concurrency=2, **on_node(victim["id"], soft=True)).remote(tmp_path / "calls")
     marker = Tally.options(**on_node(victim["id"], soft=True)).remote(tmp_path / "unused")
     held = tally.__ray_call__.remote(lambda _self: until((tmp_path / "gate").exists))

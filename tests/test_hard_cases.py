@@ -32,12 +32,7 @@ def cluster(own_cluster):
 
 @pytest.fixture
 def victim(cluster):
-    """A node that the driver is not at."""
-    return next(node for node in cluster.nodes() if node["id"] != here())
-
-
-def here():
-    return upwell.get_runtime_context().get_node_id()
+    return cluster.other_node()
 
 
 def at(node):

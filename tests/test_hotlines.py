@@ -125,7 +125,7 @@ def test_replies_stand_when_one_end_crashes_and_others_call_too(on_cluster, tmp_
 def test_replies_stand_when_the_node_is_killed_and_others_call_too(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)
-    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    victim = own_cluster.other_node()
 
     def strike():
         if attempt(tmp_path / "struck") == 1:
@@ -188,7 +188,7 @@ def test_a_call_that_is_cancelled_behind_a_hotline_takes_no_effect(on_cluster, t
 def test_a_call_that_is_cancelled_behind_a_booking_takes_no_effect(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)
-    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    victim = own_cluster.other_node()
 
     def strike():
         return os.kill(victim["pid"], signal.SIGKILL) if attempt(tmp_path / "struck") == 1 else hold_on(tmp_path)
@@ -243,7 +243,7 @@ def test_a_cancellation_that_waits_for_a_booking_takes_effect_after_it(own_clust
 def test_a_kill_after_the_node_has_died_fails_no_call_whose_reply_was_shown(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)
-    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    victim = own_cluster.other_node()
     there = on_node(victim["id"], soft=True)
 
     @remote(deterministic=True, **there)
@@ -279,7 +279,7 @@ def test_an_actor_outlives_its_driver_until_its_booking_is_over(own_cluster, tmp
     """
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address, namespace="shared")
-    victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    victim = own_cluster.other_node()
 
     @remote(deterministic=True, **on_node(victim["id"], soft=True))
     def dying_once(simulator):

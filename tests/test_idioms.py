@@ -31,6 +31,7 @@ def test_arguments_and_options_can_be_given_in_one_call():
 def test_a_library_can_find_what_was_decorated():
     assert Counter.__ray_metadata__.modified_class.__name__ == Counter.__ray_metadata__.class_name == "Counter"
     assert remote(num_cpus=2)(os.getcwd)._default_options == {"num_cpus": 2}
+    assert echo._function(1) == 1
     assert echo._function_name == "support.echo"
 
 

@@ -30,8 +30,8 @@ def triplets(runs):
 @pytest.fixture
 def victim(own_cluster):
     own_cluster.up(4, 2)
-    here = upwell.init(own_cluster.address)["node_id"]
-    return next(node for node in own_cluster.nodes() if node["id"] != here)
+    upwell.init(own_cluster.address)
+    return own_cluster.other_node()
 
 
 def lose(victim, refs, runs):
@@ -73,6 +73,24 @@ def test_the_lost_results_of_one_task_share_a_rerun(victim, tmp_path):
     lose(victim, refs, runs)
     assert [value[0] for value in get(refs)] == [0, 1, 2]
     assert times_run(runs) <= Counter([0])
+
+
+def test_a_lost_result_is_recomputed_even_if_its_class_was_defined_in_the_task(own_cluster):
+    @remote(deterministic=True)
+    def make():
+        class Batch:
+            def __init__(self):
+                self.rows = bytes(1 << 17)
+
+        return Batch()
+
+    own_cluster.up(4, 1)
+    upwell.init(own_cluster.address)
+    victim = own_cluster.other_node()
+    ref = make.options(**on_node(victim["id"], soft=True)).remote()
+    upwell.wait([ref], fetch_local=False)
+    os.kill(victim["pid"], signal.SIGKILL)
+    assert get(ref).rows == bytes(1 << 17)
 
 
 @remote

@@ -10,7 +10,7 @@ import numpy
 import pytest
 
 import upwell
-from support import PATIENCE_S, Counter, echo, is_running, on_node, once_exists, script, until
+from support import PATIENCE_S, Counter, echo, here, is_running, on_node, once_exists, script, until
 from upwell import get, remote
 from upwell.exceptions import GetTimeoutError, ObjectLostError, SessionLost
 
@@ -105,7 +105,7 @@ def test_once_a_loss_is_final_what_depends_on_it_fails_and_the_rest_carries_on(c
 
 def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost(cluster, tmp_path, capfd):
     task = once_exists.remote(tmp_path / "gate")
-    home = upwell.get_runtime_context().get_node_id()
+    home = here()
     kill_copies(cluster, home)
     await_warning(capfd, task, "cut off from its shard")
     cluster.command("declare-lost", home)
@@ -117,7 +117,7 @@ def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost
 
 
 def test_a_driver_that_leaves_a_frozen_node_is_not_taken_for_dead_when_that_wakes(cluster, tmp_path, capfd):
-    copies = copies_of(cluster, upwell.get_runtime_context().get_node_id())
+    copies = copies_of(cluster, here())
     others = [node for node in cluster.nodes() if node["id"] not in {copy["id"] for copy in copies}]
     task = once_exists.remote(tmp_path / "gate", "done")
     send(copies, signal.SIGSTOP)
@@ -165,7 +165,7 @@ def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd)
     own_cluster.up(2, 1)
     upwell.init(own_cluster.address)
     assert get(echo.remote(0)) == 0
-    other = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
+    other = own_cluster.other_node()
     os.kill(other["pid"], signal.SIGKILL)
     until(lambda: not is_running(other["pid"]))
     with upwell.batch():

@@ -5,7 +5,7 @@ import os
 import pytest
 
 import upwell
-from support import Counter, echo, once_exists, run_script, until
+from support import Counter, echo, here, once_exists, run_script, until
 from upwell.cluster_utils import Cluster
 from upwell.exceptions import (
     ActorPlacementGroupRemoved,
@@ -63,11 +63,7 @@ def layout(group):
     return list(placement_group_table(group)["bundles_to_node_id"].values())
 
 
-def node_id(*_):
-    return upwell.get_runtime_context().get_node_id()
-
-
-where = upwell.remote(node_id)
+where = upwell.remote(here)
 
 
 def zone(**options):
@@ -112,7 +108,7 @@ def test_groups_that_each_need_the_whole_cluster_take_turns():
 def test_actors_that_name_no_bundle_fill_them_all():
     group = placement_group([TWO] * 3)
     actors = [Counter.options(num_cpus=1, **within(group)).remote() for _ in range(6)]
-    assert sorted(upwell.get([actor.__ray_call__.remote(node_id) for actor in actors])) == sorted(layout(group) * 2)
+    assert sorted(upwell.get([actor.__ray_call__.remote(here) for actor in actors])) == sorted(layout(group) * 2)
 
 
 def test_removal_ends_all_that_is_in_the_group(tmp_path):
@@ -215,5 +211,5 @@ def test_a_bundle_whose_node_dies_is_made_anew_and_its_actor_follows_with_its_st
     reply = actor.add.remote()
     fresh = cluster.add_node(num_cpus=2, labels={"zone": "b"})
     assert layout(group) == [kept, fresh.node_id]
-    assert upwell.get([reply, actor.__ray_call__.remote(node_id)]) == [2, fresh.node_id]
+    assert upwell.get([reply, actor.__ray_call__.remote(here)]) == [2, fresh.node_id]
     assert sum(node["Alive"] for node in upwell.nodes()) == 4

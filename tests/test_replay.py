@@ -4,34 +4,17 @@ import dataclasses
 import enum
 import os
 import random
-import signal
 import threading
 
 import numpy
 import pytest
 
 import upwell
-from support import Counter, attempt, crash, echo, is_running, until
+from support import Counter, attempt, crash, echo, kill_process_of
 from upwell import get, put, remote
 from upwell.exceptions import NondeterminismError
 
 pytestmark = pytest.mark.usefixtures("engine")
-
-
-def inside(actor, function, *args):
-    return get(actor.__ray_call__.remote(function, *args))
-
-
-def kill_process(actor, path):
-    """The ID leaves by a file, so that the call gives the same reply when it is replayed."""
-
-    def sign(_self, path):
-        path.write_text(str(os.getpid()))
-
-    inside(actor, sign, path)
-    pid = int(path.read_text())
-    os.kill(pid, signal.SIGKILL)
-    until(lambda: not is_running(pid))
 
 
 @pytest.mark.parametrize("options", [{}, {"deterministic": True}, {"checkpoint": "every_call"}], ids=str)
@@ -40,7 +23,7 @@ def test_an_actor_comes_back_with_each_call_applied_once(tmp_path, options):
     get(counter.add.remote_many([1] * 20))
     with pytest.raises(TypeError):
         get(counter.add.remote("text"))
-    kill_process(counter, tmp_path / "pid")
+    kill_process_of(counter, tmp_path)
     assert get(counter.add.remote()) == 21
 
 
@@ -64,7 +47,7 @@ def test_a_checkpoint_holds_writable_arrays_refs_and_handles(tmp_path):
 
     holder = Holder.remote(tmp_path / "constructed")
     assert get(holder.step.remote()) == (1, "kept", 1)
-    kill_process(holder, tmp_path / "pid")
+    kill_process_of(holder, tmp_path)
     assert get(holder.step.remote()) == (2, "kept", 2)
     assert (tmp_path / "constructed").read_text() == "."
 
@@ -88,7 +71,7 @@ def test_arrays_that_shared_memory_still_do_after_each_recovery(tmp_path):
     policy, twin = remote(checkpoint="every_call")(Policy).remote(), Policy()
     for _ in range(3):
         assert get(policy.learn.remote()) == twin.learn()
-        kill_process(policy, tmp_path / "pid")
+        kill_process_of(policy, tmp_path)
 
 
 @pytest.mark.parametrize("picklable", [True, False])
@@ -105,7 +88,7 @@ def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable
 
     gambler = Gambler.remote(picklable)
     before = get(gambler.draw.remote())
-    kill_process(gambler, tmp_path / "pid")
+    kill_process_of(gambler, tmp_path)
     after = get(gambler.draw.remote())
     assert after[:3] == before
     assert len(set(after)) == 5
@@ -130,7 +113,7 @@ def test_an_actor_can_save_and_restore_itself(tmp_path):
 
     device = Device.remote()
     before = get(device.read.remote())
-    kill_process(device, tmp_path / "pid")
+    kill_process_of(device, tmp_path)
     assert get(device.read.remote())[:1] == before
 
 
@@ -151,7 +134,7 @@ def test_a_mujoco_environment_comes_back_exactly(tmp_path):
 
     simulator, twin = remote(checkpoint="every_call")(Simulator).remote(), Simulator()
     assert get(simulator.run.remote(0)) == twin.run(0)
-    kill_process(simulator, tmp_path / "pid")
+    kill_process_of(simulator, tmp_path)
     assert get(simulator.run.remote_many([1, 2])) == [twin.run(1), twin.run(2)]
 
 
