@@ -53,6 +53,13 @@ def on_cluster(shared_cluster):
 
 
 @pytest.fixture
+def home(tmp_path, monkeypatch):
+    """Where the command keeps keys, in place of the user's own folder."""
+    monkeypatch.setenv("UPWELL_HOME", str(tmp_path / "home"))
+    return tmp_path / "home"
+
+
+@pytest.fixture
 def disconnected():
     """For tests that call init() themselves."""
     yield

@@ -1,13 +1,11 @@
 """`upwell run`: programs that say `import ray`, and what they are told about the parts that we lack."""
 
-import subprocess
-import sys
 import textwrap
 
 import pytest
 
 import upwell
-from support import PATIENCE_S, run_script
+from support import run_script, run_upwell
 
 LIBRARY = """
     import ray
@@ -37,11 +35,6 @@ PROGRAM = """
 """
 
 
-def upwell_command(*arguments, cwd=None):
-    command = [sys.executable, "-m", "upwell", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, cwd=cwd)
-
-
 @pytest.fixture
 def program(tmp_path):
     (tmp_path / "library.py").write_text(textwrap.dedent(LIBRARY))
@@ -50,18 +43,18 @@ def program(tmp_path):
 
 
 def test_a_program_and_its_libraries_run_with_no_edit(program):
-    done = upwell_command("run", "-m", "program", "--address", 21, cwd=program.parent)
+    done = run_upwell("run", "-m", "program", "--address", 21, cwd=program.parent)
     assert (done.returncode, done.stdout) == (7, "__main__ 42 1\n"), done.stderr
 
 
 @pytest.mark.parametrize("verb", [["run"], ["submit", "--wait"]])
 def test_so_they_do_on_a_cluster_that_was_started_without_the_alias(program, shared_cluster, verb):
-    done = upwell_command(*verb, "--dir", shared_cluster.directory, program, "--n", 21)
+    done = run_upwell(*verb, "--dir", shared_cluster.directory, program, "--n", 21)
     assert (done.returncode, done.stdout) == (7, "__main__ 42 3\n"), done.stderr
 
 
 def test_a_python_that_the_program_starts_has_the_alias_too():
-    done = upwell_command("run", "-c", "import os, sys; sys.exit(os.system(sys.executable + ' -c \"import ray\"'))")
+    done = run_upwell("run", "-c", "import os, sys; sys.exit(os.system(sys.executable + ' -c \"import ray\"'))")
     assert done.returncode == 0, done.stderr
 
 
@@ -70,7 +63,7 @@ def test_a_python_that_the_program_starts_has_the_alias_too():
     [("import ray.tune", "ray.tune"), ("from ray import serve", "serve"), ("import ray; ray.data.range", "ray.data")],
 )
 def test_a_library_of_rays_that_we_lack_is_named(statement, name):
-    assert name in upwell_command("run", "-c", statement).stderr.splitlines()[-1]
+    assert name in run_upwell("run", "-c", statement).stderr.splitlines()[-1]
 
 
 def test_a_function_of_rays_that_we_lack_is_named():

@@ -14,14 +14,9 @@ import pytest
 
 from support import is_running, run_script, until
 
+pytestmark = pytest.mark.usefixtures("home")
+
 UPWELL = Path(sys.executable).parent / "upwell"
-
-
-@pytest.fixture(autouse=True)
-def home(tmp_path, monkeypatch):
-    """Where the command keeps keys, in place of the user's own folder."""
-    monkeypatch.setenv("UPWELL_HOME", str(tmp_path / "home"))
-    return tmp_path / "home"
 
 
 def upwell(*args):

@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import sys
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -17,7 +16,7 @@ import pytest
 from selenium import webdriver
 
 import upwell
-from support import Counter, echo, kill_node_of, until
+from support import UPWELL, Counter, echo, kill_node_of, until
 
 
 @contextlib.contextmanager
@@ -42,7 +41,7 @@ def fetch(url, token=""):
 
 @contextlib.contextmanager
 def dashboard(*target):
-    command = [sys.executable, "-m", "upwell", "dashboard", *target, "--no-open", "--listen", "127.0.0.1:0"]
+    command = [*UPWELL, "dashboard", *target, "--no-open", "--listen", "127.0.0.1:0"]
     with running(*command, stdout=subprocess.PIPE) as server:
         yield server.stdout.readline().split()[-1]
 
@@ -51,14 +50,9 @@ def dashboard(*target):
 def lone_node(folder, copies):
     """Yields its process, where it serves HTTP, and its cluster's address."""
     flags = ["--dir", folder / "node", "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0", "--copies", copies]
-    with running(sys.executable, "-m", "upwell", "node", "--cpus", 2, *flags, stdout=subprocess.PIPE) as node:
+    with running(*UPWELL, "node", "--cpus", 2, *flags, stdout=subprocess.PIPE) as node:
         _, site, address = (node.stdout.readline().split()[-1] for _ in range(3))
         yield node, site, address
-
-
-@pytest.fixture
-def own_home(tmp_path, monkeypatch):
-    monkeypatch.setenv("UPWELL_HOME", str(tmp_path))
 
 
 @pytest.fixture
@@ -113,7 +107,7 @@ def test_a_browser_shows_a_node_die_and_the_cluster_recover(own_cluster, browser
         assert browser.get_log("browser") == []
 
 
-def test_a_node_serves_its_probes_to_all_and_its_dashboard_only_for_the_token(tmp_path, own_home):
+def test_a_node_serves_its_probes_to_all_and_its_dashboard_only_for_the_token(tmp_path, home):
     with lone_node(tmp_path, 1) as (node, site, address), dashboard("--address", address) as link:
         until(lambda: fetch(f"{site}/readyz")[0] == 200)
         token = link.partition("#token=")[2]
@@ -124,13 +118,13 @@ def test_a_node_serves_its_probes_to_all_and_its_dashboard_only_for_the_token(tm
         until(lambda: fetch(link.replace("#token=" + token, "api/snapshot"), token)[0] == 503)
 
 
-def test_a_node_that_cannot_save_is_healthy_but_not_ready(tmp_path, own_home):
+def test_a_node_that_cannot_save_is_healthy_but_not_ready(tmp_path, home):
     with lone_node(tmp_path, 3) as (_, site, _):
         until(lambda: fetch(f"{site}/healthz")[0] == 200)
         assert fetch(f"{site}/readyz")[0] == 503
 
 
-def test_prometheus_scrapes_a_node(tmp_path, own_home):
+def test_prometheus_scrapes_a_node(tmp_path, home):
     with socket.socket() as spare:
         spare.bind(("127.0.0.1", 0))
         prometheus = f"127.0.0.1:{spare.getsockname()[1]}"
@@ -153,7 +147,7 @@ def test_prometheus_scrapes_a_node(tmp_path, own_home):
     subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
 
 
-def test_children_that_never_reach_the_node_are_counted(tmp_path, own_home):
+def test_children_that_never_reach_the_node_are_counted(tmp_path, home):
     child = echo.options(deterministic=True)
 
     @upwell.remote(deterministic=True)

@@ -4,8 +4,6 @@ import asyncio
 import os
 import random
 import re
-import subprocess
-import sys
 import threading
 import time
 
@@ -14,7 +12,7 @@ import numpy as np
 import pytest
 
 import upwell
-from support import PATIENCE_S, Counter, echo, run_script
+from support import Counter, echo, run_script, run_upwell
 from upwell.exceptions import RayActorError, TaskCancelledError
 from upwell.testing import ReplayDiverged, check_replay
 from upwell.util.queue import Queue
@@ -44,8 +42,7 @@ def test_a_breakpoint_in_a_nested_task_gives_a_prompt(tmp_path):
         "    return secret\n"
         "print('result', ray.get(ray.remote(lambda: ray.get(inner.remote(41))).remote()))\n"
     )
-    command = [sys.executable, "-m", "upwell", "run", "--debug", tmp_path / "program.py"]
-    done = subprocess.run(command, input="p secret + 1\nc\n", capture_output=True, text=True, timeout=PATIENCE_S)
+    done = run_upwell("run", "--debug", tmp_path / "program.py", input="p secret + 1\nc\n")
     assert "(Pdb) 42" in done.stdout and "result 41" in done.stdout, done.stderr
 
 

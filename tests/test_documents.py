@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from documents import PAGES, ROOT, Example, commands, examples
-from support import LocalCluster
+from support import UPWELL, LocalCluster
 
 # The commands of other pages are benchmarks, or stand for a user's own files and machines.
 WALKTHROUGHS = ["docs/tutorial.md", "docs/from-ray.md", "docs/operating.md"]
@@ -32,7 +32,7 @@ def run(tmp_path):
 
 @functools.cache
 def help_of(verb):
-    return subprocess.check_output([sys.executable, "-m", "upwell", verb, "--help"], text=True)
+    return subprocess.check_output([*UPWELL, verb, "--help"], text=True)
 
 
 @pytest.mark.parametrize("page", [page for page in PAGES if any(not it.file_name for it in examples(page, "python"))])

@@ -2,16 +2,9 @@
 
 import os
 import signal
-import subprocess
-import sys
 import textwrap
 
-from support import PATIENCE_S, is_running, until
-
-
-def upwell(*args):
-    command = [sys.executable, "-m", "upwell", *map(str, args)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+from support import is_running, run_upwell, until
 
 
 def write(path, source):
@@ -38,7 +31,7 @@ def test_a_job_runs_as_main_with_its_arguments_and_gives_its_output_and_status(s
     job = shared_cluster.command("submit", script, "--wait", "-x").strip()
     script.unlink()
     for _ in range(2):
-        done = upwell("wait", job, "--address", shared_cluster.address)
+        done = run_upwell("wait", job, "--address", shared_cluster.address)
         assert (done.returncode, done.stdout, done.stderr) == (
             5,
             "['--wait', '-x'] (6, 'red') jobs\n",
@@ -48,15 +41,15 @@ def test_a_job_runs_as_main_with_its_arguments_and_gives_its_output_and_status(s
 
 def test_a_job_that_raises_shows_its_traceback(shared_cluster, tmp_path):
     script = write(tmp_path / "job.py", "print('so far')\nraise KeyError('oops')")
-    done = upwell("submit", "--wait", "--address", shared_cluster.address, script)
+    done = run_upwell("submit", "--wait", "--address", shared_cluster.address, script)
     assert (done.returncode, done.stdout) == (1, "so far\n")
     assert f'File "{script}", line 2' in done.stderr and "raise KeyError('oops')" in done.stderr
 
 
 def test_a_missing_script_or_an_unknown_job_is_a_clear_error(shared_cluster, tmp_path):
-    done = upwell("submit", "--address", shared_cluster.address, tmp_path / "missing.py")
+    done = run_upwell("submit", "--address", shared_cluster.address, tmp_path / "missing.py")
     assert done.returncode == 1 and done.stderr.startswith("upwell: ") and "missing.py" in done.stderr
-    done = upwell("wait", "--address", shared_cluster.address, "00000001" + "0" * 40)
+    done = run_upwell("wait", "--address", shared_cluster.address, "00000001" + "0" * 40)
     assert done.returncode == 1 and "expired" in done.stderr
 
 

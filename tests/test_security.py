@@ -8,7 +8,6 @@ import socketserver
 import ssl
 import stat
 import subprocess
-import sys
 import tempfile
 import threading
 from pathlib import Path
@@ -17,18 +16,14 @@ import psutil
 import pytest
 
 import upwell
-from support import PATIENCE_S, LocalCluster, echo, on_node, run_script, script, until
+from support import PATIENCE_S, UPWELL, LocalCluster, echo, on_node, run_script, run_upwell, script, until
 from upwell import get, put, remote
+
+pytestmark = pytest.mark.usefixtures("home")
 
 SECRET = b"the password is swordfish"
 IDLE_CONNECTIONS = 1000
 NO_SUCH_PROTOCOL = b"\x15\x03\x03\x00\x02\x02\x78"
-
-
-@pytest.fixture(autouse=True)
-def home(tmp_path, monkeypatch):
-    monkeypatch.setenv("UPWELL_HOME", str(tmp_path / "home"))
-    return tmp_path / "home"
 
 
 @pytest.fixture
@@ -93,7 +88,7 @@ class Tap(contextlib.AbstractContextManager):
 def tapped_node(folder, *flags):
     with Tap() as tap:
         flags = ["--dir", folder, "--listen", "127.0.0.1:0", "--advertise", tap.address, "--cpus", "1", *flags]
-        command = [sys.executable, "-m", "upwell", "node", "--machine", folder.name, *flags]
+        command = [*UPWELL, "node", "--machine", folder.name, *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node:
             tap.pid = node.pid
             try:
@@ -137,14 +132,9 @@ def test_a_driver_with_the_wrong_key_or_none_gets_a_clear_error(cluster, tmp_pat
             upwell.init(address)
 
 
-def join(address, *flags):
-    command = [sys.executable, "-m", "upwell", "node", "--join", address, *flags]
-    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
-
-
 def test_a_node_with_the_wrong_key_gets_a_clear_error_and_does_not_join(cluster, tmp_path):
     (tmp_path / "other.key").write_text("ab" * 32)
-    done = join(cluster.address.partition("/")[0], "--key-file", tmp_path / "other.key")
+    done = run_upwell("node", "--join", cluster.address.partition("/")[0], "--key-file", tmp_path / "other.key")
     assert done.returncode == 1 and "wrong key" in done.stderr
     assert len(cluster.nodes()) == 2
 
@@ -166,7 +156,7 @@ def test_another_version_is_told_so_and_passes_that_on(cluster):
         address = f"127.0.0.1:{server.server_address[1]}/{cluster.address.partition('/')[2]}"
         with pytest.raises(ConnectionError, match="another version"):
             upwell.init(address)
-        done = join(address)
+        done = run_upwell("node", "--join", address)
         assert done.returncode == 1 and "another version" in done.stderr
         server.shutdown()
 

@@ -1,6 +1,5 @@
 """These tests need root, and the namespaces that `run`, beside them, makes."""
 
-import os
 import socket
 
 import pytest
@@ -21,6 +20,5 @@ def hosts():
 
 
 @pytest.fixture(autouse=True)
-def home(tmp_path, monkeypatch):
-    monkeypatch.setenv("UPWELL_HOME", os.fspath(tmp_path / "home"))
-    return tmp_path / "home"
+def _own_home(home):
+    pass

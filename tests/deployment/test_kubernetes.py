@@ -18,7 +18,7 @@ import yaml
 
 import upwell
 from chaos.testbed.sandbox import sh
-from support import PATIENCE_S, Counter, on_node, run_script, until
+from support import PATIENCE_S, UPWELL, Counter, on_node, run_script, until
 
 FOLDER = Path(__file__).parents[2] / "deploy/kubernetes"
 MANIFESTS = {each["kind"]: each for each in yaml.safe_load_all((FOLDER / "upwell.yaml").read_text())}
@@ -116,9 +116,7 @@ def found_with_a_counter(pods):
 
 
 def has_all_copies():
-    asked = subprocess.run(
-        [sys.executable, "-m", "upwell", "status", "--json", "--address", ADDRESS], capture_output=True
-    )
+    asked = subprocess.run([*UPWELL, "status", "--json", "--address", ADDRESS], capture_output=True)
     status = json.loads(asked.stdout)
     are_voters = all("voter" in node["roles"] for node in status["nodes"])
     return are_voters and all(len(shard["backups"]) == 2 for shard in status["shards"])
