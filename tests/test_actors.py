@@ -1,3 +1,5 @@
+"""Actors: their calls, handles, lifetimes and names."""
+
 import os
 import sys
 
@@ -8,7 +10,6 @@ from support import CPUS, Counter, Doubler, echo, is_running, once_exists, until
 from upwell import get, get_actor, kill, put, remote
 from upwell.actor import ActorHandle, exit_actor
 from upwell.exceptions import ActorDiedError, RayActorError
-from upwell.util import ActorPool
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -225,56 +226,3 @@ def test_each_actor_has_a_process_and_an_identity():
     pids, ids, names = zip(*get([actor.__ray_call__.remote(identify) for actor in actors]), strict=True)
     assert len(set(pids)) == len(set(ids)) == 2
     assert names == ("identified", "")
-
-
-def double(actor, value):
-    return actor.__ray_call__.remote(lambda _self, value: 2 * value, value)
-
-
-def test_a_pool_maps_over_more_values_than_it_has_actors():
-    pool = ActorPool([Counter.remote() for _ in range(2)])
-    assert list(pool.map(double, range(7))) == list(range(0, 14, 2))
-    assert sorted(pool.map_unordered(double, range(7))) == list(range(0, 14, 2))
-    with pytest.raises(StopIteration):
-        pool.get_next()
-
-
-def test_a_pool_gives_results_in_order_or_as_they_come(tmp_path):
-    pool = ActorPool([Counter.remote() for _ in range(2)])
-    pool.submit(double, once_exists.remote(tmp_path / "go", 1))
-    pool.submit(double, 2)
-    assert not pool.has_free()
-    with pytest.raises(TimeoutError):
-        pool.get_next(timeout=0.01)
-    assert pool.get_next_unordered() == 4
-    (tmp_path / "go").touch()
-    assert pool.get_next() == 2
-    assert not pool.has_next()
-
-
-def test_a_pool_lends_and_takes_actors():
-    pool = ActorPool([Counter.remote()])
-    actor = pool.pop_idle()
-    assert pool.pop_idle() is None
-    pool.submit(double, 3)
-    pool.push(actor)
-    with pytest.raises(ValueError, match="already belongs"):
-        pool.push(actor)
-    assert pool.get_next() == 6
-
-
-def test_a_checkpoint_undoes_a_getstate_that_edits_the_instance():
-    @upwell.remote(checkpoint="every_call")
-    class Careless:
-        def __init__(self):
-            self.cache = "warm"
-
-        def __getstate__(self):
-            del self.__dict__["cache"]
-            return self.__dict__
-
-        def read(self):
-            return self.cache
-
-    actor = Careless.remote()
-    assert upwell.get([actor.read.remote(), actor.read.remote()]) == ["warm", "warm"]

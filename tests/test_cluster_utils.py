@@ -1,3 +1,5 @@
+"""`cluster_utils.Cluster`."""
+
 import os
 import subprocess
 import sys

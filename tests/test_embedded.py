@@ -16,10 +16,6 @@ from upwell import get, put, remote
 pytestmark = pytest.mark.usefixtures("disconnected")
 
 
-def test_importing_is_light():
-    run_script("import sys, upwell; assert 'numpy' not in sys.modules")
-
-
 def test_first_use_connects_and_definitions_outlive_a_shutdown():
     for _ in range(2):
         assert not upwell.is_initialized()

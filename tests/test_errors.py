@@ -1,3 +1,5 @@
+"""How errors, exits and crashes reach whoever reads a result."""
+
 import errno
 import os
 import pickle

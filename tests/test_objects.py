@@ -1,3 +1,5 @@
+"""`put`, `get`, `wait` and refs."""
+
 import copy
 import pickle
 import signal

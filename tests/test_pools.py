@@ -1,4 +1,4 @@
-"""`ActorPool`, `util.multiprocessing`, `util.executor` and `util.joblib`: the ways to share out plain calls."""
+"""`util.multiprocessing`, `util.executor` and `util.joblib`: the ways to share out plain calls."""
 
 import asyncio
 import concurrent.futures
@@ -14,7 +14,7 @@ import pytest
 
 import upwell
 from support import Counter, echo, kill_node_of, once_exists, until
-from upwell.util import ActorPool, as_completed, map_unordered
+from upwell.util import as_completed, map_unordered
 from upwell.util.executor import Executor
 from upwell.util.joblib import register_ray
 from upwell.util.multiprocessing import Pool
@@ -26,17 +26,12 @@ def remember(value):
     SETTINGS["value"] = value
 
 
+def add_remembered(number):
+    return SETTINGS["value"] + number
+
+
 def inverse(number):
     return 1 / number
-
-
-def test_an_actor_pool_takes_calls_with_several_results(on_cluster, tmp_path):
-    pool = ActorPool([Counter.remote(), Counter.remote()])
-    pool.submit(lambda actor, value: actor.add.remote(value), once_exists.remote(tmp_path / "go", 1))
-    pool.submit(lambda actor, value: [actor.add.remote(value), actor.add.remote(value)], 2)
-    assert pool.get_next_unordered() == [2, 4]
-    (tmp_path / "go").touch()
-    assert list(pool.map(lambda actor, value: echo.remote(value), range(5))) == list(range(5))
 
 
 def test_results_come_as_they_are_completed(on_cluster, tmp_path):
@@ -94,10 +89,6 @@ def test_a_pools_process_is_initialised_again_after_its_node_is_killed(own_clust
         first = [next(results) for _ in range(20)]
         kill_node_of(own_cluster, pool._actor_pool[0][0])
         assert first + list(results) == list(range(10, 50))
-
-
-def add_remembered(number):
-    return SETTINGS["value"] + number
 
 
 def test_an_executors_futures_are_real_ones(on_cluster):

@@ -94,6 +94,23 @@ def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable
     assert len(set(after)) == 5
 
 
+def test_a_checkpoint_undoes_a_getstate_that_edits_the_instance():
+    @remote(checkpoint="every_call")
+    class Careless:
+        def __init__(self):
+            self.cache = "warm"
+
+        def __getstate__(self):
+            del self.__dict__["cache"]
+            return self.__dict__
+
+        def read(self):
+            return self.cache
+
+    actor = Careless.remote()
+    assert get([actor.read.remote(), actor.read.remote()]) == ["warm", "warm"]
+
+
 def test_an_actor_can_save_and_restore_itself(tmp_path):
     @remote(checkpoint="every_call")
     class Device:

@@ -1,3 +1,5 @@
+"""Tasks: their arguments, results and retries."""
+
 import dataclasses
 import functools
 import os
