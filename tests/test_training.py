@@ -12,7 +12,8 @@ import pytest
 
 from benchmarks.training import figures, trace
 from benchmarks.training.check import check
-from benchmarks.training.driver import Window, reserved_cpus
+from benchmarks.training.record import Window
+from benchmarks.training.section import reserved_cpus
 from benchmarks.training.trace import Kind, call_id
 
 ROOT = Path(__file__).parent.parent
@@ -46,6 +47,11 @@ def test_answers_are_right_and_every_call_is_timed_without_a_fault(declaration):
 @pytest.mark.parametrize("victim", ["leader", "driver", "other"])
 def test_answers_are_right_when_a_node_is_killed(victim, declaration):
     assert train("--kill", victim, *declaration)["fault"]["surviving_share"] == 0.75
+
+
+def test_sections_share_one_learner_and_outlive_a_node(declaration):
+    result = train("--section-nodes=1", "--kill=other", *declaration)
+    assert result["sections"] == 4 and result["fault"]["surviving_share"] == 0.75
 
 
 @pytest.fixture(scope="module")
@@ -133,7 +139,8 @@ def test_an_unfinished_call_counts_as_infinite():
 def test_work_lost_is_what_the_survivors_failed_to_do():
     # One of two simulators is killed at 10 s, and the other stalls. From 12 s both run again.
     useful = steps(*((s, 0, step, 12 + step / 100, 0) for s in (0, 1) for step in range(800)))
-    lost = figures.fault_figures(useful, Window(0, 20, fault_s=10, surviving_share=0.5), busy_cores_before=2)
+    window = Window(0, 20, fault_s=10, surviving_share=0.5)
+    lost = figures.fault_figures([figures.aftermath(useful, window, simulators=2)], window, busy_cores_before=2)
     assert lost["work_lost_s"] == pytest.approx(2, abs=figures.WORK_LOST_STEP_S)
     assert lost["longest_stall_s"] == pytest.approx(2)
 

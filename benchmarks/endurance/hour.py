@@ -92,8 +92,9 @@ def measure(
         watch = Watch(cluster, kill_every_s, seed, progress)
         watching = threading.Thread(target=watch.pass_periods, args=[periods], daemon=True)
         watching.start()
-        record = driver.run(60 * minutes + testbed.PATIENCE_S, fault=None, until=lambda: not watching.is_alive()).record
+        driver.run(60 * minutes + testbed.PATIENCE_S, fault=None, until=lambda: not watching.is_alive())
     progress.say("replaying the schedule")
+    [record] = driver.records
     problems = check(record).problems
     if len(watch.levels) < periods:
         return {"levels": watch.levels, "problems": [*problems, "the run ended early"], "right": False}

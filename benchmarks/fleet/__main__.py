@@ -21,7 +21,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--engine", choices=["upwell", "ray"], default="upwell")
     add("--declared", action="store_true", help="pass deterministic=True to the producers and their tasks")
     add("--skewed", action="store_true", help="half of all tasks arise on a tenth of the nodes")
-    add("--per-node", type=float, default=750, help="tasks a second for each node (default: 750)")
+    add(
+        "--per-node",
+        type=float,
+        default=750,
+        help="tasks a second for each node, or 0 to measure only costs and the network (default: 750)",
+    )
     add("--producers", type=int, default=5, help="on a node that has the mean rate (default: 5)")
     add("--start-at", type=float, default=time.time() + 15, metavar="UNIX_TIME", help="(default: in 15 s)")
     add("--seconds", type=int, default=60, help="how long to measure (default: 60)")

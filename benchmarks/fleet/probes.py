@@ -40,6 +40,7 @@ def costs(start_s: float, end_s: float) -> dict[str, float]:
     memory = node.memory_info()
     return {name: float(amount / took_s) for name, amount in rates} | {
         "memory_mb": (memory.rss - memory.shared) / 1e6,
+        "machine_memory_mb": (psutil.virtual_memory().total - psutil.virtual_memory().available) / 1e6,
         "connections": len(node.net_connections("tcp")),
     }
 

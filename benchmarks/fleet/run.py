@@ -12,7 +12,7 @@ from . import histogram, lineage, probes, rate
 from .notes import Notes
 
 WARM_UP_S = 5.0
-PING_PAIRS = 4
+PING_PAIRS = 16
 WATCH_GAP_S = 0.2
 PATIENCE_S = 180.0
 
@@ -40,7 +40,7 @@ class Run:
     def __init__(self, engine: Engine, plan: Plan):
         self._engine, self._plan = engine, plan
         self._notes = Notes(engine.name, f"/tmp/upwell-fleet-{secrets.token_hex(8)}")
-        self._nodes = [node for node, cpus in engine.living_nodes().items() if cpus]
+        self._nodes = list(engine.working_nodes())
         self._tasks: dict = {}
 
     def perform(self) -> dict:
@@ -49,7 +49,7 @@ class Run:
         if time.time() > plan.start_s - WARM_UP_S:
             raise SystemExit("The run was not ready by its start. Give it a later one.")
         window = (plan.start_s, plan.start_s + plan.calm_s)
-        producers = self._on_each(self._timetables(), rate.run_producers)
+        producers = self._on_each(self._timetables() if plan.per_node else {}, rate.run_producers)
         costs = self._on_each(dict.fromkeys(self._nodes, window), probes.costs)
         pings = self._start_pings(*window)
         time.sleep(max(0, window[1] + 0.5 - time.time()))
@@ -58,8 +58,8 @@ class Run:
         right = all(self._get(producers).values())
         survivors = [node for node in self._nodes if node not in noticed_s]
         summing = (self._notes, plan.start_s, plan.seconds, plan.calm_s)
-        tallies = self._get(self._on_each(dict.fromkeys(survivors, summing), rate.tally)).values()
-        each_second = np.sum([tally.returned_each_second for tally in tallies], axis=0)
+        tallies = self._get(self._on_each(dict.fromkeys(survivors if producers else [], summing), rate.tally)).values()
+        each_second = sum((tally.returned_each_second for tally in tallies), np.zeros(plan.seconds, int))
         report = {
             "nodes": len(self._nodes),
             "offered_per_s": round(plan.per_node * len(self._nodes)),
@@ -108,7 +108,9 @@ class Run:
 
     def _start_pings(self, start_s: float, end_s: float) -> dict:
         hosts = {node["NodeID"]: node["NodeManagerAddress"] for node in self._engine.api.nodes()}
-        ends = random.Random(self._plan.seed).sample(self._nodes, min(2 * PING_PAIRS, len(self._nodes)))
+        ends = list({hosts[node]: node for node in self._nodes}.values())
+        ends = ends if len(ends) > 1 else self._nodes
+        ends = random.Random(self._plan.seed).sample(ends, min(2 * PING_PAIRS, len(ends)))
         pairs = dict(zip(ends[::2], ends[1::2], strict=False))
         self._echoes = self._on_each({server: (hosts[server], end_s) for server in pairs.values()}, probes.echo)
         return self._on_each({client: (hosts[server], start_s, end_s) for client, server in pairs.items()}, probes.ping)
@@ -126,7 +128,7 @@ class Run:
         """Has a survivor read each dead node's values. Returns when each death was noticed, and those readers."""
         noticed_s, heirs, rng = {}, {}, random.Random(self._plan.seed)
         while time.time() < self._plan.start_s + self._plan.seconds:
-            living = self._engine.living_nodes()
+            living = self._engine.working_nodes()
             survivors = [node for node in self._nodes if node in living]
             with self._engine.batch():
                 for node in set(self._nodes) - living.keys() - noticed_s.keys():

@@ -164,7 +164,7 @@ for _name, _size_bytes in {"100B": 100, "10kB": 10_000, "100kB": 100_000, "1MB":
 @shape
 def nested(bench: Bench, litters: int = 4) -> Figures:
     """Tasks on every node create empty tasks, a thousand at a time."""
-    tasks, nodes, size = bench.tasks, list(bench.engine.living_nodes()), litters * work.LITTER
+    tasks, nodes, size = bench.tasks, list(bench.engine.working_nodes()), litters * work.LITTER
     parents = [bench.engine.near(nodes[index % len(nodes)], tasks.parent) for index in range(max(1, bench.cores // 2))]
     shares = []
 

@@ -13,8 +13,7 @@ import time
 from pathlib import Path
 
 from . import clusters
-from .check import check
-from .driver import Driver
+from .driver import SECTION_NODES, Driver
 from .engines import Engine
 from .figures import figures
 from .report import Progress, render
@@ -37,7 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--simulators", type=int, help="their number, in place of --share")
     add("--seed", type=int, default=random.randrange(10**6))
     add("--seconds", type=float, default=30, help="how long to measure, after warming up (default: 30)")
-    add("--start-at", type=float, default=0, metavar="UNIX_TIME", help="begin measuring no sooner than this")
+    add("--start-at", type=float, metavar="UNIX_TIME", help="begin measuring then, and not once all are warm")
+    add("--section-nodes", type=int, default=SECTION_NODES, help="the most nodes in a section (default: %(default)s)")
     add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
 
     add = parser.add_argument_group("a fault, half way").add_mutually_exclusive_group().add_argument
@@ -47,21 +47,19 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument_group("output").add_argument
     add("--json", action="store_true", help="print the report as one line of JSON")
     add("--dashboard", action="store_true", help="open the dashboard of the cluster that this program starts")
-    add("--record", type=Path, metavar="FILE", help="pickle the schedule and the answers to this file")
+    add("--record", type=Path, metavar="FILE", help="pickle the first section's schedule and answers to this file")
 
     args = parser.parse_args()
-    if min(args.nodes, args.seconds, args.share) <= 0 or any(
+    if min(args.nodes, args.seconds, args.share, args.section_nodes) <= 0 or any(
         n is not None and n < 1 for n in (args.cpus, args.simulators)
     ):
-        parser.error("--nodes, --cpus, --simulators, --share and --seconds must be positive")
+        parser.error("--nodes, --cpus, --simulators, --share, --seconds and --section-nodes must be positive")
     if args.address and args.kill:
         parser.error("--kill needs a cluster that this program started; with --address, use --fault")
     if args.dashboard and (args.address or args.engine == "ray"):
         parser.error("--dashboard needs an Upwell cluster that this program started")
     if args.kill and args.nodes < 3:
         parser.error("--kill needs at least 3 nodes")
-    if args.engine == "ray" and args.address:
-        parser.error("Ray runs only in a network namespace of its own, so it takes no --address")
     if args.engine == "ray" and args.kill == "any":
         args.kill = "other"  # Ray outlives neither its head nor its driver's node
     return args
@@ -81,7 +79,7 @@ def kill_node(cluster: Cluster, engine: Engine, which: str, seed: int, spared: s
     victim = random.Random(seed).choice(candidates)
     spared.update(cluster.spared_by(victim))
     clusters.kill(victim)
-    killed_s = time.monotonic()
+    killed_s = time.time()
     roles = [", the leader"] * victim.leader + [", the driver's node"] * (victim.id == attached)
     progress.say(f"killed node {victim.id}{''.join(roles)}, with its workers")
     return killed_s
@@ -89,7 +87,7 @@ def kill_node(cluster: Cluster, engine: Engine, which: str, seed: int, spared: s
 
 def run_command(command: str, progress: Progress) -> float:
     progress.say(f"running {command}")
-    began_s = time.monotonic()
+    began_s = time.time()
     subprocess.run(command, shell=True, check=True, stdout=sys.stderr)
     return began_s
 
@@ -105,7 +103,7 @@ def start_cluster(args: argparse.Namespace, progress: Progress) -> Cluster:
 def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progress) -> dict:
     engine = Engine(args.engine, args.declared)
     engine.api.init(address=cluster.address if cluster else args.address)
-    nodes = engine.living_nodes()
+    nodes = engine.working_nodes()
     cpus = round(sum(nodes.values()))
     cores = min(cpus, CORES) if cluster else cpus  # a small machine's nodes share its cores
     simulators = args.simulators or max(1, round(args.share * cores))
@@ -117,24 +115,23 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
         fault = functools.partial(run_command, args.fault, progress)
 
     progress.say(f"training with {simulators} simulators for {args.seconds:g} s, seed {args.seed}")
-    outcome = Driver(engine, args.declared, args.seed, simulators, progress).run(args.seconds, fault, args.start_at)
-    engine.api.shutdown()
+    driver = Driver(engine, args.declared, args.seed, simulators, progress, args.section_nodes)
+    window = driver.run(args.seconds, fault, args.start_at)
     if args.record:
-        args.record.write_bytes(pickle.dumps(outcome.record))
+        args.record.write_bytes(pickle.dumps(driver.records[0]))
     progress.say("replaying the schedule")
-    verdict = check(outcome.record)
+    tallies = driver.judge(window, spared)
+    engine.api.shutdown()
     return {
         **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared")},
-        **{"nodes": len(nodes), "cores": cores, "simulators": simulators},
-        **figures(outcome, verdict, cores, spared),
-        "right": not verdict.problems,
-        "problems": verdict.problems,
+        **{"nodes": len(nodes), "cores": cores, "simulators": simulators, "updates": len(driver.records[0].updates)},
+        **figures(tallies, window, cores),
     }
 
 
 def main() -> int:
     args = parse_arguments()
-    if args.engine == "ray":
+    if args.engine == "ray" and not args.address:
         clusters.isolate()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is ended then too
     progress = Progress()

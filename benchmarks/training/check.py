@@ -29,11 +29,18 @@ class Call(NamedTuple):
     recorded: object
 
 
-def check(record: Record) -> Verdict:
+def weights_seeds(first: Record) -> list[int]:
+    """The seed of each version of the weights, by the record of the section that has the learner."""
+    return [model.Learner(first.seed).weights_seed, *(update.receipt.history for update in first.updates)]
+
+
+def check(record: Record, seeds: list[int] | None = None) -> Verdict:
+    """A section that has a herald needs the `seeds` of the weights."""
     verdict = Verdict([0] * len(record.episodes), list(record.failures))
-    weights_seeds = _replay_learner(record, verdict)
+    seeds = seeds or weights_seeds(record)
+    _replay_learner(record, verdict)
     for index in range(len(record.episodes)):
-        _replay_simulator(record, index, weights_seeds, verdict)
+        _replay_simulator(record, index, seeds, verdict)
     for index in range(record.shards):
         _replay_shard(record, index, verdict)
     if record.final is None:
@@ -66,10 +73,8 @@ def _numbered(record: Record) -> list[tuple[int, int, Episode]]:
     return [(s, e, episode) for s, episodes in enumerate(record.episodes) for e, episode in enumerate(episodes)]
 
 
-def _replay_learner(record: Record, verdict: Verdict) -> dict[int, int]:
-    """Returns the seed of each version of the weights."""
+def _replay_learner(record: Record, verdict: Verdict) -> None:
     learner = model.Learner(record.seed)
-    seeds = {0: learner.weights_seed} | {v: update.receipt.history for v, update in enumerate(record.updates, start=1)}
     offers = [
         Call(episode.offer.receipt.turn, f"episode {e} of simulator {s}", partial(learner.offer, s, e), episode.offer)
         for s, e, episode in _numbered(record)
@@ -82,17 +87,16 @@ def _replay_learner(record: Record, verdict: Verdict) -> dict[int, int]:
         from_driver.append(Call(record.stop.turn, "the stop", learner.stop, record.stop))
     fault = _first_fault(offers, from_driver)
     _judge(verdict, "the learner", fault, learner.state(), record.final and record.final.learner)
-    return seeds
 
 
-def _replay_simulator(record: Record, index: int, weights_seeds: dict[int, int], verdict: Verdict) -> None:
+def _replay_simulator(record: Record, index: int, seeds: list[int], verdict: Verdict) -> None:
     simulator = model.Simulator(record.seed, index)
     observation, version, draw, stopped, fault = 0, 0, 0, False, None
     for number, episode in enumerate(record.episodes[index]):
-        if stopped or version not in weights_seeds:
+        if stopped or version >= len(seeds):
             fault = f"episode {number} ran after the stop, or on weights that were never published"
             break
-        weights_seed = weights_seeds[version]
+        weights_seed = seeds[version]
         length = model.weights_length(weights_seed)
         observations = [observation]
         for _ in model.steps_ms(record.seed, index, number):
@@ -138,6 +142,7 @@ def _replay_shard(record: Record, index: int, verdict: Verdict) -> None:
     from_driver = [
         Call(update.samples[index].turn, f"sample {u}", sample, (update.samples[index], update.checksums[index]))
         for u, update in enumerate(record.updates)
+        if update.samples
     ]
     fault = _first_fault(deposits, from_driver)
     _judge(verdict, f"replay shard {index}", fault, shard.state(), record.final and record.final.shards[index])

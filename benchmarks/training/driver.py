@@ -1,48 +1,25 @@
-"""Starts the actors and the chains of rollouts, paces the learner, and writes down what happens."""
+"""Starts the sections, paces the learner, and writes down what happens."""
 
-import itertools
-import math
+import secrets
 import threading
 import time
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Callable, Collection
 
 import numpy as np
 
-from . import model, work
-from .collector import Collector, NoCollector
+from . import figures, model, trace, work
+from .check import check, weights_seeds
 from .engines import Engine
-from .record import FinalStates, Record, Spool, Update
+from .record import Record, Spool, Update, Window, describe_failure
 from .report import Progress
+from .section import PATIENCE_S, Ending, Section, lay_out
 
-MAX_REPLAY_SHARDS = 16
+SECTION_NODES = 50
 WARM_UP_EPISODES = 2
 UPDATE_PERIOD_S = 0.5
 FETCH_PERIOD_S = 2.0
 POLL_PERIOD_S = 0.1
-# How long the run waits for something that should happen, before it calls that a failure.
-PATIENCE_S = 120.0
-
-
-class Window(NamedTuple):
-    """The measured part of a run, on the driver's clock. Every simulator has work throughout."""
-
-    start_s: float
-    end_s: float
-    fault_s: float | None
-    surviving_share: float
-
-
-class Outcome(NamedTuple):
-    record: Record
-    samples: np.ndarray
-    window: Window
-
-
-def reserved_cpus(simulators: int, nodes: dict[str, float]) -> float:
-    """A whole CPU for each simulator, or less if after losing a node they would hold every CPU and starve the tasks."""
-    crowd = math.ceil(simulators / max(1, len(nodes) - 1))
-    return math.floor(100 * min(1, max(0, min(nodes.values()) - 1) / crowd)) / 100
+BRANCH_POLL_PERIOD_S = 1.0
 
 
 class Periodic:
@@ -63,112 +40,169 @@ class Periodic:
             while not self._stopping.wait(self._period_s):
                 self._chore()
         except Exception as error:
-            self._failures.append(_failure(self._chore.__name__, error))
+            self._failures.append(describe_failure(self._chore.__name__, error))
 
 
-def _failure(what: str, error: Exception) -> str:
-    last_line = str(error).strip().rpartition("\n")[2]
-    return f"{what} raised {type(error).__name__}: {last_line}"
+def judge(
+    setup: work.Setup, record: Record, seeds: list[int], pieces: list[work.Ref], window: Window, spared: Collection[str]
+) -> figures.Tally:
+    """Checks one section's answers, and sums up its samples."""
+    samples = np.concatenate([np.empty(0, trace.SAMPLE), *work.remotes(setup.engine, setup.declared).api.get(pieces)])
+    samples["call"] -= np.uint64(trace.call_id(trace.Kind(0), setup.first_simulator, 0))
+    return figures.tally(record, check(record, seeds), samples, window, spared)
 
 
 class Driver:
-    def __init__(self, engine: Engine, declared: bool, seed: int, simulators: int, progress: Progress, lasting=False):
+    def __init__(
+        self,
+        engine: Engine,
+        declared: bool,
+        seed: int,
+        simulators: int,
+        progress: Progress,
+        section_nodes: int = SECTION_NODES,
+        lasting: bool = False,
+    ):
         """A `lasting` run takes no timings and keeps its record on disk, so that only the engine could grow."""
         self._engine, self._api, self._progress = engine, engine.api, progress
-        self._collector = NoCollector() if lasting else Collector(engine)
-        self._nodes = engine.living_nodes()
-        shards, new_list = min(len(self._nodes), MAX_REPLAY_SHARDS), Spool if lasting else list
-        self._record = Record(seed, shards, [new_list() for _ in range(simulators)], new_list())
-        setup = work.Setup(engine.name, declared, seed, self._collector.folder)
+        self._launched_s = time.time()
+        self._nodes = engine.working_nodes()
+        # The same path on every machine, whatever its nodes' environments say.
+        folder = None if lasting else f"/dev/shm/upwell-training-{secrets.token_hex(8)}"
+        self._layouts = lay_out(work.Setup(engine.name, declared, seed, folder), self._nodes, simulators, section_nodes)
+        new_list = Spool if lasting else list
+        self.records = [
+            Record(layout.setup.seed, layout.shards, [new_list() for _ in range(layout.simulators)], new_list())
+            for layout in self._layouts
+        ]
+        self._unfinished = [set(range(layout.simulators)) for layout in self._layouts]
+        self._episodes = 0
 
-        def start(cls, node: str, cpus: float, *args):
-            return engine.near(node, engine.actor(cls, deterministic=True, num_cpus=cpus)).remote(*args)
-
-        nodes = list(self._nodes)
-        homes = list(itertools.islice(itertools.cycle(nodes), simulators))
-        cpus = reserved_cpus(simulators, self._nodes)
-        with engine.batch():
-            self._simulators = [start(work.Simulator, home, cpus, setup, index) for index, home in enumerate(homes)]
-        self._services = work.Services(
-            learner=start(work.Learner, nodes[-1], 0, setup),
-            shards=[start(model.ReplayShard, nodes[index], 0, seed, index) for index in range(self._record.shards)],
-        )
-        weights = self._get(self._services.learner.weights.remote())
-        rollout = work.remotes(engine.name, declared).rollout
-        # The simulator of each rollout that is awaited. Only the first of a chain is told where to run.
-        with engine.batch():
-            self._pending = {
-                engine.near(home, rollout).remote(simulator, setup, self._services, index, 0, weights, 0, 0): index
-                for index, (simulator, home) in enumerate(zip(self._simulators, homes, strict=True))
-            }
+        self._own = Section(self._layouts[0], None)
+        branch = engine.actor(Section, num_cpus=0)
+        weights = self._own.services().learner.weights.remote()
+        self._branches = [
+            engine.near(layout.nodes[len(layout.nodes) // 2], branch).remote(layout, weights)
+            for layout in self._layouts[1:]
+        ]
+        self._services = self._ask_all("services")
+        # The section of each call to `follow` that is awaited.
+        self._following = {self._follow_branch(number): number for number in range(1, len(self._layouts))}
 
     def run(
         self,
         seconds: float,
         fault: Callable[[], float] | None,
-        start_at_s: float = 0,
+        start_at_s: float | None = None,
         until: Callable[[], bool] = lambda: False,
-    ) -> Outcome:
-        """`fault` strikes half way and returns when it did. `start_at_s` is wall-clock time. `until` cuts it short."""
-        record = self._record
-        updates = Periodic(self._update, UPDATE_PERIOD_S, record.failures)
-        fetches = Periodic(self._collector.fetch, FETCH_PERIOD_S, record.failures)
-        self._follow("warming up", PATIENCE_S, until=self._is_warm)
-        self._follow("waiting for the start", start_at_s - time.time())
-        start_s = time.monotonic()
+    ) -> Window:
+        """`fault` strikes half way and returns when it did. `until` cuts the run short."""
+        failures = self.records[0].failures
+        updates = Periodic(self._update, UPDATE_PERIOD_S, failures)
+        fetches = Periodic(self._fetch_samples, FETCH_PERIOD_S, failures)
+        if start_at_s is None:
+            self._follow("warming up", PATIENCE_S, until=self._is_warm)
+        else:
+            self._follow("waiting for the start", start_at_s - time.time())
+        start_s = time.time()
         self._follow("running", seconds / 2, until)
         fault_s = fault() if fault else None
-        self._follow("running after the fault" if fault else "running", start_s + seconds - time.monotonic(), until)
-        end_s = time.monotonic()
+        self._follow("running after the fault" if fault else "running", start_s + seconds - time.time(), until)
+        end_s = time.time()
+        surviving_share = self._surviving_share()
         updates.stop()
         try:
             self._wind_down()
         except Exception as error:
-            record.failures.append(_failure("ending the run", error))
+            failures.append(describe_failure("ending the run", error))
         fetches.stop()
-        samples = self._collector.finish()
-        surviving_share = sum(self._engine.living_nodes().values()) / sum(self._nodes.values())
-        return Outcome(record, samples, Window(start_s, end_s, fault_s, surviving_share))
+        surviving_share = min(surviving_share, self._surviving_share())
+        return Window(start_s, end_s, fault_s, surviving_share, self._launched_s)
+
+    def judge(self, window: Window, spared: Collection[str]) -> list[figures.Tally]:
+        """Each section is checked on one of its own nodes, and the first one here."""
+        found = self._ask_all("samples", [layout.setup.first_simulator for layout in self._layouts])
+        seeds, task = weights_seeds(self.records[0]), self._engine.task(judge, num_cpus=0)
+        own, *others = [
+            (layout.setup, record, seeds, [pieces[number] for pieces in found if number in pieces], window, spared)
+            for number, (layout, record) in enumerate(zip(self._layouts, self.records, strict=True))
+        ]
+        judging = [
+            self._engine.near(layout.nodes[0], task).remote(*case)
+            for layout, case in zip(self._layouts[1:], others, strict=True)
+        ]
+        self._ask_all("clean_up")
+        return [judge(*own), *self._api.get(judging)]
 
     def _get(self, refs):
         return self._api.get(refs, timeout=PATIENCE_S)
 
+    def _ask_all(self, method: str, *args) -> list:
+        with self._engine.batch():
+            asked = [getattr(branch, method).remote(*args) for branch in self._branches]
+        return [getattr(self._own, method)(*args), *self._get(asked)]
+
+    def _surviving_share(self) -> float:
+        return sum(self._engine.working_nodes().values()) / sum(self._nodes.values())
+
     def _is_warm(self) -> bool:
-        return all(len(self._record.episodes[index]) >= WARM_UP_EPISODES for index in self._pending.values())
+        return all(
+            len(record.episodes[index]) >= WARM_UP_EPISODES
+            for record, unfinished in zip(self.records, self._unfinished, strict=True)
+            for index in unfinished
+        )
 
     def _follow(self, phase: str, seconds: float, until: Callable[[], bool] = lambda: False) -> None:
-        """Records episodes as they end. The rollouts go on whether or not the driver keeps up."""
         deadline_s = time.monotonic() + seconds
-        while self._pending and not until() and (left_s := deadline_s - time.monotonic()) > 0:
-            refs = list(self._pending)
-            ready, _ = self._api.wait(refs, num_returns=len(refs), timeout=min(left_s, POLL_PERIOD_S))
-            for ref in ready:
-                self._take(self._pending.pop(ref), ref)
-            self._progress.show(phase, self._record)
+        while any(self._unfinished) and not until() and (left_s := deadline_s - time.monotonic()) > 0:
+            pause_s = min(left_s, POLL_PERIOD_S)
+            if self._unfinished[0]:
+                self._write_down(0, self._own.follow(pause_s))
+                pause_s = 0
+            if refs := list(self._following):
+                for ref in self._api.wait(refs, num_returns=len(refs), timeout=pause_s)[0]:
+                    self._write_down(number := self._following.pop(ref), self._get(ref))
+                    if self._unfinished[number]:
+                        self._following[self._follow_branch(number)] = number
+            self._progress.show(phase, self._episodes, len(self.records[0].updates))
 
-    def _take(self, index: int, ref: work.Ref) -> None:
-        try:
-            episode, successor = self._get(ref)
-        except Exception as error:
-            self._record.failures.append(_failure(f"a rollout of simulator {index}", error))
-            return
-        self._record.episodes[index].append(episode)
-        if successor is not None:
-            self._pending[successor] = index
+    def _follow_branch(self, number: int) -> work.Ref:
+        return self._branches[number - 1].follow.remote(BRANCH_POLL_PERIOD_S)
+
+    def _write_down(self, number: int, endings: list[Ending]) -> None:
+        record = self.records[number]
+        for simulator, outcome, was_last in endings:
+            if isinstance(outcome, str):
+                record.failures.append(outcome)
+            else:
+                record.episodes[simulator].append(outcome)
+                self._episodes += 1
+            if was_last:
+                self._unfinished[number].remove(simulator)
+
+    def _fetch_samples(self) -> None:
+        for branch in self._branches:
+            branch.fetch_samples.remote()
+        self._own.fetch_samples()
 
     def _update(self) -> None:
-        refs = [shard.sample.remote() for shard in self._services.shards]
-        receipt, *samples = self._get([self._services.learner.learn.remote(*refs), *refs])
+        """The learner learns from the replay shards of one section after another, and every herald is told."""
+        sampled = len(self.records[0].updates) % len(self.records)
+        learner, *heralds = (services.learner for services in self._services)
+        refs = [shard.sample.remote() for shard in self._services[sampled].shards]
+        receipt, *samples = self._get([learner.learn.remote(*refs), *refs])
         checksums = [model.checksum(fragment) for _, fragment in samples]
-        self._record.updates.append(Update([receipt for receipt, _ in samples], checksums, receipt))
+        with self._engine.batch():
+            weights = learner.weights.remote() if heralds else None
+            announced = [herald.announce.remote(checksums, weights) for herald in heralds]
+        for number, (record, answer) in enumerate(zip(self.records, [receipt, *self._get(announced)], strict=True)):
+            record.updates.append(Update([given for given, _ in samples if number == sampled], checksums, answer))
 
     def _wind_down(self) -> None:
-        learner, shards = self._services
-        self._record.stop = self._get(learner.stop.remote())
+        stops = self._get([services.learner.stop.remote() for services in self._services])
         self._follow("finishing the last episodes", PATIENCE_S)
-        self._record.failures += [f"a rollout of simulator {index} never ended" for index in self._pending.values()]
-        self._record.final = FinalStates(
-            simulators=self._get([simulator.state.remote() for simulator in self._simulators]),
-            shards=self._get([shard.state.remote() for shard in shards]),
-            learner=self._get(learner.state.remote()),
-        )
+        for record, stop, unfinished in zip(self.records, stops, self._unfinished, strict=True):
+            record.stop = stop
+            record.failures += [f"a rollout of simulator {index} never ended" for index in sorted(unfinished)]
+        for record, final in zip(self.records, self._ask_all("final_states"), strict=True):
+            record.final = final

@@ -1,5 +1,6 @@
 """The few places where running on Upwell differs from running on Ray."""
 
+import collections
 import contextlib
 import importlib
 from typing import Any
@@ -31,9 +32,13 @@ class Engine:
         """Submissions inside share one wait for the log. Ray has no log to wait for."""
         return self.api.batch() if self.name == "upwell" else contextlib.nullcontext()
 
-    def living_nodes(self) -> dict[str, float]:
-        """The CPUs of each, by its ID."""
-        return {node["NodeID"]: node["Resources"].get("CPU", 0) for node in self.api.nodes() if node["Alive"]}
+    def working_nodes(self) -> dict[str, float]:
+        """The CPUs of each living node that has any, by its ID. The nodes of a machine are listed together."""
+        machines = collections.defaultdict(dict)
+        for node in self.api.nodes():
+            if node["Alive"] and (cpus := node["Resources"].get("CPU")):
+                machines[node["NodeManagerAddress"]][node["NodeID"]] = cpus
+        return {node: cpus for nodes in machines.values() for node, cpus in nodes.items()}
 
     def _remote(self, target, deterministic: bool, options: dict[str, Any]):
         if deterministic and self._declared:

@@ -2,12 +2,13 @@
 
 import math
 from collections.abc import Collection
+from typing import NamedTuple
 
 import numpy as np
 
 from . import model
 from .check import Verdict
-from .driver import Outcome, Window
+from .record import Record, Window
 from .trace import ACTOR_CALLS, TASKS, Kind, node_code, split_call_id
 
 # Calls that were due this shortly before a fault may have waited for the recovery, which is not scheduling.
@@ -17,34 +18,85 @@ WORK_LOST_STEP_S = 0.05
 AFTERMATH_S = 2.0
 
 
-def figures(outcome: Outcome, verdict: Verdict, cores: int, spared: Collection[str] = ()) -> dict:
-    """With a fault, all figures but the fault's own are of the time before it."""
-    record, samples, window = outcome
-    calls = count_handovers(first_attempts(samples[samples["ran"] == 0]))
-    kind, simulator, episode, _ = split_call_id(calls["call"])
-    useful = calls[episode < np.array(verdict.right_episodes, dtype=np.uint64)[simulator]]
+class Aftermath(NamedTuple):
+    """Useful work from the fault on: in each short step, and in each whole second."""
 
-    calm_until_s = window.end_s if window.fault_s is None else window.fault_s
-    calm_s = calm_until_s - window.start_s
-    calm = _between(useful, window.start_s, calm_until_s)
-    busy_cores = _work_s(calm) / calm_s
+    work_each_step_s: np.ndarray
+    work_each_second_s: np.ndarray
+    # For each simulator, the longest that it went without a useful step.
+    stalls_s: np.ndarray
+
+
+class Tally(NamedTuple):
+    """One section's part in the figures. With a fault, all but the last two are of the time before it."""
+
+    problems: list[str]
+    episodes: int
+    all_stepping_s: float
+    useful_work_s: float
+    useful_calls: int
+    unfinished_calls: int
+    task_overheads_ms: np.ndarray
+    actor_overheads_ms: np.ndarray
+    # For each sampled call, whether it ran on its caller's node.
+    tasks_local: np.ndarray
+    steps_local: np.ndarray
+    aftermath: Aftermath | None
+    bystander_overheads_ms: np.ndarray | None
+
+
+def tally(record: Record, verdict: Verdict, samples: np.ndarray, window: Window, spared: Collection[str]) -> Tally:
+    calls = count_handovers(first_attempts(samples[samples["ran"] == 0]))
+    kind, simulator, episode, step = split_call_id(calls["call"])
+    useful = calls[episode < np.array(verdict.right_episodes, dtype=np.uint64)[simulator]]
+    calm = _between(useful, window.start_s, window.calm_until_s)
 
     # Chosen by when they were due, so that a slow call cannot drop out of the window.
-    due_s = _due_s(calls)
-    timed = (due_s >= window.start_s) & (due_s < calm_until_s - (0 if window.fault_s is None else FAULT_MARGIN_S))
-    unfinished = _unfinished(outcome, calls) if window.fault_s is None else 0
+    due_s, faulty = _due_s(calls), window.fault_s is not None
+    timed = (due_s >= window.start_s) & (due_s < window.calm_until_s - (FAULT_MARGIN_S if faulty else 0))
+    tasks, steps = calls[timed & np.isin(kind, TASKS)], calls[timed & (kind == Kind.STEP)]
     ran = first_attempts(samples[samples["ran"] == 1])
+    return Tally(
+        problems=verdict.problems,
+        episodes=sum(map(len, record.episodes)),
+        all_stepping_s=calls["at_s"][(kind == Kind.STEP) & (episode == 0) & (step == 0)].max(initial=0),
+        useful_work_s=float(calm["nominal_ms"].sum(dtype=float)) / 1e3,
+        useful_calls=len(calm),
+        unfinished_calls=0 if faulty else _unfinished(record, calls),
+        task_overheads_ms=tasks["overhead_ms"].copy(),
+        actor_overheads_ms=calls["overhead_ms"][timed & np.isin(kind, ACTOR_CALLS)],
+        tasks_local=_ran_locally(tasks, ran),
+        steps_local=_ran_locally(steps, ran),
+        aftermath=aftermath(useful, window, len(record.episodes)) if faulty else None,
+        bystander_overheads_ms=bystanders(calls, ran, window, spared)["overhead_ms"].copy() if spared else None,
+    )
+
+
+def figures(tallies: list[Tally], window: Window, cores: int) -> dict:
+    all_of = Tally(*zip(*tallies, strict=True))
+    calm_s, unfinished = window.calm_until_s - window.start_s, sum(all_of.unfinished_calls)
+    busy_cores = sum(all_of.useful_work_s) / calm_s
+    problems = [
+        f"section {number}: {problem}" if number else problem
+        for number, found in enumerate(all_of.problems)
+        for problem in found
+    ]
     return {
+        "sections": len(tallies),
+        "all_stepping_after_s": round(float(max(all_of.all_stepping_s)) - window.launched_s, 1),
         "utilisation": round(busy_cores / cores, 4),
-        "calls_per_s": round(len(calm) / calm_s),
-        "task_overhead": summary(calls["overhead_ms"][timed & np.isin(kind, TASKS)], unfinished),
-        "actor_overhead": summary(calls["overhead_ms"][timed & np.isin(kind, ACTOR_CALLS)], unfinished),
-        "tasks_placed_locally": _local_share(calls[timed & np.isin(kind, TASKS)], ran),
-        "steps_called_locally": _local_share(calls[timed & (kind == Kind.STEP)], ran),
-        "fault": None if window.fault_s is None else fault_figures(useful, window, busy_cores),
-        "bystander_overhead": summary(bystanders(calls, ran, window, spared)["overhead_ms"], 0) if spared else None,
-        "episodes": sum(map(len, record.episodes)),
-        "updates": len(record.updates),
+        "calls_per_s": round(sum(all_of.useful_calls) / calm_s),
+        "task_overhead": summary(np.concatenate(all_of.task_overheads_ms), unfinished),
+        "actor_overhead": summary(np.concatenate(all_of.actor_overheads_ms), unfinished),
+        "tasks_placed_locally": _share(np.concatenate(all_of.tasks_local)),
+        "steps_called_locally": _share(np.concatenate(all_of.steps_local)),
+        "fault": None if window.fault_s is None else fault_figures(all_of.aftermath, window, busy_cores),
+        "bystander_overhead": None
+        if tallies[0].bystander_overheads_ms is None
+        else summary(np.concatenate(all_of.bystander_overheads_ms), 0),
+        "episodes": sum(all_of.episodes),
+        "right": not problems,
+        "problems": problems,
     }
 
 
@@ -75,21 +127,37 @@ def summary(overheads_ms: np.ndarray, unfinished: int) -> dict:
     }
 
 
-def fault_figures(useful: np.ndarray, window: Window, busy_cores_before: float) -> dict:
+def aftermath(useful: np.ndarray, window: Window, simulators: int) -> Aftermath:
+    assert window.fault_s is not None
+    steps = _between(useful[split_call_id(useful["call"])[0] == Kind.STEP], window.fault_s, window.end_s)
+    each_own = np.split(steps["at_s"], np.searchsorted(split_call_id(steps["call"])[1], np.arange(1, simulators)))
+
+    def work_s(edges_s: np.ndarray) -> np.ndarray:
+        return np.histogram(useful["at_s"], edges_s, weights=useful["nominal_ms"].astype(float) / 1e3)[0]
+
+    return Aftermath(
+        work_s(_step_edges_s(window)),
+        work_s(np.arange(window.fault_s, window.end_s)),
+        np.array([np.diff(np.sort(own_s), prepend=window.fault_s, append=window.end_s).max() for own_s in each_own]),
+    )
+
+
+def fault_figures(aftermaths: Collection[Aftermath], window: Window, busy_cores_before: float) -> dict:
     """Work lost is the peak of the running integral.
 
     Survivors have spare cores, so once all is well they exceed their share of the old rate, and the integral falls
     again. Its value at the end would say more about the length of the run than about the fault.
     """
     assert window.fault_s is not None
-    edges_s = np.linspace(window.fault_s, window.end_s, 2 + int((window.end_s - window.fault_s) / WORK_LOST_STEP_S))
-    done_s = np.histogram(useful["at_s"], edges_s, weights=useful["nominal_ms"].astype(float) / 1e3)[0].cumsum()
+    each_step_s, each_second_s, stalls_s = zip(*aftermaths, strict=True)
+    done_s, stalls_s = np.sum(each_step_s, axis=0).cumsum(), np.concatenate(stalls_s)
     expected_rate = busy_cores_before * window.surviving_share
-    lost_s = edges_s[1:] - window.fault_s - (done_s / expected_rate if expected_rate else 0)
+    lost_s = _step_edges_s(window)[1:] - window.fault_s - (done_s / expected_rate if expected_rate else 0)
     return {
         "work_lost_s": round(max(0.0, float(lost_s.max())), 2),
-        "longest_stall_s": round(_longest_stall_s(useful, window.fault_s, window.end_s), 2),
-        "share_each_second": _share_each_second(useful, window, expected_rate),
+        "longest_stall_s": round(float(stalls_s.max()), 2),
+        "stall_percentiles_s": {share: round(float(np.percentile(stalls_s, share)), 2) for share in (50, 90, 99)},
+        "share_each_second": (np.sum(each_second_s, axis=0) / expected_rate).round(2).tolist() if expected_rate else [],
         "surviving_share": round(window.surviving_share, 4),
         "rate_after_over_before": round(float(done_s[-1]) / (window.end_s - window.fault_s) / busy_cores_before, 3)
         if busy_cores_before
@@ -108,11 +176,8 @@ def bystanders(calls: np.ndarray, ran: np.ndarray, window: Window, spared: Colle
     return calls[in_aftermath & np.isin(kind, (Kind.STEP, *TASKS)) & ~np.isin(simulator, involved)]
 
 
-def _share_each_second(useful: np.ndarray, window: Window, expected_rate: float) -> list[float]:
-    """The useful rate in each whole second from the fault, over what the surviving CPUs had been doing."""
-    edges_s = np.arange(window.fault_s, window.end_s)
-    done_s = np.histogram(useful["at_s"], edges_s, weights=useful["nominal_ms"].astype(float) / 1e3)[0]
-    return (done_s / expected_rate).round(2).tolist() if expected_rate else []
+def _step_edges_s(window: Window) -> np.ndarray:
+    return np.linspace(window.fault_s, window.end_s, 2 + int((window.end_s - window.fault_s) / WORK_LOST_STEP_S))
 
 
 def _due_s(calls: np.ndarray) -> np.ndarray:
@@ -123,21 +188,8 @@ def _between(calls: np.ndarray, start_s: float, end_s: float) -> np.ndarray:
     return calls[(calls["at_s"] >= start_s) & (calls["at_s"] < end_s)]
 
 
-def _work_s(calls: np.ndarray) -> float:
-    return float(calls["nominal_ms"].sum(dtype=float)) / 1e3
-
-
-def _longest_stall_s(useful: np.ndarray, start_s: float, end_s: float) -> float:
-    """The longest that any simulator went without a useful step."""
-    steps = useful[split_call_id(useful["call"])[0] == Kind.STEP]
-    simulators = np.split(steps, np.flatnonzero(np.diff(split_call_id(steps["call"])[1])) + 1)
-    times_s = (np.sort(_between(own, start_s, end_s)["at_s"]) for own in simulators)
-    return max(float(np.diff(own_s, prepend=start_s, append=end_s).max()) for own_s in times_s)
-
-
-def _unfinished(outcome: Outcome, calls: np.ndarray) -> int:
+def _unfinished(record: Record, calls: np.ndarray) -> int:
     """Calls that failed, or that were made but left no sample. Which sort they were is unknown, so both sorts pay."""
-    record = outcome.record
     once_an_episode = len(Kind) - len((Kind.STEP, Kind.REWARD))
     made = sum(
         2 * len(model.steps_ms(record.seed, simulator, episode)) + once_an_episode
@@ -147,6 +199,10 @@ def _unfinished(outcome: Outcome, calls: np.ndarray) -> int:
     return len(record.failures) + max(0, made - len(calls))
 
 
-def _local_share(calls: np.ndarray, ran: np.ndarray) -> float | None:
+def _ran_locally(calls: np.ndarray, ran: np.ndarray) -> np.ndarray:
     _, called, started = np.intersect1d(calls["call"], ran["call"], assume_unique=True, return_indices=True)
-    return round(float(np.mean(calls["node"][called] == ran["node"][started])), 4) if len(called) else None
+    return calls["node"][called] == ran["node"][started]
+
+
+def _share(truths: np.ndarray) -> float | None:
+    return round(float(truths.mean()), 4) if len(truths) else None

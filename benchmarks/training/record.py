@@ -25,11 +25,25 @@ class Episode(NamedTuple):
 
 
 class Update(NamedTuple):
-    """The learner learnt from one sample of each replay shard."""
+    """The learner learnt from one sample of each replay shard of a section. Only that section has the `samples`."""
 
     samples: list[Receipt]
     checksums: list[int]
     receipt: Receipt
+
+
+class Window(NamedTuple):
+    """The measured part of a run, on the wall clock. Every simulator has work throughout."""
+
+    start_s: float
+    end_s: float
+    fault_s: float | None
+    surviving_share: float
+    launched_s: float = 0.0
+
+    @property
+    def calm_until_s(self) -> float:
+        return self.end_s if self.fault_s is None else self.fault_s
 
 
 class FinalStates(NamedTuple):
@@ -59,6 +73,8 @@ class Spool:
 
 @dataclass
 class Record:
+    """One section's."""
+
     seed: int
     shards: int
     # For each simulator, in order.
@@ -68,3 +84,8 @@ class Record:
     final: FinalStates | None = None
     # Calls that raised, or never returned.
     failures: list[str] = field(default_factory=list)
+
+
+def describe_failure(what: str, error: Exception) -> str:
+    last_line = str(error).strip().rpartition("\n")[2]
+    return f"{what} raised {type(error).__name__}: {last_line}"

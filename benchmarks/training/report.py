@@ -3,8 +3,6 @@
 import sys
 import time
 
-from .record import Record
-
 TERMINAL_PERIOD_S = 0.25
 LOG_PERIOD_S = 5.0
 MAX_PROBLEMS_SHOWN = 10
@@ -21,11 +19,10 @@ class Progress:
     def say(self, message: str) -> None:
         self._write(message, stays=True)
 
-    def show(self, phase: str, record: Record) -> None:
+    def show(self, phase: str, episodes: int, updates: int) -> None:
         if time.monotonic() - self._shown_s >= (TERMINAL_PERIOD_S if self._on_terminal else LOG_PERIOD_S):
             self._shown_s = time.monotonic()
-            episodes = sum(map(len, record.episodes))
-            self._write(f"{phase}: {episodes:,} episodes, weights version {len(record.updates)}", stays=False)
+            self._write(f"{phase}: {episodes:,} episodes, weights version {updates}", stays=False)
 
     def _write(self, message: str, stays: bool) -> None:
         line = f"{_CLEAR_LINE if self._on_terminal else ''}[{time.monotonic() - self._began_s:5.1f} s] {message}"

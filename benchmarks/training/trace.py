@@ -1,11 +1,13 @@
 """The side channel by which timings leave, so that no result or submission depends on a clock or on placement.
 
-Tasks append samples to one file on their own machine. The driver fetches each machine's file through the engine as the
-run goes on, so machines share neither a file system nor a clock, and one that dies takes only its last samples with it.
+Tasks append samples to one file on their own machine. Each machine's file is fetched through the engine as the run goes
+on, so machines share no file system, and one that dies takes only its last samples with it. Their wall clocks should
+agree to a tenth of a second; an overhead is timed on one clock.
 """
 
 import contextlib
 import enum
+import fcntl
 import functools
 import importlib
 import os
@@ -13,7 +15,6 @@ import struct
 import time
 import zlib
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
@@ -92,24 +93,26 @@ class Writer:
 writer = functools.cache(Writer)
 
 
-class Excerpt(NamedTuple):
-    node: str
-    machine: str
-    now_s: float
-    samples: bytes
-
-
-def read(engine: str, folder: str, offset: int) -> Excerpt:
-    """This machine's samples from `offset` on. A machine is named after the first of its nodes to be asked."""
-    node = node_id(engine)
+def take(folder: str, ticket: str) -> bytes:
+    """This machine's samples that nobody has taken yet, on the wall clock. The same `ticket` gets the same again."""
     Path(folder).mkdir(mode=0o700, exist_ok=True)
-    with contextlib.suppress(FileExistsError):
-        os.symlink(node, Path(folder, "machine"))
-    machine = os.readlink(Path(folder, "machine"))
-    with open(Path(folder, "samples"), "a+b") as file:
-        file.seek(offset)
-        data = file.read()
-    return Excerpt(node, machine, time.monotonic(), data[: len(data) - len(data) % SAMPLE.itemsize])
+    with open(Path(folder, "samples"), "a+b") as file, open(Path(folder, "taken"), "a+") as taken:
+        fcntl.flock(taken, fcntl.LOCK_EX)
+        taken.seek(0)
+        spans = {name: (int(start), int(end)) for name, start, end in map(str.split, taken)}
+        if ticket not in spans:
+            size = file.seek(0, os.SEEK_END)
+            spans[ticket] = max((end for _, end in spans.values()), default=0), size - size % SAMPLE.itemsize
+            print(ticket, *spans[ticket], file=taken)
+        start, end = spans[ticket]
+        samples = np.frombuffer(bytearray(os.pread(file.fileno(), end - start, start)), SAMPLE)
+    samples["at_s"] += _wall_clock_ahead_s()
+    return samples.tobytes()
+
+
+def _wall_clock_ahead_s() -> float:
+    """A process that is interrupted between reading the two clocks would be too low, so this is the best of a few."""
+    return max(time.time() - time.monotonic() for _ in range(5))
 
 
 def remove(folder: str) -> None:

@@ -25,6 +25,8 @@ class Setup(NamedTuple):
     declared: bool
     seed: int
     trace_folder: str | None
+    # A section numbers its simulators from 0, and the trace from this.
+    first_simulator: int = 0
 
     @property
     def trace_name(self) -> str:
@@ -36,6 +38,7 @@ class Setup(NamedTuple):
 
 
 class Services(NamedTuple):
+    # Or its herald.
     learner: Handle
     shards: list[Handle]
 
@@ -102,7 +105,28 @@ class Simulator:
         return self._model.state()
 
 
-class Learner:
+class Herald:
+    """Answers one section's rollouts in the learner's place, and keeps the same ledger of them."""
+
+    def __init__(self, setup: Setup, weights: Weights):
+        self._model = model.Learner(setup.seed)
+        self._weights = weights
+
+    def offer(self, simulator: int, episode: int) -> tuple[model.Offer, Weights]:
+        return self._model.offer(simulator, episode), self._weights
+
+    def announce(self, checksums: list[int], weights: Weights) -> model.Receipt:
+        self._weights = weights
+        return self._model.learn(checksums)
+
+    def stop(self) -> model.Receipt:
+        return self._model.stop()
+
+    def state(self) -> int:
+        return self._model.state()
+
+
+class Learner(Herald):
     def __init__(self, setup: Setup):
         self._setup = setup
         self._model = model.Learner(setup.seed)
@@ -111,19 +135,10 @@ class Learner:
     def weights(self) -> Weights:
         return self._weights
 
-    def offer(self, simulator: int, episode: int) -> tuple[model.Offer, Weights]:
-        return self._model.offer(simulator, episode), self._weights
-
     def learn(self, *samples: tuple[model.Receipt, np.ndarray]) -> model.Receipt:
         receipt = self._model.learn([model.checksum(fragment) for _, fragment in samples])
         self._publish()
         return receipt
-
-    def stop(self) -> model.Receipt:
-        return self._model.stop()
-
-    def state(self) -> int:
-        return self._model.state()
 
     def _publish(self) -> None:
         seed, api = self._model.weights_seed, remotes(self._setup.engine, self._setup.declared).api
@@ -139,7 +154,7 @@ class Caller:
     """Makes one rollout's calls, and times each from when it was due until its own `get` returns."""
 
     def __init__(self, setup: Setup, simulator: int, episode: int):
-        self._first_ids = [trace.call_id(kind, simulator, episode) for kind in Kind]
+        self._first_ids = [trace.call_id(kind, setup.first_simulator + simulator, episode) for kind in Kind]
         self._get = remotes(setup.engine, setup.declared).api.get
         self._trace = setup.trace
 
