@@ -17,7 +17,6 @@ use crate::shape::{Shape, node_on};
 
 /// How often a scenario that is waiting for something looks whether it has happened.
 const GLANCE: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(600);
 /// Fewer machines than this are not worth another thread.
 const MACHINES_PER_THREAD: usize = 8;
 
@@ -25,8 +24,8 @@ const MACHINES_PER_THREAD: usize = 8;
 pub enum Failure {
     #[error("at {at:?}, on machine {machine}: {what}")]
     Wrong { at: Time, machine: usize, what: String },
-    #[error("{0} had not happened after {PATIENCE:?}")]
-    Stuck(&'static str),
+    #[error("{0} had not happened after {1:?}")]
+    Stuck(&'static str, Duration),
 }
 
 /// For each machine, the packets that were sent to it in one window.
@@ -110,10 +109,10 @@ impl Cluster {
     }
 
     pub fn run_until(&mut self, what: &'static str, has_happened: impl Fn(&Self) -> bool) -> Result<(), Failure> {
-        let began = self.now;
+        let (began, patience) = (self.now, Duration::from_secs(self.shape.patience_s));
         while !has_happened(self) {
-            if self.now - began >= PATIENCE {
-                return Err(Failure::Stuck(what));
+            if self.now - began >= patience {
+                return Err(Failure::Stuck(what, patience));
             }
             self.run_for(GLANCE)?;
         }

@@ -25,6 +25,9 @@ pub struct Shape {
     pub memory_durability: bool,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// A scenario fails if it waits for one thing for this many simulated seconds.
+    #[arg(long, default_value_t = 600)]
+    pub patience_s: u64,
     /// Of this computer. They do not change the run. The default is one for each core.
     #[arg(long, default_value_t = 0)]
     pub threads: usize,
