@@ -25,3 +25,6 @@ delete its copy. A time limit was tried first, and is wrong at any length: a fet
 would keep a shard short of copies for ever once it is truly lost. So the primary waits for evidence: each backup sends the
 blob, says that it lacks it, or stops being a backup. Saves go on meanwhile. The price is that a last backup which the
 coordinator hears and the primary cannot is not replaced, and so nothing is saved, until that link heals or the backup dies.
+
+A drain still ends after 300 s, and is then a crash. If the primary's copy is damaged and every backup has crashed before
+sending its own, the shard is made whole without the blob, and the backups delete it when they return.

@@ -36,12 +36,16 @@ pub enum Fault {
         span: Duration,
     },
     StallDisk(HostId, Duration),
+    /// Every blob on the node's disk goes bad, and the node finds that out at once.
+    RotBlobs(HostId),
     /// Takes the copy that [`Damage::Old`] puts back.
     BackUpDisks,
     Freeze(Vec<HostId>, Duration),
     JumpClock(HostId, Duration),
     Partition(Vec<Cut>, Duration),
     Noise(Noise, Duration),
+    /// No blob gets from one node to another, though messages do.
+    StallBlobs(Duration),
     ResetConnections(HostId),
     BreakSession(DriverId),
     /// The driver cannot reach these nodes. What it sends to one of them arrives only afterwards.

@@ -197,6 +197,7 @@ impl Simulation {
             Fault::StallDisk(host, span) => {
                 self.hosts[host].process.iter_mut().for_each(|process| process.writer.stall(lasting(span)));
             }
+            Fault::RotBlobs(host) => self.hosts[host].rot_blobs(cx),
             Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),
             Fault::Freeze(hosts, span) => hosts.into_iter().for_each(|id| self.hosts[id].freeze(lasting(span), cx)),
             Fault::JumpClock(host, by) => {
@@ -205,6 +206,7 @@ impl Simulation {
             }
             Fault::Partition(cuts, span) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, lasting(span))),
             Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),
+            Fault::StallBlobs(span) => cx.network.stall_blobs(lasting(span)),
             Fault::ResetConnections(host) => self.hosts[host].reset_connections(cx),
             Fault::BreakSession(driver) => self.drivers[driver].drop_session(cx),
             Fault::CutOffDriver(driver, hosts, span) => self.drivers[driver].cut_off(hosts, lasting(span), cx),

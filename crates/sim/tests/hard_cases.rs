@@ -169,6 +169,20 @@ fn a_call_that_is_running_on_a_hotline_can_be_cancelled() {
 }
 
 #[test]
+fn a_booking_outlasts_a_restart_that_has_given_up_waiting_for_it() {
+    let write = |library: &mut Library| stepping::restarted_late(library, GO_AWAY, 2 * PATIENCE, PAUSE);
+    stage(write, |sim, step| {
+        run_until_started(sim, step, stepping::FEW_STEPS / 2 - 2)?;
+        sim.strike(destroy(AWAY));
+        assert!(sim.run_until(5 * PATIENCE, |sim| sim.living_drivers().is_empty())?);
+        let steps = sim.oracle().starts_of(step).len();
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().starts_of(step).len(), steps, "the driver's call got in before the rollout's");
+        Ok(())
+    });
+}
+
+#[test]
 fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice() {
     stage(rollout(false, false, Checkpoints::OnRequest), |sim, step| {
         run_until_started(sim, step, STEPS / 2)?;
@@ -386,6 +400,60 @@ fn a_drained_node_copies_the_results_that_had_only_lineage() {
             sim.strike(Fault::Drain(vec![AWAY], PAUSE));
             finish_work(sim)?;
             assert_eq!(sim.oracle().starts_of(link).len(), LINKS);
+            Ok(())
+        },
+    );
+}
+
+fn backups_of_home(sim: &Simulation) -> Vec<HostId> {
+    let view = sim.view().expect("the cluster is up");
+    view.shards[&ShardId(HOME as u32)].backups.iter().map(|backup| backup.node.0 as HostId).collect()
+}
+
+#[test]
+fn nodes_that_drain_with_the_last_good_copies_of_a_value_hand_it_over_however_slowly() {
+    let write = |library: &mut Library| {
+        let script =
+            library.add(Function::of([Put { large: true, export: None }, Compute(2 * PATIENCE), Get(vec![0])]));
+        Scene { script, star: script }
+    };
+    stage(write, |sim, _| {
+        sim.run_for(PAUSE / 4)?;
+        sim.strike(Fault::StallBlobs(PATIENCE));
+        sim.strike(Fault::RotBlobs(HOME));
+        sim.strike(Fault::Drain(backups_of_home(sim), PAUSE));
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().failures_shown(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_value_that_is_damaged_on_every_copy_holds_up_no_drain() {
+    let write = |library: &mut Library| {
+        let script = library.add(Function::of([Put { large: true, export: None }, Compute(2 * PATIENCE)]));
+        Scene { script, star: script }
+    };
+    stage_unaudited(write, |sim, _| {
+        sim.run_for(PAUSE / 4)?;
+        (0..MACHINES).for_each(|host| sim.strike(Fault::RotBlobs(host)));
+        sim.strike(Fault::Drain(backups_of_home(sim), PATIENCE));
+        let drained = |sim: &Simulation| sim.trace().story().matches("it has handed everything over").count();
+        sim.require(Promise::Recovery, PATIENCE / 2, |sim| drained(sim) == 2)
+    });
+}
+
+#[test]
+fn a_chain_that_is_pinned_to_a_dead_node_waits_for_it_once_and_not_at_every_link() {
+    const LINKS: usize = 30;
+    let pinned = Placement::Node { node: NodeId(AWAY as u32), soft: false };
+    stage(
+        |library| scenes::chain(library, LINKS, Function::of([Compute(PAUSE)]), pinned, Duration::ZERO),
+        |sim, link| {
+            run_until_started(sim, link, 1)?;
+            sim.strike(destroy(AWAY));
+            sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+            assert!(matches!(sim.oracle().failures_shown(), [Failure::Unschedulable { .. }]));
             Ok(())
         },
     );

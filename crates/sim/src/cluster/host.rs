@@ -245,6 +245,14 @@ impl Host {
         self.old_disk = self.disk.clone();
     }
 
+    pub fn rot_blobs(&mut self, cx: &mut Context) {
+        let life = Life { host: self.id, number: self.lives };
+        for &blob in self.disk.blobs.keys() {
+            self.disk.rotten.insert(blob);
+            cx.after_about(cx.costs.sync, Event::Host(life, HostEvent::RotFound(blob)));
+        }
+    }
+
     pub fn damage_disk(&mut self, damage: Damage, cx: &mut Context) {
         match damage {
             Damage::Emptied => self.disk = Disk::default(),

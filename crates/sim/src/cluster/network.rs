@@ -64,6 +64,7 @@ pub struct Network {
     /// Each with the time at which it ends.
     cuts: Vec<(Cut, Time)>,
     noise: (Noise, Time),
+    blobs_stalled_until: Time,
     /// When the latest message on each link arrives.
     links: Map<(HostId, HostId), Time>,
     encoding: Vec<u8>,
@@ -71,8 +72,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(setup: &Setup) -> Self {
-        let (cuts, noise, links, encoding) = Default::default();
-        Network { costs: setup.costs, cuts, noise, links, encoding }
+        let (cuts, noise, blobs_stalled_until, links, encoding) = Default::default();
+        Network { costs: setup.costs, cuts, noise, blobs_stalled_until, links, encoding }
     }
 
     pub fn cut(&mut self, cut: Cut, until: Time) {
@@ -81,6 +82,10 @@ impl Network {
 
     pub fn disturb(&mut self, noise: Noise, until: Time) {
         self.noise = (noise, until);
+    }
+
+    pub fn stall_blobs(&mut self, until: Time) {
+        self.blobs_stalled_until = until;
     }
 
     fn is_cut(&self, from: HostId, to: HostId, now: Time) -> bool {
@@ -103,7 +108,8 @@ impl Network {
             Cargo::Blob(..) => BLOB_BYTES,
             Cargo::Refusal | Cargo::Reset => 0,
         };
-        if self.is_cut(*from, *to, now) || rng.percent(noise.loss_percent) {
+        let is_stalled = matches!(packet.cargo, Cargo::Blob(..)) && now < self.blobs_stalled_until;
+        if is_stalled || self.is_cut(*from, *to, now) || rng.percent(noise.loss_percent) {
             return trace.tell(Detail::Everything, now, format_args!("n{from} -> n{to} lost {:?}", packet.cargo));
         }
 

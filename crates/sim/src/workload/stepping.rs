@@ -62,6 +62,25 @@ pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// A rollout makes fewer calls than a booking reaches, and the one in the middle takes `slow_step`. After a pause the driver
+/// calls the simulator and restarts it, and leaves once it has those replies. The star is the rollout's quick step.
+pub fn restarted_late(library: &mut Library, placement: Placement, slow_step: Duration, pause: Duration) -> Scene {
+    library.max_retries = 1;
+    let [simulator, other, star, slow] = [Duration::ZERO, Duration::ZERO, pause / 400, slow_step]
+        .map(|time| library.add(Function { declared: true, ..Function::of([Compute(time)]) }));
+    let turn = |reply| [Call(0, if reply == FEW_STEPS / 2 { slow } else { star }.with(&[], &[])), Get(vec![reply])];
+    let rollout = library.add(Function { declared: true, ..Function::of((1..=FEW_STEPS).flat_map(turn)) });
+    let body = [
+        Actor(simulator.with(&[], &[]), placement, None),
+        Task(rollout.with(&[], &[0]), placement),
+        Compute(pause),
+        Call(0, other.with(&[], &[])),
+        Kill { actor: 0, restart: true },
+        Get(vec![2, 3]),
+    ];
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile. The star is the plain step.
 pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {
     let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
