@@ -45,6 +45,11 @@ def cluster_resources() -> dict[str, float]:
     return _total("resources")
 
 
+def whole_cpus() -> int:
+    """Of all the living nodes."""
+    return int(cluster_resources().get("CPU", 0))
+
+
 def available_resources() -> dict[str, float]:
     """What was free a moment ago. Resources that are used up, or reserved by placement groups, are left out."""
     return _total("free")

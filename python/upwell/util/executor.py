@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from upwell._cluster import cluster_resources
+from upwell._cluster import whole_cpus
 from upwell._code import name_of
 from upwell._decorator import remote
 from upwell._process import process
@@ -55,7 +55,7 @@ class Executor(concurrent.futures.Executor):
             lambda name: task.options(name=options.get("name", name))
         )
         # Dask reads this attribute.
-        self._max_workers = max_workers or max(1, int(cluster_resources().get("CPU", 0)) * _TASKS_PER_CPU)
+        self._max_workers = max_workers or max(1, whole_cpus() * _TASKS_PER_CPU)
         self._changed = threading.Condition()
         self._waiting: collections.deque[_Call] = collections.deque()
         self._running = 0

@@ -15,7 +15,7 @@ from gymnasium.spaces import Box
 from gymnasium.vector import AutoresetMode, SyncVectorEnv, VectorEnv
 from gymnasium.vector.utils import batch_space, concatenate, create_empty_array, iterate
 
-from upwell._cluster import cluster_resources
+from upwell._cluster import whole_cpus
 from upwell._decorator import remote
 from upwell._objects import get, wait
 from upwell._submission import batch
@@ -44,7 +44,7 @@ class ActorVectorEnv(VectorEnv[Any, Any, Any]):
     ) -> None:
         self.num_envs = len(env_fns)
         self.autoreset_mode = AutoresetMode(autoreset_mode)
-        count = min(self.num_envs, num_actors or max(1, int(cluster_resources().get("CPU", 0))))
+        count = min(self.num_envs, num_actors or max(1, whole_cpus()))
         bounds = [self.num_envs * place // count for place in range(count + 1)]
         self._shares = list(itertools.starmap(slice, itertools.pairwise(bounds)))
         host: Any = remote(_Host).options(**{"scheduling_strategy": "SPREAD"} | options)

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase, parallel_config
 
 from upwell import _options
-from upwell._cluster import cluster_resources
+from upwell._cluster import whole_cpus
 from upwell._objects import get, put
 from upwell.util.executor import Executor
 
@@ -46,7 +46,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             raise ValueError("n_jobs == 0 in Parallel has no meaning")
         if n_jobs is None or n_jobs > 0:
             return n_jobs or 1
-        return max(1, int(cluster_resources().get("CPU", 0)) + 1 + n_jobs)
+        return max(1, whole_cpus() + 1 + n_jobs)
 
     def configure(self, n_jobs: int | None = 1, parallel: Any = None, **others: Any) -> int:
         self.parallel, self._n_jobs = parallel, self.effective_n_jobs(n_jobs)

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
 from upwell import _driver
-from upwell._cluster import cluster_resources
+from upwell._cluster import whole_cpus
 from upwell._decorator import remote
 from upwell._errors import user_traceback
 from upwell._objects import get, put, wait
@@ -228,7 +228,7 @@ def _connect(processes: int | None, address: str | None) -> int:
         raise ValueError("Processes in the pool must be >0.")
     if not _driver.is_initialized():
         _driver.init(address, num_cpus=processes if _driver.resolve(address) is None else None)
-    cpus = int(cluster_resources().get("CPU", 0))
+    cpus = whole_cpus()
     if (processes or 1) > cpus:
         raise ValueError(f"Tried to start a pool with {processes or 1} processes, but the cluster has {cpus} CPUs.")
     return processes or cpus
