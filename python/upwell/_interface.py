@@ -21,6 +21,8 @@ _OPTIONS_OF_CALLS = "allow_out_of_order_execution", "max_pending_calls", "max_ta
 class ActorExit(SystemExit):
     """Ends the actor in which it is raised, for good."""
 
+    REASON = "it ended itself, by exit_actor() or __ray_terminate__"
+
 
 def _terminate(_instance: object) -> None:
     raise ActorExit

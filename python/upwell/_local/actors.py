@@ -13,7 +13,7 @@ from typing import Any
 
 from upwell import _errors
 from upwell._extras import DEFAULT_GROUP, Concurrency, Manner, is_async
-from upwell._interface import BUILT_IN_METHODS, ActorSettings
+from upwell._interface import BUILT_IN_METHODS, ActorExit, ActorSettings
 from upwell._local.running import enter, perform
 from upwell._local.steps import Step, once_done
 from upwell._process import Attachment
@@ -78,7 +78,7 @@ class LocalActor:
             return queued.done() and call not in self._ready
 
     def begin_exit(self) -> None:
-        self.die("it ended itself, by exit_actor() or __ray_terminate__")
+        self.die(ActorExit.REASON)
 
     def die(self, reason: str) -> None:
         with self._lock:

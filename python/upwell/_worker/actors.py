@@ -50,7 +50,7 @@ class HostedActor:
         self.settle_in(settings)
         # An actor without a checkpoint is replayed from here, and must draw the same numbers again.
         randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
-        cls = self._loaded.target
+        cls = self.cls
         if self.overlap is None:
             self._instance = cls(*args, **kwargs)
         elif is_async(cls.__init__):
@@ -94,7 +94,7 @@ class HostedActor:
         atexit._run_exitfuncs()
 
     def method(self, name: str) -> Callable[..., Any]:
-        if name in BUILT_IN_METHODS and not hasattr(self._loaded.target, name):
+        if name in BUILT_IN_METHODS and not hasattr(self.cls, name):
             return functools.partial(BUILT_IN_METHODS[name], self._instance)
         method: Callable[..., Any] = getattr(self._instance, name)
         return method
@@ -102,18 +102,18 @@ class HostedActor:
     def save(self) -> Outgoing | None:
         if self.overlap and not self.overlap.await_lull():
             return None
-        cls = self._loaded.target
         try:
             state = _Settings(self.settings), checkpoints.state_of(self._instance)
             checkpoint = checkpoints.save(state, self._code, self._loaded.classes)
         except Exception as error:
             if not self._warned:
                 self._warned = True
+                name = self.cls.__name__
                 warning = (
-                    f"The actor {cls.__name__} cannot be checkpointed ({error}), so all its calls are kept, and would "
+                    f"The actor {name} cannot be checkpointed ({error}), so all its calls are kept, and would "
                     "be run again to recover it. Give it __upwell_save__ and __upwell_restore__ methods."
                 )
-                self._loaded.attachment.session.notify(self._driver, "warning", cls.__name__, warning)
+                self._loaded.attachment.session.notify(self._driver, "warning", name, warning)
             return None
         if self.overlap:
             self.overlap.turns.start_afresh()
@@ -121,7 +121,7 @@ class HostedActor:
 
     def restore(self, checkpoint: Incoming) -> None:
         _, state = checkpoints.load(checkpoint, self._loaded.classes)
-        self._instance = checkpoints.revive(self._loaded.target, state)
+        self._instance = checkpoints.revive(self.cls, state)
 
 
 class _Settings:

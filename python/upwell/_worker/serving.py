@@ -104,7 +104,7 @@ class Worker:
     def die_of(self, error: BaseException) -> NoReturn:
         if isinstance(error, ActorExit):
             self._clean_up()
-            self._session.exit("it ended itself, by exit_actor() or __ray_terminate__")
+            self._session.exit(ActorExit.REASON)
         if isinstance(error, SystemExit) and process.actor and process.actor.is_ended_by_exit():
             if not process.actor.overlap:  # Otherwise its other calls are still running.
                 self._clean_up()
