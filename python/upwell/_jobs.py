@@ -40,17 +40,27 @@ def wait(job: str) -> int:
 
 def stop(kind: str, *ids: str) -> int:
     """A script has two IDs: its call, whose cancellation reaches all that it submitted, and the actor that runs it."""
-    refs, session = [upwell.ObjectRef.from_hex(id) for id in ids], attached().session
-    if kind != "actor":
-        upwell.cancel(refs[0], force=kind == "task")
-    if kind in ("actor", "script"):
-        session.get([session.kill(refs[-1], False)], None)
-    if kind == "call":
-        print("The call is cancelled. If it has begun it may go on, unless you stop its actor.")
-    else:
-        upwell.wait(refs[:1] if kind != "actor" else [])
-        print(f"The {kind} has been stopped.")
+    match kind, [upwell.ObjectRef.from_hex(each) for each in ids]:
+        case "call", [call]:
+            upwell.cancel(call)
+            print("The call is cancelled. If it has begun it may go on, unless you stop its actor.")
+            return 0
+        case "task", [task]:
+            upwell.cancel(task, force=True)
+            upwell.wait([task])
+        case "script", [call, host]:
+            upwell.cancel(call)
+            _kill(host)
+            upwell.wait([call])
+        case _, [actor]:
+            _kill(actor)
+    print(f"The {kind} has been stopped.")
     return 0
+
+
+def _kill(actor: upwell.ObjectRef[Any]) -> None:
+    session = attached().session
+    session.get([session.kill(actor, False)], None)
 
 
 def main(verb: str, address: str, *arguments: str) -> int | str:
