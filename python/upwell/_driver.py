@@ -161,7 +161,7 @@ def init(
     _check_keywords(others)
     size = Size(num_cpus, num_gpus, resources, object_store_memory, labels, others.get("_memory"))
     size.check()
-    if address not in (None, "local") and any(value is not None for value in size[:5]):
+    if address not in (None, "local") and size._replace(memory=None) != Size():
         raise ValueError(
             "When connecting to an existing cluster, num_cpus, num_gpus, resources, labels and object_store_memory "
             "must not be provided."
