@@ -130,6 +130,18 @@ def test_a_future_carries_the_value_or_the_error():
     assert isinstance(bad.exception(), RayTaskError)
 
 
+def test_a_future_raises_an_error_that_is_falsy():
+    class ProblemsError(Exception):
+        def __len__(self):
+            return 0
+
+    def fail():
+        raise ProblemsError
+
+    with pytest.raises(ProblemsError):
+        remote(fail).remote().future().result()
+
+
 def test_a_restored_async_actor_has_taken_its_turns_in_the_same_order(tmp_path):
     @remote
     class Racer:

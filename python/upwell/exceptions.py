@@ -54,6 +54,10 @@ class _Blended(RayTaskError):
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "cause"), name)
 
+    def __bool__(self) -> bool:
+        """A `Future` takes a falsy exception for none, and would give None as the value."""
+        return True
+
     def __reduce__(self) -> tuple[Any, ...]:
         return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, pid=self.pid),)
 
