@@ -246,7 +246,13 @@ each backup has sent it, has said that it lacks it, or is a backup no more. See 
 
 NumPy pickles a view as a copy. A policy whose layers were views of one vector of parameters came back with the right numbers, and
 then learnt nothing, with no error. A checkpoint now keeps what its arrays share: see [actor-checkpoints](actor-checkpoints.md).
-Found by reading the code. Guarded by `test_arrays_that_shared_memory_still_do_after_each_recovery`.
+Found by reading the code. Guarded by `test_arrays_that_shared_memory_still_do_after_each_recovery`. Trying other kinds of
+sharing then showed the same of a dict's `keys()`, and of a variable that two closures share. Both are mended, and the next test guards them.
+
+## The future of a failed task gave `None`
+
+`concurrent.futures` asks whether an exception is true, and one whose class has a `__len__` may not be. A task's error now always
+is. Found by reading the code. Guarded by `test_a_future_raises_an_error_that_is_falsy`.
 
 ## A chain that was pinned to a dead node failed one link every ten seconds
 

@@ -1,5 +1,6 @@
 """What comes back when a worker process dies."""
 
+import collections
 import dataclasses
 import enum
 import os
@@ -72,6 +73,31 @@ def test_arrays_that_shared_memory_still_do_after_each_recovery(tmp_path):
     for _ in range(3):
         assert get(policy.learn.remote()) == twin.learn()
         kill_process_of(policy, tmp_path)
+
+
+def test_closures_that_shared_a_variable_and_views_of_a_dict_still_do_after_each_recovery(tmp_path):
+    class Tally:
+        def __init__(self):
+            count = 0
+
+            def add():
+                nonlocal count
+                count += 1
+
+            self.add, self.read = add, lambda: count
+            self.tables = {}, collections.OrderedDict()
+            self.views = [view for table in self.tables for view in (table.keys(), table.values(), table.items())]
+
+        def step(self):
+            self.add()
+            for table in self.tables:
+                table[len(table)] = self.read()
+            return self.read(), list(map(list, self.views))
+
+    tally, twin = remote(checkpoint="every_call")(Tally).remote(), Tally()
+    for _ in range(3):
+        assert get(tally.step.remote()) == twin.step()
+        kill_process_of(tally, tmp_path)
 
 
 @pytest.mark.parametrize("picklable", [True, False])

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import collections
 import copyreg
+import gc
 import io
 import pickle
 import sys
-from types import FunctionType
+from types import CellType, FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt
@@ -17,6 +19,13 @@ from upwell._worker.tensors import Tensors
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
+
+_DICT_VIEWS: dict[type, Any] = {
+    type(view(kind())): view
+    for kind in (dict, collections.OrderedDict)
+    for view in (kind.keys, kind.values, kind.items)
+}
+"""By its type, the method that makes each. cloudpickle would make it a view of a copy."""
 
 
 def state_of(instance: Any) -> Any:
@@ -78,6 +87,7 @@ class _StatePickler(Pickler):
         self.arrays: list[Any] = []
         self._array_type = getattr(sys.modules.get("numpy"), "ndarray", None)
         self._shared = shared
+        self._cells: dict[int, CellType] = collections.defaultdict(CellType)
         self._places = {id(cls): place for place, cls in enumerate(classes)}
         self._tensors = Tensors() if "torch" in sys.modules else None
 
@@ -91,6 +101,8 @@ class _StatePickler(Pickler):
         if type(obj) is self._array_type:
             self.arrays.append(obj)
             return NotImplemented
+        if type(obj) in _DICT_VIEWS:
+            return _DICT_VIEWS[type(obj)], tuple(gc.get_referents(obj))
         if self._tensors and (reduced := self._tensors.reduce(obj)) is not NotImplemented:
             return reduced
         getstate = getattr(type(obj), "__getstate__", None)
@@ -99,7 +111,13 @@ class _StatePickler(Pickler):
         reduced = super().reducer_override(obj)
         if reduced is NotImplemented and type(getstate) is FunctionType and type(obj) not in self.dispatch_table:
             return _reduce_unharmed(obj)
+        if reduced is not NotImplemented and type(obj) is FunctionType and obj.__closure__:
+            return self._with_shared_cells(obj.__closure__, *reduced)
         return reduced
+
+    def _with_shared_cells(self, cells: tuple[CellType, ...], make: Any, arguments: Any, *rest: Any) -> Any:
+        """cloudpickle makes a function around new, empty cells, and fills them later. So no two would share one."""
+        return make, (*arguments[:-1], tuple(self._cells[id(cell)] for cell in cells)), *rest
 
 
 def _reduce_unharmed(obj: Any) -> Any:
