@@ -46,7 +46,9 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
     let installed = args.join.is_none().then(|| key.install()).transpose()?;
     let charter = charter(&args.charter);
     let http = args.http.map(watch::listen).transpose()?;
-    args.log.clone().into_iter().for_each(rotation::keep_short);
+    if let Some(log) = &args.log {
+        rotation::keep_short(log.clone());
+    }
     let options = Options {
         dir: Some(dir.clone()),
         listen,

@@ -86,7 +86,9 @@ impl Session {
         args: &Outgoing,
         needs: &[ObjectId],
     ) -> Result<Vec<Ref>, Error> {
-        recipe.target.as_ref().map(|target| self.id_of(target)).transpose()?;
+        if let Some(target) = &recipe.target {
+            self.id_of(target)?;
+        }
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
         let may_be_kept = recipe.is_declared_task() && needs.is_empty() && args.refs.is_empty() && !is_large;
         if may_be_kept && let Some(kept) = Children(self).keep(recipe, args)? {
@@ -97,7 +99,9 @@ impl Session {
         let (args, refs) =
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
         let below = self.author.exchange.open()?.stride.add(args.len());
-        below.map(|below| self.ask(host, Op::AwaitRoom { below }, None)).transpose()?;
+        if let Some(below) = below {
+            self.ask(host, Op::AwaitRoom { below }, None)?;
+        }
         let digest = recipe.digest(digest, needs);
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, driver| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, driver, needs) };
@@ -337,12 +341,16 @@ impl Session {
         let deadline = Some(Instant::now() + CLOSE_TIMEOUT);
         state.queue_chores();
         let unsaved = state.ledger.last_unsaved().filter(|_| state.connection.is_some());
-        unsaved.inspect(|number| state.ask_confirmation(*number));
+        if let Some(number) = unsaved {
+            state.ask_confirmation(number);
+        }
         drop(state);
         if let Ok(mut state) = exchange.wait(&Plain, Want::Saved(unsaved.unwrap_or(0)), deadline) {
             // The last prints may have come since anyone looked.
             state.read();
-            state.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Goodbye));
+            if let Some(connection) = &mut state.connection {
+                connection.outbox.push(&ClientFrame::Goodbye);
+            }
         }
         drop(exchange.wait(&Plain, Want::Written, deadline));
         exchange.state.lock().end(Ending::Closed);

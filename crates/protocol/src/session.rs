@@ -126,24 +126,41 @@ pub enum Op {
 impl Op {
     /// Whether a driver must keep this until it is saved, to repeat it after reconnecting.
     pub fn is_logged(&self) -> bool {
-        matches!(self, Op::Submit { .. } | Op::Put { .. } | Op::Hold(_) | Op::Release(_) | Op::Pin(_))
-            || matches!(self, Op::Cancel(_) | Op::Consume { .. })
+        matches!(
+            self,
+            Op::Submit { .. }
+                | Op::Put { .. }
+                | Op::Hold(_)
+                | Op::Release(_)
+                | Op::Pin(_)
+                | Op::Cancel(_)
+                | Op::Consume { .. }
+        )
     }
 
     /// Visits each object that the node must know of to carry this out, but for actors.
-    pub fn for_each_named(&self, visit: impl FnMut(ObjectId)) {
+    pub fn for_each_named(&self, mut visit: impl FnMut(ObjectId)) {
         match self {
             Op::Submit { spec, .. } | Op::Direct { spec, .. } => spec.holds().for_each(visit),
             Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.holds().for_each(visit),
             Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
-            Op::Pin(object) => [*object].into_iter().for_each(visit),
+            Op::Pin(object) => visit(*object),
             Op::Finish(finish) => {
                 finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
             }
-            Op::Cancel(cancel) => [cancel.task.result(0)].into_iter().for_each(visit),
+            Op::Cancel(cancel) => visit(cancel.task.result(0)),
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
-            Op::Consume { .. } | Op::IsCall(_) | Op::Withdraw | Op::Turns(_) | Op::Unsure | Op::Retire => {}
-            Op::Release(_) | Op::Flush | Op::AwaitRoom { .. } | Op::Abandon(_) | Op::Describe => {}
+            Op::Consume { .. }
+            | Op::IsCall(_)
+            | Op::Withdraw
+            | Op::Turns(_)
+            | Op::Unsure
+            | Op::Retire
+            | Op::Release(_)
+            | Op::Flush
+            | Op::AwaitRoom { .. }
+            | Op::Abandon(_)
+            | Op::Describe => {}
             Op::Remark(_) | Op::Restored => {}
             Op::Decline
             | Op::HangUp { .. }

@@ -84,9 +84,15 @@ fn apart(bundles: &[&Bundle], rooms: &[Room], kept: &[usize]) -> Option<Vec<usiz
     let choices: Vec<Vec<usize>> = bundles.iter().map(choices_of).collect();
     let (mut tenants, mut chosen) = (vec![None; rooms.len()], vec![0; bundles.len()]);
     for bundle in 0..bundles.len() {
-        lodge(bundle, &choices, &mut tenants, &mut vec![false; rooms.len()]).then_some(())?;
+        if !lodge(bundle, &choices, &mut tenants, &mut vec![false; rooms.len()]) {
+            return None;
+        }
     }
-    tenants.iter().enumerate().for_each(|(room, tenant)| tenant.iter().for_each(|bundle| chosen[*bundle] = room));
+    for (room, tenant) in tenants.into_iter().enumerate() {
+        if let Some(bundle) = tenant {
+            chosen[bundle] = room;
+        }
+    }
     Some(chosen)
 }
 
@@ -99,7 +105,10 @@ fn lodge(bundle: usize, choices: &[Vec<usize>], tenants: &mut [Option<usize>], t
                 && tenants[*room].is_some_and(|tenant| lodge(tenant, choices, tenants, tried))
         })
     });
-    found.map(|room| tenants[room] = Some(bundle)).is_some()
+    if let Some(room) = found {
+        tenants[room] = Some(bundle);
+    }
+    found.is_some()
 }
 
 #[cfg(test)]

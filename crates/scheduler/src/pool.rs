@@ -69,7 +69,9 @@ impl Pool {
 
     /// The coldest idle worker, which leaves the pool.
     pub fn claim_for_actor(&mut self) -> Option<SessionId> {
-        self.idle.pop_front().inspect(|session| _ = self.workers.remove(session))
+        let session = self.idle.pop_front()?;
+        self.workers.remove(&session);
+        Some(session)
     }
 
     /// A worker that has run nothing, which leaves the pool. A process chooses its GPUs once, when it first uses any.

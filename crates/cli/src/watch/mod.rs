@@ -72,7 +72,9 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
             say(format_args!("{indent}  {}", link.id));
         }
     }
-    explanation.remark.into_iter().for_each(say);
+    if let Some(remark) = explanation.remark {
+        say(remark);
+    }
     say("\nIts story, as far as living nodes remember:");
     for moment in &explanation.story {
         let when = moment.ago_s.map(|ago_s| format!("{} ago", words::duration((ago_s * 1e6) as u64)));

@@ -55,12 +55,16 @@ pub fn finish(state: &mut State, step: TaskId, finish: Finish, blobs: Vec<Staged
     response.results.take_if(|_| !is_shown);
     // The task makes no other call until the node has shown it these results, and so has got past those blobs.
     state.last_with_blobs = None;
-    state.answering.iter().flat_map(|answering| &answering.end).for_each(|end| end.send(&response));
+    if let Some(Answering { end: Some(end), .. }) = &state.answering {
+        end.send(&response);
+    }
     report_if_over(state);
 }
 
 pub fn hang_up(state: &mut State) {
-    state.answering.as_mut().and_then(|answering| answering.end.take()).inspect(|end| end.hang_up());
+    if let Some(end) = state.answering.as_mut().and_then(|answering| answering.end.take()) {
+        end.hang_up();
+    }
     report_if_over(state);
 }
 

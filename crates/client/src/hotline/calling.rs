@@ -138,7 +138,9 @@ pub fn fetch(
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
     if call.is_shared {
-        state.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
+        if let Some(connection) = &mut state.connection {
+            connection.outbox.push(&ClientFrame::Knock);
+        }
         state.write();
     }
     state.unreported.tally.hotline_overhead.note(now.saturating_duration_since(due));

@@ -15,7 +15,7 @@ use upwell_link::frame::{self, FrameReader};
 use upwell_protocol::{TaskId, session::Op};
 
 use crate::state::State;
-use crate::transport::connection::{Connection, Socket, not_ended, unless_blocked};
+use crate::transport::connection::{Socket, not_ended, unless_blocked};
 
 pub struct End {
     socket: OwnedFd,
@@ -29,7 +29,9 @@ pub struct HungUp;
 /// and so would outlive it.
 fn leave(state: &mut State, within: TaskId, confirm: bool, op: Op) -> (u64, bool) {
     let number = state.send(Some(within), confirm, op, Vec::new());
-    state.connection.iter_mut().for_each(Connection::leave_in_tray);
+    if let Some(connection) = &mut state.connection {
+        connection.leave_in_tray();
+    }
     state.write();
     (number, state.connection.as_ref().is_some_and(|connection| !connection.has_unwritten()))
 }

@@ -138,7 +138,10 @@ impl Worker<'_> {
         // An error is sealed even for a kept child, since it may well not be the same another time.
         let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
         let unkept = if is_plain { state.nursery.finish(own, finish) } else { Some(finish) };
-        let is_kept = unkept.map(|finish| answering::finish(&mut state, own, finish, blobs)).is_none();
+        let is_kept = unkept.is_none();
+        if let Some(finish) = unkept {
+            answering::finish(&mut state, own, finish, blobs);
+        }
         state.unreported.tally.kept += u64::from(is_kept);
         match state.work.finish(own) || is_kept {
             // The bundle's last task writes for all, or else the keeper does.

@@ -231,7 +231,8 @@ impl Work {
         self.vigil.handle_finish();
         self.steps.remove(&step);
         self.cancellations.remove(step);
-        let bundle = self.bundle.take_if(|bundle| bundle.current == step);
-        bundle.map(|Bundle { followers, ends_at, .. }| self.begin_next(followers, ends_at)).is_some()
+        let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };
+        self.begin_next(bundle.followers, bundle.ends_at);
+        true
     }
 }

@@ -59,7 +59,9 @@ impl Shard {
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
 
         let mut ledger = Ledger::new(id, tables, end, Snapshots::new(first.epoch, snapshot_entries, cx.now));
-        saved.into_iter().for_each(|through| ledger.handle_saved(through));
+        if let Some(through) = saved {
+            ledger.handle_saved(through);
+        }
         let resources = cx.view.living(id.home()).filter(|_| id.home() == cx.me()).map(|info| info.resources.clone());
         let mut callers = Callers::new(first);
         let mailer = Mailer::recover(&mut ledger);
@@ -143,13 +145,17 @@ impl Shard {
             }
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => {
-                let worker = executor.worker_of(actor).filter(|worker| !self.interruptions.is_departing(*worker));
-                worker.into_iter().for_each(|worker| self.reception().close(cx, worker))
+                if let Some(worker) = executor.worker_of(actor)
+                    && !self.interruptions.is_departing(worker)
+                {
+                    self.reception().close(cx, worker);
+                }
             }
-            Effect::Dismissed(actor) => executor
-                .worker_of(actor)
-                .into_iter()
-                .for_each(|worker| self.interruptions.dismiss(cx, executor, worker)),
+            Effect::Dismissed(actor) => {
+                if let Some(worker) = executor.worker_of(actor) {
+                    self.interruptions.dismiss(cx, executor, worker);
+                }
+            }
             Effect::Held(actor) => self.interruptions.suspect(cx.now, actor),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
@@ -183,7 +189,9 @@ impl Shard {
     /// Stops the group's jobs that are running here, and returns those and the ones that were queued.
     fn unseat(&mut self, cx: &mut Context, group: GroupId) -> Vec<TaskId> {
         for job in self.ledger.tables().ready_jobs_in(group) {
-            self.executor.worker_of(job).into_iter().for_each(|worker| self.reception().close(cx, worker));
+            if let Some(worker) = self.executor.worker_of(job) {
+                self.reception().close(cx, worker);
+            }
         }
         self.executor.staffing.unseat(&self.ledger, group)
     }

@@ -116,7 +116,11 @@ impl Blobs {
         let Entry::Vacant(entry) = self.table.entry(blob) else { return };
         if content.is_private() {
             let (store, content) = (self.store.clone(), Arc::downgrade(&content));
-            self.mover.chores.add(move || content.upgrade().into_iter().for_each(|content| store.spill(&content)));
+            self.mover.chores.add(move || {
+                if let Some(content) = content.upgrade() {
+                    store.spill(&content);
+                }
+            });
         }
         entry.insert(Stored { content, file: FileState::None });
     }

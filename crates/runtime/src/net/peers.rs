@@ -152,7 +152,9 @@ impl Peers {
         for number in self.links.take_unread() {
             let read = self.links.read(number);
             if let Err(error) = self.deliver(now, number, inbox).and(read) {
-                if let (Some(link), false) = (self.links.get(number), matches!(error, Error::Io(_))) {
+                if let Some(link) = self.links.get(number)
+                    && !matches!(error, Error::Io(_))
+                {
                     log!("the connection with {} is dropped: {error}", link.state.address);
                 }
                 self.hang_up(now, number, inbox);

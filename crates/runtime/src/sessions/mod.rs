@@ -261,7 +261,7 @@ impl Sessions {
     /// Ends the session without telling the node.
     pub fn close(&mut self, id: SessionId) {
         match self.lines.get(id.0) {
-            Some(line) if line.state.role == Role::Worker => drop(self.remove(id)),
+            Some(line) if line.state.role == Role::Worker => self.remove(id),
             Some(line) => {
                 line.state.role = Role::Leaving;
                 self.draining.insert(id);
@@ -272,9 +272,9 @@ impl Sessions {
 
     fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
         self.trays.empty(id, inbox);
-        let is_dismissed = self.lines.get(id.0).is_some_and(|line| line.state.is_dismissed);
-        let is_returning = self.lines.get(id.0).is_some_and(|line| line.state.is_returning);
-        let Some((role, local)) = self.remove(id) else { return };
+        let Some(line) = self.lines.get(id.0) else { return };
+        let Session { role, local, is_dismissed, is_returning, .. } = line.state;
+        self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
             log!("a client's session is ended: {fault}");
@@ -285,16 +285,16 @@ impl Sessions {
         }
     }
 
-    /// Returns the session's role, and whether it was local.
-    fn remove(&mut self, id: SessionId) -> Option<(Role, bool)> {
-        let (_, session) = self.lines.remove(id.0)?;
+    fn remove(&mut self, id: SessionId) {
+        let Some((_, session)) = self.lines.remove(id.0) else { return };
         session.kill_if_worker();
         self.trays.remove(id);
-        session.hotline.iter().for_each(|end| _ = end.shutdown(std::net::Shutdown::Both));
+        if let Some(end) = &session.hotline {
+            _ = end.shutdown(std::net::Shutdown::Both);
+        }
         if let Some(process) = session.process.filter(|_| session.holdings.is_mapped()) {
             self.departed.insert(id, (process, session.holdings));
         }
-        Some((session.role, session.local))
     }
 
     pub fn flush(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {

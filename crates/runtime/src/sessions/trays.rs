@@ -80,7 +80,10 @@ impl Trays {
 
     /// Delivers what a worker that has ended left behind.
     pub fn empty(&mut self, session: SessionId, inbox: &mut Inbox) {
-        self.all.get_mut(&session).map(|merger| merger.collect(session, inbox));
+        if let Some(merger) = self.all.get_mut(&session) {
+            // If it is malformed, the session is ending anyway.
+            _ = merger.collect(session, inbox);
+        }
     }
 
     pub fn remove(&mut self, session: SessionId) {

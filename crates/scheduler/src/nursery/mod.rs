@@ -178,7 +178,9 @@ impl Nursery {
     pub fn precede(&mut self, within: Option<TaskId>, op: &mut Op) -> News {
         let mut news = News::new();
         if !self.is_empty() {
-            within.into_iter().for_each(|step| self.reveal(step, &mut news));
+            if let Some(step) = within {
+                self.reveal(step, &mut news);
+            }
             op.for_each_named(|object| self.reveal(object.task, &mut news));
         }
         match (within.and_then(|step| Some((step, self.parents.get_mut(&step)?))), op) {

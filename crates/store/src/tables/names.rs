@@ -112,7 +112,8 @@ pub(super) fn unname(d: &mut Delivery, actor: ActorId, key: &str, killer: Option
     let sequel = killer.map(Sequel::AnswerKiller);
     match d.tables.names.listings.get(key) {
         Some(listing) if listing.holder.actor == actor => forget(d, key, sequel),
-        _ => sequel.into_iter().for_each(|sequel| follow_up(d, key, sequel)),
+        _ if let Some(sequel) = sequel => follow_up(d, key, sequel),
+        _ => {}
     }
 }
 

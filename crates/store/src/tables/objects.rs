@@ -337,7 +337,9 @@ impl Objects {
             return false;
         };
         waiters.extend(waiter);
-        if let (false, Some(lender)) = (std::mem::replace(asked, true), lender) {
+        if !std::mem::replace(asked, true)
+            && let Some(lender) = lender
+        {
             self.chores.push_back(Chore::Want(id, *lender));
         }
         true

@@ -66,7 +66,9 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest 
         Some(item) => {
             (so_far.count, so_far.digest) = (index + 1, digest);
             let blob = item.blob().map(|blob| blob.id);
-            blob.inspect(|blob| d.tables.objects.admit_blob(*blob, || Custody::Copied));
+            if let Some(blob) = blob {
+                d.tables.objects.admit_blob(blob, || Custody::Copied);
+            }
             send(d, &spec, index, Piece::Item(item));
             d.tables.objects.release_all(blob);
         }

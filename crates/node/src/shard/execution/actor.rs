@@ -93,16 +93,15 @@ pub(crate) fn end_if_replay_is_lost(cx: &mut Context, ledger: &mut Ledger, step:
 
 impl Host {
     pub fn new(now: Time, job: TaskId, session: SessionId, gpus: Vec<u32>) -> Self {
-        let (in_flight, checkpoint) = (VecDeque::new(), Checkpoint::None);
         let mut host = Host {
             job,
             session,
             gpus,
             next: None,
-            in_flight,
+            in_flight: VecDeque::new(),
             is_restoring: false,
             stalled: false,
-            checkpoint,
+            checkpoint: Checkpoint::None,
             covered: 0,
             interrupted: None,
             window: (now, now),
@@ -245,7 +244,9 @@ impl Host {
     }
 
     pub fn order_checkpoint_if_due(&mut self, cx: &mut Context) {
-        if let (Some(index), true) = (self.next, self.checkpoint_at().is_some_and(|at| at <= cx.now)) {
+        if let Some(index) = self.next
+            && self.checkpoint_at().is_some_and(|at| at <= cx.now)
+        {
             self.checkpoint = Checkpoint::Ordered { index };
             cx.reply(self.session, Reply::Checkpoint);
         }
@@ -258,7 +259,9 @@ impl Host {
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
         }
-        state.iter().for_each(|_| self.vitals.note_checkpoint(now));
+        if state.is_some() {
+            self.vitals.note_checkpoint(now);
+        }
         self.plan_checkpoint(now, took + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }
@@ -273,7 +276,9 @@ impl Host {
             ledger
                 .commit(cx, Record::Checkpoint { step: StepId { job: self.job, index: *index }, state: state.clone() });
         }
-        self.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+        if let Some(blob) = self.drop_checkpoint() {
+            keeper.let_go(ledger, blob);
+        }
     }
 
     /// Returns the blob that was being copied, if any.

@@ -43,23 +43,20 @@ pub(crate) enum Verdict {
 
 impl Attempt {
     pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
-        let (began, replaying) = (ledger.appended(), ledger.tables().step(id).is_some_and(Step::has_run));
-        let (diverged, blocked, followers, streak, position) = Default::default();
-        let (step, started_at, parent, children) = (id, now, None, 0);
         Attempt {
-            step,
+            step: id,
             session,
-            started_at,
-            began,
-            replaying,
-            diverged,
-            blocked,
-            followers,
-            streak,
-            parent,
+            started_at: now,
+            began: ledger.appended(),
+            replaying: ledger.tables().step(id).is_some_and(Step::has_run),
+            diverged: false,
+            blocked: 0,
+            followers: VecDeque::new(),
+            streak: Streak::default(),
+            parent: None,
             is_timed: false,
-            position,
-            children,
+            position: 0,
+            children: 0,
         }
     }
 

@@ -375,7 +375,9 @@ impl Executor {
         if let Some(actor) = self.hosted_by.remove(&session) {
             hotline::close(cx, ledger, self, actor);
             let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
-            host.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+            if let Some(blob) = host.drop_checkpoint() {
+                keeper.let_go(ledger, blob);
+            }
             if crashed && ledger.tables().job(actor).is_some() {
                 ledger.commit(cx, Record::Crash { job: actor, during: host.in_flight.front().map(|step| step.index) });
             }

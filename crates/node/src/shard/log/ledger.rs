@@ -236,11 +236,15 @@ impl Ledger {
                 *value = failure.clone().into();
             }
         }
-        absent.inspect(|blob| self.park(*blob, waiter)).map_or(Ok(values), |_| Err(Lack::Blob))
+        let Some(blob) = absent else { return Ok(values) };
+        self.park(blob, waiter);
+        Err(Lack::Blob)
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.stopwatch.poll(cx.now, self.saved).into_iter().for_each(|took| cx.chronicle.totals.saves.note(took));
+        if let Some(took) = self.stopwatch.poll(cx.now, self.saved) {
+            cx.chronicle.totals.saves.note(took);
+        }
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
             cx.copies.flush(cx.now, self.shard);

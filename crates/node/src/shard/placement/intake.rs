@@ -33,11 +33,11 @@ impl Intake {
         if self.deadline(ledger).is_none() || !self.spend(now) {
             return None;
         }
-        self.waiting.pop_front().inspect(|_| {
-            if self.waiting.is_empty() {
-                self.waiting.shrink_to(self.jobs_per_turn);
-            }
-        })
+        let job = self.waiting.pop_front();
+        if self.waiting.is_empty() {
+            self.waiting.shrink_to(self.jobs_per_turn);
+        }
+        job
     }
 
     pub fn deadline(&self, ledger: &Ledger) -> Option<Time> {

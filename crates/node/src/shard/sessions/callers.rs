@@ -60,7 +60,9 @@ impl Callers {
     }
 
     pub fn remove(&mut self, session: SessionId) -> Option<Caller> {
-        self.sessions.remove(&session).inspect(|caller| _ = self.session_of.remove(&caller.id))
+        let caller = self.sessions.remove(&session)?;
+        self.session_of.remove(&caller.id);
+        Some(caller)
     }
 
     pub fn get(&mut self, session: SessionId) -> Option<&mut Caller> {

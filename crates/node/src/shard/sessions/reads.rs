@@ -166,7 +166,9 @@ impl Reads {
             }
             Kind::Wait { .. } | Kind::Room { .. } => {}
         }
-        if let (false, Some(task)) = (std::mem::replace(&mut read.blocked, true), read.reader.task) {
+        if !std::mem::replace(&mut read.blocked, true)
+            && let Some(task) = read.reader.task
+        {
             executor.block(cx.now, id.session, task);
         }
     }
@@ -176,7 +178,9 @@ impl Reads {
         let parked_on = match read.kind {
             Kind::Get { sealed } => read.objects.get(sealed..=sealed).unwrap_or_default(),
             Kind::Wait { timeout_at, .. } => {
-                timeout_at.map(|at| self.timeouts.remove(&(at, id)));
+                if let Some(at) = timeout_at {
+                    self.timeouts.remove(&(at, id));
+                }
                 &read.objects
             }
             Kind::Room { below, timeout_at } => {
@@ -186,7 +190,9 @@ impl Reads {
             }
         };
         parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
-        if let (true, Some(task)) = (read.blocked, read.reader.task) {
+        if read.blocked
+            && let Some(task) = read.reader.task
+        {
             executor.unblock(now, id.session, task);
         }
     }

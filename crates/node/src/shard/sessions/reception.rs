@@ -79,7 +79,9 @@ impl Reception<'_> {
 
     pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
         let Some(caller) = self.callers.get(session) else { return };
-        if let (Op::Put { value, .. }, false) = (&request.op, caller.backlog.is_empty()) {
+        if let Op::Put { value, .. } = &request.op
+            && !caller.backlog.is_empty()
+        {
             self.desk.keeper.copy_ahead(cx, self.desk.ledger, value);
         }
         caller.backlog.push_back(request);

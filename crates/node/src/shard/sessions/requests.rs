@@ -144,7 +144,9 @@ impl Desk<'_> {
                 }
             }
             Op::Withdraw => {
-                reader.task.into_iter().for_each(|task| self.executor.withdraw(cx, self.ledger, self.keeper, task))
+                if let Some(task) = reader.task {
+                    self.executor.withdraw(cx, self.ledger, self.keeper, task);
+                }
             }
             Op::Turns(piece) => {
                 let step = self.executor.host_on(id.session).map(|host| host.last_cut());
@@ -152,9 +154,17 @@ impl Desk<'_> {
                     self.ledger.commit(cx, Record::Turns { step, piece });
                 }
             }
-            Op::Unsure => self.executor.host_on(id.session).into_iter().for_each(|host| host.is_unsure = true),
+            Op::Unsure => {
+                if let Some(host) = self.executor.host_on(id.session) {
+                    host.is_unsure = true;
+                }
+            }
             Op::Retire => self.interruptions.retire(self.executor, id.session),
-            Op::Decline => reader.task.into_iter().for_each(|task| self.executor.take_back(cx.now, self.ledger, task)),
+            Op::Decline => {
+                if let Some(task) = reader.task {
+                    self.executor.take_back(cx.now, self.ledger, task);
+                }
+            }
             Op::Checkpoint { state, took_us } => {
                 let took = Duration::from_micros(took_us.into());
                 self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
@@ -178,7 +188,7 @@ impl Desk<'_> {
     fn hold_strays(&mut self, cx: &mut Context, by: By, objects: &[ObjectId]) {
         let strays: Vec<_> =
             objects.iter().copied().filter(|id| !self.ledger.tables().objects().contains(*id)).collect();
-        if let (By::Step { .. }, false) = (by, strays.is_empty()) {
+        if matches!(by, By::Step { .. }) && !strays.is_empty() {
             self.ledger.commit(cx, Record::Hold { by, objects: strays });
         }
     }
@@ -255,7 +265,9 @@ impl Desk<'_> {
         };
         // A child follows from its parent. Were its save awaited, replaying a run of kept ones would take a save each.
         let is_implied = record.is_none() || (place.is_some() && !attempt.diverged);
-        record.into_iter().for_each(|record| self.ledger.commit(cx, record));
+        if let Some(record) = record {
+            self.ledger.commit(cx, record);
+        }
         let saved_at = if is_implied { attempt.began } else { self.ledger.appended() };
         if attempt.replaying {
             attempt.replaying =
