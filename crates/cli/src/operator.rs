@@ -34,8 +34,7 @@ impl Console {
         let answers = upwell_client::survey(self.endpoints.iter().copied(), &self.tls, Viewing::Always, ANSWER_TIMEOUT);
         let views = answers.into_iter().filter_map(|(_, answer)| answer.ok()?.status.view);
         let view = views.max_by_key(|view| view.version).ok_or(Error::NoView)?;
-        let living = view.members.values().filter(|member| member.alive);
-        self.endpoints.extend(living.map(|member| member.info.peer.address).take(SPARE_CONTACTS));
+        self.endpoints.extend(view.living_nodes().map(|info| info.peer.address).take(SPARE_CONTACTS));
         Ok(view)
     }
 }

@@ -174,7 +174,7 @@ impl Coordinator {
     }
 
     fn member_at(&self, address: SocketAddr) -> Option<Peer> {
-        let mut peers = topology::living(&self.ledger.state()?.view).map(|info| info.peer);
+        let mut peers = self.ledger.state()?.view.living_nodes().map(|info| info.peer);
         peers.find(|peer| peer.address == address && *peer != self.info.peer)
     }
 

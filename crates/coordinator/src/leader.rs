@@ -161,7 +161,7 @@ impl Leader {
         let mut present: Vec<_> = staying.iter().copied().filter(|info| is_present(info.peer)).collect();
         if present.len() < 2 {
             // A node that is leaving keeps its seat, rather than leave a council of one.
-            present = topology::living(view).filter(|info| is_present(info.peer)).collect();
+            present = view.living_nodes().filter(|info| is_present(info.peer)).collect();
         }
         let seats = plan::choose_voters(present, self.me, seated, is_present);
         self.candidates = plan::choose_voters(staying, self.me, &seats, is_present);

@@ -141,7 +141,7 @@ impl Ledger {
         let Some(state) = self.state.as_ref().filter(|state| state.view.charter.durability != Durability::None) else {
             return;
         };
-        let spares = topology::living(&state.view).take(SPARE_CONTACTS).map(|info| &info.peer);
+        let spares = state.view.living_nodes().take(SPARE_CONTACTS).map(|info| &info.peer);
         let record = Record {
             cluster: state.cluster,
             contacts: state.council.seats.iter().chain(spares).map(|peer| peer.address).collect(),

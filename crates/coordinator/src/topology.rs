@@ -7,15 +7,11 @@ use crate::random::scatter;
 
 const TREE_FANOUT: usize = 6;
 
-pub(crate) fn living(view: &View) -> impl Iterator<Item = &NodeInfo> {
-    view.members.values().filter(|member| member.alive).map(|member| &member.info)
-}
-
 /// The nodes that should have copies and roles: those that are not leaving, unless they are too few to save anything.
 pub(crate) fn staying(view: &View) -> Vec<&NodeInfo> {
-    let staying: Vec<_> = living(view).filter(|info| view.duty(info.peer.node) != Duty::Leaving).collect();
+    let staying: Vec<_> = view.living_nodes().filter(|info| view.duty(info.peer.node) != Duty::Leaving).collect();
     let machines: Set<_> = staying.iter().map(|info| &info.machine).collect();
-    if machines.len() >= view.copies_to_save() { staying } else { living(view).collect() }
+    if machines.len() >= view.copies_to_save() { staying } else { view.living_nodes().collect() }
 }
 
 pub(crate) fn is_living(view: &View, peer: Peer) -> bool {

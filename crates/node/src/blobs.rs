@@ -192,7 +192,7 @@ impl Blobs {
         // Until a copy that is down has been replaced, it may return with the bytes.
         let is_whole =
             config.backups.len() + 1 >= view.charter.copies.into() || view.members.values().all(|member| member.alive);
-        let all_lack_it = config.backups.iter().chain(&config.learners).all(|copy| entry.lacking.contains(copy));
+        let all_lack_it = config.followers().all(|copy| entry.lacking.contains(copy));
         !entry.present && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
     }
 
@@ -305,7 +305,7 @@ impl Blobs {
                     self.events.extend(primary.map(|_| BlobEvent::Missing(blob)));
                     // A primary whose own copy was damaged asks the others in turn. After a restart of all of them,
                     // they are only learners, and stay so until it has the blob.
-                    let copies = config.backups.iter().chain(&config.learners);
+                    let copies = config.followers();
                     copies.cycle().nth(tries as usize).filter(|_| kept).map(|copy| copy.address)
                 }
             };

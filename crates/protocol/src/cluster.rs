@@ -101,6 +101,23 @@ pub struct ShardConfig {
     pub copyset: u32,
 }
 
+impl ShardConfig {
+    /// The primary, and then the backups.
+    pub fn proven(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.primary.iter().chain(&self.backups)
+    }
+
+    /// The backups, and then the learners.
+    pub fn followers(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.backups.iter().chain(&self.learners)
+    }
+
+    /// Every copy.
+    pub fn holders(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.proven().chain(&self.learners)
+    }
+}
+
 /// What a copy of a shard asks of the coordinator. Each is repeated until the view shows its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ShardChange {
@@ -148,6 +165,16 @@ impl View {
         self.members.get(&node).filter(|member| member.alive).map(|member| &member.info)
     }
 
+    /// In the order of their IDs.
+    pub fn living_nodes(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.members.values().filter(|member| member.alive).map(|member| &member.info)
+    }
+
+    /// Those for which [`View::working`] holds, in the order of their IDs.
+    pub fn working_nodes(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.members.keys().filter_map(|node| self.working(*node))
+    }
+
     pub fn primary(&self, shard: ShardId) -> Option<Peer> {
         self.shards.get(&shard)?.primary
     }
@@ -172,7 +199,7 @@ impl View {
     }
 
     pub fn has_all_copies(&self, shard: ShardId) -> bool {
-        let proven = self.shards.get(&shard).map_or(0, |it| it.primary.iter().chain(&it.backups).count());
+        let proven = self.shards.get(&shard).map_or(0, |it| it.proven().count());
         proven >= self.charter.copies.into()
     }
 
@@ -213,7 +240,7 @@ impl View {
 
     /// Whether the node has a seat, or a proven copy of any shard.
     pub fn relies_on(&self, node: NodeId) -> bool {
-        let mut proven = self.shards.values().flat_map(|config| config.primary.iter().chain(&config.backups));
+        let mut proven = self.shards.values().flat_map(|config| config.proven());
         proven.any(|copy| copy.node == node) || self.voters.contains(&node)
     }
 }

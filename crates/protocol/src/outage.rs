@@ -45,7 +45,7 @@ impl Outage {
     /// For a shard that has been seen not to save, whatever the view says.
     pub fn observed(view: &View, shard: ShardId) -> Self {
         Outage::of(view, shard).unwrap_or_else(|| {
-            let proven = view.shards.get(&shard).into_iter().flat_map(|it| it.primary.iter().chain(&it.backups));
+            let proven = view.shards.get(&shard).into_iter().flat_map(|it| it.proven());
             let (copies, voters) = (proven.map(|copy| copy.node).collect(), view.voters.clone());
             Outage { shard, cause: Cause::Unexplained { copies, voters } }
         })

@@ -61,7 +61,7 @@ impl Conditions {
     /// Which nodes suit a job with these needs, as the cluster is now.
     pub fn filter<'a>(&'a self, view: &View, needs: &Resources) -> impl Fn(&NodeInfo) -> bool + use<'a> {
         let can_be_met = |selector: &&Selector| {
-            let mut nodes = view.members.keys().filter_map(|node| view.working(*node));
+            let mut nodes = view.working_nodes();
             nodes.any(|node| selector.matches(node) && node.resources.covers(needs))
         };
         let selector = self.selectors.split_last().map(|(last, better)| better.iter().find(can_be_met).unwrap_or(last));

@@ -41,7 +41,7 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
     let home = if rng.percent(50) { sim.activity().busiest } else { rng.below(MACHINES) };
     let shard = ShardId(home as u32);
     let config = sim.view().expect("the cluster is whole").shards[&shard].clone();
-    let hosts: Vec<_> = config.primary.iter().chain(&config.backups).map(|copy| copy.node.0 as HostId).collect();
+    let hosts: Vec<_> = config.proven().map(|copy| copy.node.0 as HostId).collect();
     let how = rng.pick(&[Death::Killed, Death::PowerLost]);
     if rng.percent(50) {
         sim.strike(Fault::Stop { hosts, how, damage: Some(Damage::Emptied), downtime: rng.span_ms(10..=3_000) });

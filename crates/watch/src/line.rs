@@ -103,7 +103,7 @@ impl Line {
         let view = self.view()?;
         match only {
             Some(node) => Ok(vec![view.living(node).ok_or(Error::NoSuchNode(node))?.peer]),
-            None => Ok(view.members.values().filter(|it| it.alive).map(|it| it.info.peer).collect()),
+            None => Ok(view.living_nodes().map(|info| info.peer).collect()),
         }
     }
 

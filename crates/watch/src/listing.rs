@@ -86,7 +86,7 @@ impl NodeRow {
             machine: member.info.machine.clone(),
             state,
             cpus: cpu as f64 / UNIT as f64,
-            copies: view.shards.get(&node.shard()).map_or(0, |it| it.primary.iter().chain(&it.backups).count()),
+            copies: view.shards.get(&node.shard()).map_or(0, |it| it.proven().count()),
             ..NodeRow::default()
         };
         let Some(Observation { account, usage, status, .. }) = seen.filter(|_| member.alive) else { return row };

@@ -53,17 +53,17 @@ pub fn why(job: &JobReport, view: &View) -> String {
 
 fn why_queued(Demand { resources: needs, placement, terms, .. }: &Demand, view: &View) -> String {
     let suits = terms.filter(view, needs);
-    let living = || view.members.values().filter(|member| member.alive).map(|member| &member.info);
+
     let is_large_enough = |info: &&NodeInfo| info.resources.covers(needs);
     match placement {
         Placement::Node { node, soft: false } if view.working(*node).is_none() => {
             format!("may run only on node {node}, which is down")
         }
         _ if terms.seat.is_some() => format!("is waiting for {needs} in its placement group"),
-        _ if !living().any(|info| is_large_enough(&info)) => {
+        _ if !view.living_nodes().any(|info| is_large_enough(&info)) => {
             format!("needs {needs}, which no node has. It waits for such a node to join")
         }
-        _ if !living().filter(is_large_enough).any(suits) => {
+        _ if !view.living_nodes().filter(is_large_enough).any(suits) => {
             format!("needs {needs}, which no node with the labels that it selects has")
         }
         Placement::Node { node, .. } => format!("is queued until {needs} is free on node {node}"),

@@ -115,7 +115,7 @@ impl Scout {
 
     /// A member on this machine is better than a listed node on another, since it shares its memory.
     fn attach_nearby(&mut self, endpoint: SocketAddr, report: &Report) -> Option<Connection> {
-        let working = self.view.members.keys().filter_map(|node| self.view.working(*node));
+        let working = self.view.working_nodes();
         let nearby = working.map(|info| info.peer.address).take_while(|_| !is_on_this_machine(endpoint));
         let nearby = nearby.filter(|address| is_on_this_machine(*address)).take(1).find_map(|address| {
             let report = status(address, &self.tls, Viewing::Never, PREFERENCE_GRACE)

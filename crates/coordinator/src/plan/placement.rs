@@ -91,7 +91,7 @@ impl<'a> Placement<'a> {
         let start = if self.view.members.len() <= LARGEST_RING {
             self.living.partition_point(|info| info.peer.node < shard.home())
         } else {
-            let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
+            let holders = config.holders();
             let holders: Vec<_> = holders.filter_map(|peer| find(&self.living, peer.node)).collect();
             preferred.extend(self.copysets.get(&config.copyset).into_iter().flatten());
             preferred.sort_by_key(|mate| holders.iter().all(|holder| holder.peer != mate.peer));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use upwell_protocol::{Durability, Epoch, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
 use super::{Evictions, Offers, offers::Offer, placement::Placement};
-use crate::topology::{self, is_living};
+use crate::topology::is_living;
 
 /// Whether a request was made under the configuration that the shard still has.
 pub(crate) fn is_current(view: &View, change: &ShardChange) -> bool {
@@ -16,7 +16,8 @@ pub(crate) fn is_current(view: &View, change: &ShardChange) -> bool {
 /// Gives each node that has joined for the first time a shard, which [`revise`] then starts at its home.
 pub(super) fn create_missing(view: &mut View) {
     let mut placement = Placement::new(view);
-    let created: Vec<_> = topology::living(view)
+    let created: Vec<_> = view
+        .living_nodes()
         .filter(|info| !view.shards.contains_key(&info.peer.node.shard()))
         .map(|info| (info.peer.node.shard(), placement.join_copyset(info)))
         .collect();

@@ -186,7 +186,7 @@ impl Placer {
         let (spec, Demand { resources: needs, terms, .. }) = (job.spec(), job.demand());
         let suits = terms.filter(cx.view, needs);
         let fits = |info: &NodeInfo| info.resources.covers(needs) && suits(info);
-        let could_fit = cx.view.members.values().any(|member| member.alive && fits(&member.info));
+        let could_fit = cx.view.living_nodes().any(fits);
         if !could_fit && self.warned.insert((spec.driver, needs.clone())) {
             let (label, such) = (&spec.label, if terms.selectors.is_empty() { "" } else { " with the right labels" });
             let text =

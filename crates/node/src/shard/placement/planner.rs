@@ -33,7 +33,7 @@ pub(crate) struct Planner {
 
 fn rooms<'a>(cx: &Context<'a>, free: &Map<NodeId, Resources>) -> Vec<Room<'a>> {
     let view = cx.view;
-    let nodes = view.members.keys().filter_map(|node| view.working(*node)).filter(|info| info.takes_work());
+    let nodes = view.working_nodes().filter(|info| info.takes_work());
     nodes.map(|info| Room { info, free: free.get(&info.peer.node).unwrap_or(&info.resources).clone() }).collect()
 }
 

@@ -28,8 +28,7 @@ struct Rerun {
 
 fn limits(cx: &Context, shard: ShardId) -> LaneLimits {
     let lost_node = cx.view.members.get(&shard.home()).map_or(0, |member| member.info.resources.cpu);
-    let living = cx.view.members.values().filter(|member| member.alive);
-    LaneLimits::new(lost_node, living.map(|member| member.info.resources.cpu).sum())
+    LaneLimits::new(lost_node, cx.view.living_nodes().map(|info| info.resources.cpu).sum())
 }
 
 impl Reruns {
