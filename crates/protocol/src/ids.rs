@@ -79,6 +79,7 @@ pub type BlobId = ObjectId;
 
 const ACTOR_INDEX: u32 = u32::MAX;
 const BLOB_INDEX: u32 = u32::MAX - 1;
+const COMPLETION_INDEX: u32 = u32::MAX - 2;
 
 impl TaskId {
     pub fn owner(self) -> ShardId {
@@ -96,6 +97,11 @@ impl TaskId {
 
     pub fn blob(self) -> BlobId {
         self.result(BLOB_INDEX)
+    }
+
+    /// An object that is sealed when this call finishes. It exists only if something must wait for that.
+    pub fn completion(self) -> ObjectId {
+        self.result(COMPLETION_INDEX)
     }
 }
 
@@ -121,12 +127,21 @@ impl ObjectId {
         std::array::from_fn(|i| words[i / 4].to_be_bytes()[i % 4])
     }
 
+    /// A worker spells its driver's ID for every task, so this does without the formatter.
+    fn digits(self) -> [u8; 2 * Self::BYTES] {
+        let bytes = self.to_bytes();
+        std::array::from_fn(|i| b"0123456789abcdef"[usize::from(bytes[i / 2] >> (4 - i % 2 * 4) & 15)])
+    }
+
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
-        let [shard, epoch, serial, high, low, index] =
-            std::array::from_fn(|i| u32::from_be_bytes(std::array::from_fn(|j| bytes[4 * i + j])));
+        let [shard, epoch, serial, high, low, index] = words(&bytes);
         let caller = CallerId { shard: ShardId(shard), epoch: Epoch(epoch), serial };
         TaskId { caller, position: u64::from(high) << 32 | u64::from(low) }.result(index)
     }
+}
+
+fn words<const N: usize>(bytes: &[u8]) -> [u32; N] {
+    std::array::from_fn(|i| u32::from_be_bytes(std::array::from_fn(|j| bytes[4 * i + j])))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -139,11 +154,24 @@ fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], BadId> {
     Ok(std::array::from_fn(|i| digits[2 * i] << 4 | digits[2 * i + 1]))
 }
 
+fn write_digits(f: &mut fmt::Formatter, digits: &[u8]) -> fmt::Result {
+    f.write_str(str::from_utf8(digits).expect("digits are ASCII"))
+}
+
 impl FromStr for ObjectId {
     type Err = BadId;
 
     fn from_str(text: &str) -> Result<Self, BadId> {
         parse_hex(text).map(Self::from_bytes)
+    }
+}
+
+impl FromStr for CallerId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        let [shard, epoch, serial] = words(&parse_hex::<{ ObjectId::BYTES / 2 }>(text)?);
+        Ok(CallerId { shard: ShardId(shard), epoch: Epoch(epoch), serial })
     }
 }
 
@@ -157,7 +185,15 @@ impl FromStr for NodeId {
 
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.to_bytes().iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+        write_digits(f, &self.digits())
+    }
+}
+
+/// A caller is spelled as the first half of the ID of anything that it names.
+impl fmt::Display for CallerId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let digits = TaskId { caller: *self, position: 0 }.result(0).digits();
+        write_digits(f, &digits[..ObjectId::BYTES])
     }
 }
 
@@ -194,6 +230,8 @@ mod tests {
         let id = TaskId { caller, position: 5 << 32 | 9 }.result(2);
         assert_eq!(id.to_string().parse::<ObjectId>().unwrap(), id);
         assert!("+f".repeat(ObjectId::BYTES).parse::<ObjectId>().is_err());
+        assert_eq!(caller.to_string().parse::<CallerId>().unwrap(), caller);
+        assert!(id.to_string().starts_with(&caller.to_string()));
         assert!("00".parse::<ObjectId>().is_err());
     }
 }

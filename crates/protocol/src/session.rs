@@ -160,9 +160,10 @@ impl Op {
             | Op::Flush
             | Op::AwaitRoom { .. }
             | Op::Abandon(_)
-            | Op::Describe => {}
-            Op::Remark(_) | Op::Restored => {}
-            Op::Decline
+            | Op::Describe
+            | Op::Remark(_)
+            | Op::Restored
+            | Op::Decline
             | Op::HangUp { .. }
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }

@@ -1,4 +1,4 @@
-//! `Caller`.
+//! Cancelling a submission, pacing its stream, and hearing of its result without waiting.
 
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client as client;

@@ -1,4 +1,4 @@
-//! `Children`.
+//! Lets Python run the kept children that a `get` asks for.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -10,7 +10,7 @@ use pyo3::{IntoPyObjectExt, intern, prelude::*};
 use upwell_client::{Delivery, Inputs, Order, Session};
 use upwell_protocol::{Kind, Spec, TaskId, session};
 
-use crate::text::{Amounts, amounts_of, caller_to_hex};
+use crate::text::{Amounts, amounts_of};
 use crate::{host::OrRaise, payload, refs::id_bytes};
 
 pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> PyResult<Bound<'py, PyAny>> {
@@ -72,7 +72,7 @@ impl Run {
 
     #[getter]
     fn driver(&self) -> String {
-        caller_to_hex(self.run.spec.driver)
+        self.run.spec.driver.to_string()
     }
 
     #[getter]
@@ -134,7 +134,7 @@ impl Restore {
 
     #[getter]
     fn driver(&self) -> String {
-        caller_to_hex(self.spec.driver)
+        self.spec.driver.to_string()
     }
 
     #[getter]

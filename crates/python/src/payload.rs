@@ -113,11 +113,25 @@ pub struct Failure(pub protocol::Failure);
 #[pymethods]
 impl Failure {
     #[getter]
-    fn kind(&self) -> String {
-        use upwell_protocol::Failure::{GroupRemoved, Unschedulable};
-        let is_actors = matches!(self.0, GroupRemoved { is_actor: true, .. } | Unschedulable { is_actor: true, .. });
-        let variant = format!("{}{:?}", if is_actors { "Actor" } else { "" }, self.0);
-        variant.chars().take_while(char::is_ascii_alphanumeric).collect()
+    fn kind(&self) -> &'static str {
+        use upwell_protocol::Failure::*;
+        match self.0 {
+            WorkerCrashed { .. } => "WorkerCrashed",
+            ActorDied { .. } => "ActorDied",
+            Diverged { .. } => "Diverged",
+            Expired => "Expired",
+            Unschedulable { is_actor: false, .. } => "Unschedulable",
+            Unschedulable { is_actor: true, .. } => "ActorUnschedulable",
+            GroupRemoved { is_actor: false, .. } => "GroupRemoved",
+            GroupRemoved { is_actor: true, .. } => "ActorGroupRemoved",
+            NameTaken(_) => "NameTaken",
+            NameUnknown(_) => "NameUnknown",
+            Lost => "Lost",
+            CallCrashed { .. } => "CallCrashed",
+            Cancelled { .. } => "Cancelled",
+            Aborted { .. } => "Aborted",
+            StreamDiverged { .. } => "StreamDiverged",
+        }
     }
 
     #[getter]

@@ -1,4 +1,4 @@
-//! `Performer`.
+//! What a worker says and hears in the middle of a step.
 
 use std::{sync::Arc, thread};
 

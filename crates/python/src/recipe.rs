@@ -1,4 +1,4 @@
-//! `Recipe`.
+//! A remote function, class or method with its options, made once and submitted many times.
 
 #![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
 

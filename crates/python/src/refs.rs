@@ -1,4 +1,4 @@
-//! `ObjectRef`.
+//! Refs, as Python objects.
 
 use std::hash::{Hash, Hasher};
 

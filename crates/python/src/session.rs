@@ -1,4 +1,4 @@
-//! `Session`.
+//! A process's one session, as a driver or as a worker.
 
 use std::{env, sync::Arc};
 
@@ -88,7 +88,7 @@ impl Session {
 
     #[getter]
     fn caller_id(&self) -> String {
-        text::caller_to_hex(self.client.caller())
+        self.client.caller().to_string()
     }
 
     fn close(this: &Bound<Self>) {
@@ -235,7 +235,7 @@ impl Session {
     }
 
     fn notify(&self, driver: &str, stream: &str, source: String, text: String) -> PyResult<()> {
-        self.client.notify(text::caller_from_hex(driver)?, text::notice_from(stream, source, text)?).or_raise()
+        self.client.notify(text::parse_id(driver)?, text::notice_from(stream, source, text)?).or_raise()
     }
 }
 

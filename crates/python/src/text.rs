@@ -5,26 +5,14 @@ use std::{collections::BTreeMap, str::FromStr, time::Duration};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use upwell_protocol::session::Notice;
-use upwell_protocol::{BadId, CallerId, ObjectId, Resources, TaskId, UNIT};
+use upwell_protocol::{BadId, Resources, UNIT};
 
 const CPU: &str = "CPU";
-/// A caller is spelled as the first half of the ID of anything that it names.
-const CALLER_DIGITS: usize = ObjectId::BYTES;
 
 pub type Amounts = BTreeMap<String, f64>;
 
 pub fn parse_id<T: FromStr<Err = BadId>>(text: &str) -> PyResult<T> {
     text.parse().map_err(|error: BadId| PyValueError::new_err(error.to_string()))
-}
-
-pub fn caller_to_hex(caller: CallerId) -> String {
-    let bytes = TaskId { caller, position: 0 }.result(0).to_bytes();
-    let digit = |index: usize| b"0123456789abcdef"[usize::from(bytes[index / 2] >> (4 - index % 2 * 4) & 15)];
-    (0..CALLER_DIGITS).map(|index| char::from(digit(index))).collect()
-}
-
-pub fn caller_from_hex(text: &str) -> PyResult<CallerId> {
-    Ok(parse_id::<ObjectId>(&format!("{text}{:0CALLER_DIGITS$}", 0))?.task.caller)
 }
 
 pub fn resources_from(amounts: Amounts) -> Resources {

@@ -3,14 +3,13 @@
 use serde::Serialize;
 use upwell_link::Address;
 use upwell_protocol::watch::{JobReport, Observation, Query, State};
-use upwell_protocol::{CallerId, Duty, Member, NodeId, TaskId, UNIT, View};
+use upwell_protocol::{Duty, Member, NodeId, UNIT, View};
 
 use crate::line::{Error, Line, NODES_PER_S, Sighting};
 use crate::words;
 
 /// The class of the actor that runs a submitted script.
 pub const SCRIPT_CLASS: &str = "SubmittedScript";
-const DRIVER_DIGITS: usize = 24;
 
 #[derive(Clone, Default, Serialize)]
 pub struct NodeRow {
@@ -103,10 +102,6 @@ impl NodeRow {
     }
 }
 
-fn driver_id(caller: CallerId) -> String {
-    TaskId { caller, position: 0 }.result(0).to_string()[..DRIVER_DIGITS].to_owned()
-}
-
 impl WorkRow {
     pub fn new(job: &JobReport, node: NodeId, view: &View) -> Self {
         let actor = job.vitals.as_ref().map(|vitals| ActorColumns {
@@ -118,7 +113,7 @@ impl WorkRow {
             replay_us: vitals.replay_us,
         });
         let (id, label, node, driver) =
-            (job.id.to_string(), job.label.clone(), node.to_string(), driver_id(job.driver));
+            (job.id.to_string(), job.label.clone(), node.to_string(), job.driver.to_string());
         WorkRow { id, label, node, driver, state: words::state(&job.state), why: words::why(job, view), actor }
     }
 }
@@ -150,7 +145,7 @@ pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<J
             State::Serving(run) => Some((run.result(0).to_string(), "script")),
             _ => None,
         });
-        let drivers = account.drivers.iter().map(|driver| (driver_id(*driver), "driver"));
+        let drivers = account.drivers.iter().map(|driver| (driver.to_string(), "driver"));
         rows.extend(scripts.chain(drivers).map(|(id, kind)| JobRow { id, kind, node: node.to_string() }));
     }
     rows.truncate(limit);

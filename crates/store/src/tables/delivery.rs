@@ -4,7 +4,6 @@ use bytes::Bytes;
 use upwell_protocol::{Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
 use super::job::Call;
-use super::lanes::completion;
 use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Waiter};
@@ -147,7 +146,7 @@ impl Delivery<'_> {
             objects.release_all([task.result(index)]);
         }
         if let Some(actor) = self.tables.lanes.finish(task) {
-            objects.seal(completion(task), Value::done(), Marks::at(self.lsn));
+            objects.seal(task.completion(), Value::done(), Marks::at(self.lsn));
             objects.set_host(actor, from);
             objects.release_all([actor]);
         }

@@ -34,11 +34,6 @@ impl Unsent {
     }
 }
 
-/// An object that is sealed when the call finishes. It exists only if something must wait for that.
-pub(super) fn completion(call: TaskId) -> ObjectId {
-    call.result(u32::MAX - 2)
-}
-
 impl Lanes {
     pub fn push(&mut self, caller: TaskId, actor: ActorId, call: Unsent) {
         let spec = &call.spec;

@@ -6,7 +6,6 @@ use upwell_protocol::{Failure, ShardId, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job::{Job, Progress, StepId};
-use super::lanes::completion;
 use super::loss::Leg;
 use super::objects::{Custody, Marks};
 use super::record::{Letter, MoveReason};
@@ -110,7 +109,7 @@ pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveRe
             // No call has taken that barrier over, so the calls here are from an earlier stay, and came before it.
             continue;
         }
-        let barrier = completion(call);
+        let barrier = call.completion();
         if tables.objects.contains(barrier) {
             tables.objects.hold(barrier)
         } else {
