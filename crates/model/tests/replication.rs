@@ -6,7 +6,7 @@ use upwell_model::{assert_broken, assert_sound};
 const ONE_WRITE: Budget = Budget { writes: 1, deaths: 0, power_cuts: 0, evictions: 0, bad_disks: 0 };
 
 fn shard(copies: usize, budget: Budget) -> Replication {
-    Replication { copies, from_founding: false, budget, defect: None }
+    Replication { copies, from_founding: false, in_memory: false, has_blob: false, budget, defect: None }
 }
 
 fn with(defect: Defect, copies: usize, budget: Budget) -> Replication {
@@ -98,4 +98,46 @@ fn going_on_from_the_first_offer_loses_a_record() {
 #[test]
 fn two_bad_disks_of_two_can_lose_a_record() {
     assert_broken(shard(2, Budget { power_cuts: 1, bad_disks: 2, ..ONE_WRITE }), NEVER_LOST);
+}
+
+fn with_blob(copies: usize, budget: Budget) -> Replication {
+    Replication { has_blob: true, ..shard(copies, Budget { writes: 0, bad_disks: 1, ..budget }) }
+}
+
+#[test]
+fn a_blob_survives_an_empty_disk_and_two_power_cuts() {
+    assert_sound(with_blob(2, Budget { power_cuts: 2, ..ONE_WRITE }), &[AWAITS_OFFERS, HANDED_BACK]);
+}
+
+#[test]
+fn forgetting_which_copy_was_furthest_promotes_one_that_has_the_log_without_its_blob() {
+    let model = with_blob(2, Budget { power_cuts: 2, ..ONE_WRITE });
+    assert_broken(Replication { defect: Some(Defect::ForgetsTheFurthest), ..model }, BLOB_IS_KEPT);
+}
+
+fn in_memory(budget: Budget) -> Replication {
+    Replication { in_memory: true, ..shard(2, budget) }
+}
+
+#[test]
+fn in_memory_a_shard_goes_on_after_two_deaths_unless_both_were_crashes() {
+    let model = Replication { from_founding: true, ..in_memory(Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
+    assert_sound(model, &[TAIL_UNKNOWN, HANDED_BACK]);
+}
+
+#[test]
+fn in_memory_no_shard_goes_on_without_its_tail() {
+    assert_sound(in_memory(Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE }), &[TAIL_UNKNOWN, AWAITS_OFFERS]);
+}
+
+#[test]
+fn a_copy_that_must_hear_that_it_is_proven_can_leave_its_shard_waiting() {
+    let model = Replication { from_founding: true, ..in_memory(Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
+    assert_broken(Replication { defect: Some(Defect::IntactOnlyIfToldProven), ..model }, HEALS);
+}
+
+#[test]
+fn trusting_a_good_end_that_followed_a_crash_loses_a_record() {
+    let model = in_memory(Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE });
+    assert_broken(Replication { defect: Some(Defect::IntactAfterAnyGoodEnd), ..model }, NEVER_LOST);
 }

@@ -3,7 +3,7 @@
 use super::coordinator::{Coordinator, Request};
 use super::copy::{Role, ShardCopy};
 use super::log::{Entry, Log};
-use super::{Budget, Defect, NODES, Node, Replication};
+use super::{Budget, Defect, HOME, NODES, Node, Replication};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -14,7 +14,12 @@ pub enum Step {
         from: Node,
         to: Node,
     },
-    /// A follower syncs, and its primary hears of it.
+    /// A follower takes the blob.
+    Fetch {
+        from: Node,
+        to: Node,
+    },
+    /// A follower makes its log durable, and its primary hears of it.
     Receipt {
         from: Node,
         to: Node,
@@ -33,7 +38,7 @@ pub enum Step {
 
     /// The coordinator declares the node dead. It may be running all the same.
     Bury(Node),
-    Restart(Node),
+    Crash(Node),
     PowerCut,
     /// A node that is starting finds only this many entries: its disk is an old copy, or empty.
     Shorten(Node, u8),
@@ -49,6 +54,8 @@ pub struct Cluster {
     proving: [bool; NODES],
     evicting: [bool; NODES],
     pub left: Budget,
+    /// How many lives have taken what was only in their memory with them. Counted only with `memory` durability.
+    pub crashes: u8,
     /// The longest log that any primary has called saved.
     pub saved: Log,
     /// Some primary called a log saved that neither extends that one nor is part of it.
@@ -57,7 +64,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn founded(model: &Replication) -> Self {
-        let copies = [ShardCopy { life: 1, joined: true, ..ShardCopy::default() }; NODES];
+        let copies = std::array::from_fn(|node| ShardCopy::first(model.has_blob && node != HOME));
         let mut cluster = Cluster { copies, left: model.budget, ..Cluster::default() };
         cluster.coordinator.living = [Some(1); NODES];
         cluster.revise(model, None);
@@ -84,10 +91,12 @@ impl Cluster {
             steps.extend(self.evicting[node].then_some(Step::Decide(Request::Evict(node))));
             steps.extend(self.coordinator.barred[node].then_some(Step::Pardon(node)));
             steps.extend(self.may_offer(node).then_some(Step::Offer(node)));
-            if let Role::Primary(_) = copy.role {
-                steps.push(Step::Sync(node));
+            let leads = matches!(copy.role, Role::Primary(_));
+            steps.extend((leads || model.in_memory).then_some(Step::Sync(node)));
+            if leads {
                 for other in (0..NODES).filter(|other| self.is_heard(model, node, *other)) {
                     steps.extend([Step::Feed { from: node, to: other }, Step::Receipt { from: other, to: node }]);
+                    steps.extend(self.copies[other].lacks_blob.then_some(Step::Fetch { from: node, to: other }));
                 }
             }
         }
@@ -103,7 +112,7 @@ impl Cluster {
                 steps.extend(followers.map(|on| Step::GiveUp { primary: node, on }));
             }
             if deaths > 0 && self.is_member(node) {
-                steps.extend([Step::Bury(node), Step::Restart(node)]);
+                steps.extend([Step::Bury(node), Step::Crash(node)]);
             }
             if bad_disks > 0 && self.is_starting(node) {
                 steps.extend((0..copy.disk.tip().index).map(|length| Step::Shorten(node, length)));
@@ -132,12 +141,13 @@ impl Cluster {
                 let log = self.copies[from].log;
                 self.copies[to].take_entry(log);
             }
+            Step::Fetch { from, to } => self.copies[to].lacks_blob &= self.copies[from].lacks_blob,
             Step::Receipt { from, to } => self.send_receipt(model, from, to),
-            Step::Learn(node) if !self.is_member(node) => self.copies[node].restart(),
+            Step::Learn(node) if !self.is_member(node) => self.copies[node].retire(model),
             Step::Learn(node) if self.copies[node].view == self.coordinator.config => {}
             Step::Learn(node) => {
                 let full_strength = model.copies.min(self.coordinator.living.iter().flatten().count().max(2));
-                self.copies[node].configure(node, self.coordinator.config, full_strength);
+                self.copies[node].configure(model, node, self.coordinator.config, full_strength);
             }
             Step::Join(node) => {
                 self.coordinator.set_living(node, Some(self.copies[node].life));
@@ -163,7 +173,8 @@ impl Cluster {
                 self.revise(model, None);
             }
             Step::Offer(node) => {
-                self.coordinator.offers[node] = Some(self.copies[node].log.tip());
+                let proven = self.coordinator.config.last_proven[node];
+                self.coordinator.offers[node] = proven.map(|life| self.copies[node].offer(model, life));
                 self.revise(model, None);
             }
             Step::Bury(node) => {
@@ -171,33 +182,39 @@ impl Cluster {
                 self.coordinator.set_living(node, None);
                 self.revise(model, None);
             }
-            Step::Restart(node) => {
+            Step::Crash(node) => {
                 self.left.deaths -= 1;
-                self.copies[node].restart();
+                self.crash(model, node);
             }
             Step::PowerCut => {
                 self.left.power_cuts -= 1;
-                self.copies.iter_mut().for_each(ShardCopy::restart);
+                (0..NODES).for_each(|node| self.crash(model, node));
                 (0..NODES).for_each(|node| self.coordinator.set_living(node, None));
                 self.revise(model, None);
             }
-            Step::Shorten(node, length) => self.swap_disk(node, self.copies[node].disk.through(length)),
-            Step::Revert(node) => self.swap_disk(node, self.copies[node].replaced),
+            Step::Shorten(node, length) => self.swap_disk(model, node, self.copies[node].disk.through(length)),
+            Step::Revert(node) => self.swap_disk(model, node, self.copies[node].replaced),
         }
     }
 
-    fn swap_disk(&mut self, node: Node, disk: Log) {
+    fn crash(&mut self, model: &Replication, node: Node) {
+        self.crashes += u8::from(model.in_memory);
+        self.copies[node].crash();
+    }
+
+    fn swap_disk(&mut self, model: &Replication, node: Node, disk: Log) {
         self.left.bad_disks -= 1;
+        self.copies[node].lacks_blob |= model.has_blob && disk == Log::default();
         (self.copies[node].disk, self.copies[node].log) = (disk, disk);
     }
 
     fn send_receipt(&mut self, model: &Replication, from: Node, to: Node) {
-        if !model.has(Defect::AcknowledgesBeforeSyncing) {
+        if !model.in_memory && !model.has(Defect::AcknowledgesBeforeSyncing) {
             self.copies[from].sync();
         }
         let follower = self.copies[from];
         if let Role::Primary(primary) = &mut self.copies[to].role {
-            primary.handle_receipt(from, follower.enrolment(), follower.log.tip(), follower.view.version);
+            primary.handle_receipt(from, &follower);
         }
     }
 
@@ -248,7 +265,7 @@ impl Cluster {
     fn may_offer(&self, node: Node) -> bool {
         let config = &self.coordinator.config;
         config.primary().is_none()
-            && config.last_proven[node]
+            && config.last_proven[node].is_some()
             && self.is_member(node)
             && self.copies[node].view == *config
     }

@@ -1,8 +1,6 @@
 //! One shard's configuration, revised in the same order as in the coordinator's `plan::shards`.
 
-use super::{Defect, NODES, Node, Replication, log::Position};
-
-const HOME: Node = 0;
+use super::{Defect, HOME, NODES, Node, Replication, log::Position};
 
 /// Counts a node's starts, from 1.
 pub type Life = u8;
@@ -19,7 +17,8 @@ pub struct Config {
     pub epoch: u8,
     pub version: u8,
     pub parts: [Option<(Part, Life)>; NODES],
-    pub last_proven: [bool; NODES],
+    pub last_proven: [Option<Life>; NODES],
+    pub furthest: Option<(Node, Position)>,
     pub lost: bool,
 }
 
@@ -48,14 +47,19 @@ pub enum Request {
     Evict(Node),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Offer {
+    pub reach: Position,
+    pub intact: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Coordinator {
     pub config: Config,
     /// The life of each node that is not known to be dead.
     pub living: [Option<Life>; NODES],
     pub barred: [bool; NODES],
-    /// How far each node says that its disk goes.
-    pub offers: [Option<Position>; NODES],
+    pub offers: [Option<Offer>; NODES],
 }
 
 impl Coordinator {
@@ -71,7 +75,9 @@ impl Coordinator {
             *part = Part::Backup;
         }
         if self.config.backups() > 0 {
-            self.config.last_proven = self.config.parts.map(|part| part.is_some_and(|(part, _)| part != Part::Learner));
+            let proven = |(part, life)| (part != Part::Learner).then_some(life);
+            self.config.last_proven = self.config.parts.map(|part| part.and_then(proven));
+            self.config.furthest = None;
         }
         for (part, living) in self.config.parts.iter_mut().zip(self.living) {
             part.take_if(|(_, life)| Some(*life) != living);
@@ -84,7 +90,7 @@ impl Coordinator {
             None => self.config.parts = [None; NODES],
         }
         if self.config.backups() > 0 {
-            self.config.last_proven = [false; NODES];
+            self.config.last_proven = [None; NODES];
         }
         if self.config != old {
             let is_new = self.config.primary().is_some_and(|node| self.config.parts[node] != old.parts[node]);
@@ -110,7 +116,7 @@ impl Coordinator {
         let learner = self.config.all(Part::Learner).next().filter(|_| model.has(Defect::PromotesLearners));
         let primary = match self.config.all(Part::Backup).next().or(learner) {
             Some(backup) => backup,
-            None if !self.config.last_proven.contains(&true) => self.living.iter().position(Option::is_some)?,
+            None if self.config.last_proven == [None; NODES] => self.living.iter().position(Option::is_some)?,
             None => self.furthest_offer(model)?,
         };
         self.config.lost = false;
@@ -119,13 +125,22 @@ impl Coordinator {
     }
 
     fn furthest_offer(&mut self, model: &Replication) -> Option<Node> {
-        let all_offered = self.offers.map(|offer| offer.is_some()) == self.config.last_proven;
-        let usable = (0..NODES).filter(|node| self.offers[*node] > Some(Position::default()));
-        let furthest = usable.max_by_key(|node| (self.offers[*node], *node == HOME));
+        let all_offered =
+            self.offers.map(|offer| offer.is_some()) == self.config.last_proven.map(|life| life.is_some());
+        let reaches = (0..NODES).filter_map(|node| Some((node, self.offers[node]?.reach)));
+        let usable = reaches.filter(|(_, reach)| *reach > Position::default());
+        let earlier = self.config.furthest.filter(|_| !model.has(Defect::ForgetsTheFurthest));
+        let is_still_furthest = |node, reach| earlier.is_some_and(|(chosen, then)| chosen == node && reach >= then);
+        let furthest = usable.max_by_key(|&(node, reach)| (is_still_furthest(node, reach), reach, node == HOME));
         if all_offered {
             self.config.lost = furthest.is_none();
         }
-        furthest.filter(|_| all_offered || model.has(Defect::TakesTheFirstOffer))
+        let has_tail = !model.in_memory || self.offers.iter().flatten().any(|offer| offer.intact);
+        let (chosen, reach) =
+            furthest.filter(|_| has_tail && (all_offered || model.has(Defect::TakesTheFirstOffer)))?;
+        self.config.furthest = Some((chosen, reach));
+        self.config.last_proven[chosen] = self.living[chosen];
+        Some(chosen)
     }
 
     fn arrange_copies(&mut self, model: &Replication, mut primary: Node) {

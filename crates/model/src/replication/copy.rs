@@ -1,12 +1,14 @@
 //! One node's copy of the shard, after `copies::copy`, `copies::follower` and `copies::primary`.
 
-use super::coordinator::{Config, Life, Part};
+use super::coordinator::{Config, Life, Offer, Part};
 use super::log::{Entry, Log, Position};
 use super::{Defect, NODES, Node, Replication};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardCopy {
     pub life: Life,
+    /// How many lives in a row before this one ended in good order. Counted only with `memory` durability.
+    pub legacy: u8,
     pub joined: bool,
     /// The last configuration that this life has seen.
     pub view: Config,
@@ -15,6 +17,9 @@ pub struct ShardCopy {
     pub disk: Log,
     /// What the disk last held that a later epoch replaced. An old copy of the disk would bring it back.
     pub replaced: Log,
+    pub lacks_blob: bool,
+    /// Whether a view has listed it as proven. Kept only for the defect that goes by this.
+    told_proven: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,10 +43,11 @@ pub struct Primary {
 pub struct Link {
     pub life: Life,
     standing: Standing,
-    /// These three are as the follower last reported them.
+    /// These four are as the follower last reported them.
     enrolment: u8,
     durable: Position,
     version: u8,
+    lacks_blob: bool,
     pub evicting: bool,
 }
 
@@ -53,12 +59,41 @@ enum Standing {
 }
 
 impl ShardCopy {
-    pub fn restart(&mut self) {
-        let ShardCopy { life, disk, replaced, .. } = *self;
-        *self = ShardCopy { life: life + 1, log: disk, disk, replaced, ..ShardCopy::default() };
+    pub fn first(lacks_blob: bool) -> Self {
+        ShardCopy { life: 1, joined: true, lacks_blob, ..ShardCopy::default() }
     }
 
-    pub fn enrolment(&self) -> u8 {
+    pub fn crash(&mut self) {
+        let ShardCopy { life, disk, replaced, lacks_blob, .. } = *self;
+        *self = ShardCopy { life: life + 1, log: disk, disk, replaced, lacks_blob, ..ShardCopy::default() };
+    }
+
+    /// Ends a life that has found itself dead.
+    pub fn retire(&mut self, model: &Replication) {
+        if !model.in_memory {
+            return self.crash();
+        }
+        let ShardCopy { legacy, told_proven, .. } = *self;
+        self.sync();
+        self.crash();
+        (self.legacy, self.told_proven) = (legacy + 1, told_proven);
+    }
+
+    /// `proven` is the life of this node that the coordinator last knew to have all that was saved.
+    pub fn offer(&self, model: &Replication, proven: Life) -> Offer {
+        let has_lost_nothing = match model.defect {
+            Some(Defect::IntactOnlyIfToldProven) => self.told_proven,
+            Some(Defect::IntactAfterAnyGoodEnd) => self.legacy > 0,
+            _ => self.life - self.legacy <= proven,
+        };
+        Offer { reach: self.log.tip(), intact: has_lost_nothing && self.log != Log::default() }
+    }
+
+    fn durable(&self, model: &Replication) -> Position {
+        if model.in_memory { self.log.tip() } else { self.disk.tip() }
+    }
+
+    fn enrolment(&self) -> u8 {
         if let Role::Follower { enrolment } = self.role { enrolment } else { 0 }
     }
 
@@ -70,7 +105,9 @@ impl ShardCopy {
     }
 
     /// Takes the role that `config` gives, which is the fence.
-    pub fn configure(&mut self, me: Node, config: Config, full_strength: usize) {
+    pub fn configure(&mut self, model: &Replication, me: Node, config: Config, full_strength: usize) {
+        self.told_proven |=
+            model.has(Defect::IntactOnlyIfToldProven) && config.part(me).is_some_and(|part| part != Part::Learner);
         let same_epoch = std::mem::replace(&mut self.view, config).epoch == config.epoch;
         match (config.part(me), self.role) {
             (Some(Part::Primary), Role::Primary(_)) if same_epoch => {}
@@ -84,7 +121,7 @@ impl ShardCopy {
             (None, _) => {
                 self.role = Role::Idle;
                 if config.backups() + 1 >= full_strength {
-                    self.log = Log::default();
+                    (self.log, self.lacks_blob, self.told_proven) = (Log::default(), model.has_blob, false);
                     self.sync();
                 }
             }
@@ -105,6 +142,7 @@ impl ShardCopy {
 
     /// Returns the log as far as it is saved, if that is further than before.
     pub fn save(&mut self, model: &Replication) -> Option<Log> {
+        let durable = self.durable(model);
         let Role::Primary(primary) = &mut self.role else { return None };
         let holds_up_saves = |link: &&Link| match link.standing {
             Standing::Learning => false,
@@ -112,7 +150,7 @@ impl ShardCopy {
             Standing::Proven => !model.has(Defect::SavesWithoutBackups),
         };
         let copies = primary.links.iter().flatten().filter(holds_up_saves).map(|link| link.durable);
-        let everywhere = copies.fold(self.disk.tip(), Position::min);
+        let everywhere = copies.fold(durable, Position::min);
         let has_company = self.view.backups() > 0 || model.has(Defect::SavesAlone);
         (has_company && everywhere >= primary.opening && everywhere > primary.saved).then(|| {
             primary.saved = everywhere;
@@ -126,7 +164,8 @@ impl Primary {
         for (link, part) in self.links.iter_mut().zip(config.parts) {
             *link = part.filter(|(part, _)| *part != Part::Primary).map(|(part, life)| {
                 let (standing, durable) = (Standing::Learning, Position::default());
-                let fresh = Link { life, standing, enrolment: 0, durable, version: 0, evicting: false };
+                let fresh =
+                    Link { life, standing, enrolment: 0, durable, version: 0, lacks_blob: false, evicting: false };
                 let old = link.filter(|link| link.life == life);
                 match part {
                     Part::Backup => {
@@ -139,7 +178,8 @@ impl Primary {
     }
 
     /// Takes the follower's hello, if it has enrolled anew, and its receipt.
-    pub fn handle_receipt(&mut self, from: Node, enrolment: u8, durable: Position, version: u8) {
+    pub fn handle_receipt(&mut self, from: Node, follower: &ShardCopy) {
+        let (enrolment, durable, version) = (follower.enrolment(), follower.log.tip(), follower.view.version);
         let Some(link) = &mut self.links[from] else { return };
         if link.enrolment < enrolment {
             (link.enrolment, link.durable) = (enrolment, Position::default());
@@ -147,7 +187,7 @@ impl Primary {
                 link.standing = Standing::Learning;
             }
         }
-        link.durable = link.durable.max(durable);
+        (link.durable, link.lacks_blob) = (link.durable.max(durable), follower.lacks_blob);
         if link.standing == Standing::Learning && link.durable >= self.opening {
             link.standing = Standing::Closing;
         }
@@ -158,7 +198,7 @@ impl Primary {
     pub fn would_prove(&self, model: &Replication, learner: Node, version: u8) -> bool {
         self.links[learner].is_some_and(|link| {
             let kept_its_copy = link.version == version || model.has(Defect::ProvesOnOldReceipts);
-            link.standing == Standing::Closing && kept_its_copy && link.durable >= self.saved
+            link.standing == Standing::Closing && kept_its_copy && link.durable >= self.saved && !link.lacks_blob
         })
     }
 }

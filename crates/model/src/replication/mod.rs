@@ -1,12 +1,13 @@
-//! One shard on three machines, with `disk` durability: saving, promotion, repair, the way home, and total loss.
+//! One shard on three machines: saving, promotion, repair, the way home, and total loss.
 //!
 //! This is a model of the design, kept in step with the code by hand. It leaves out:
 //!
 //! - Raft. The coordinator is one state machine that never forgets, though it may be slow, and wrong about deaths.
-//! - Snapshots, blobs, batching, timers, the layout of the disk, `memory` durability and lost shards.
+//! - Snapshots, batching, timers, the layout of the disk and lost shards.
+//! - Blobs, but for one that the shard has needed from the start. It passes in one step, and only from the primary.
 //! - Messages between copies. An entry or a receipt passes in one step, if both ends would take it then. A lost or late
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
-//! - A follower's sync as a step of its own. It syncs when it sends a receipt.
+//! - With `disk` durability, a follower's sync as a step of its own. It syncs when it sends a receipt.
 //! - Views that are stale on arrival. A node may keep a view for any time, but the next that it sees is the latest.
 //! - Choice. Of two backups the lower is promoted, and the coordinator takes one request at a time.
 
@@ -22,13 +23,14 @@ use self::coordinator::Part;
 use self::copy::Role;
 
 const NODES: usize = 3;
+const HOME: Node = 0;
 
-/// The shard's home is node 0.
 type Node = usize;
 
 pub const NEVER_LOST: &str = "every new primary has all that was saved";
 pub const NEVER_FORKED: &str = "no two primaries save different entries at one position";
 pub const BACKUPS_ARE_COMPLETE: &str = "every backup has all that was saved";
+pub const BLOB_IS_KEPT: &str = "every primary and backup has the blob";
 pub const HEALS: &str = "once nothing more can happen, the shard is at home, at full strength and all saved";
 
 pub const TWO_PRIMARIES: &str = "two nodes both act as primary";
@@ -36,6 +38,7 @@ pub const DIVERGED: &str = "a follower has an entry where its primary has anothe
 pub const SAVED_AWAY: &str = "a stand-in has saved a record";
 pub const HANDED_BACK: &str = "the home node saves again after a stand-in";
 pub const AWAITS_OFFERS: &str = "a shard with no primary has been offered an incomplete log";
+pub const TAIL_UNKNOWN: &str = "every copy has made its offer, and none is intact";
 pub const EVICTED: &str = "a copy has been evicted";
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +47,9 @@ pub struct Replication {
     pub copies: usize,
     /// Whether to start before the first backup is proven, rather than at full strength.
     pub from_founding: bool,
+    /// `memory` durability, rather than `disk`.
+    pub in_memory: bool,
+    pub has_blob: bool,
     pub budget: Budget,
     pub defect: Option<Defect>,
 }
@@ -71,6 +77,9 @@ pub enum Defect {
     PromotesLearners,
     ProvesOnOldReceipts,
     TakesTheFirstOffer,
+    ForgetsTheFurthest,
+    IntactOnlyIfToldProven,
+    IntactAfterAnyGoodEnd,
 }
 
 impl Replication {
@@ -100,14 +109,19 @@ impl Model for Replication {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NEVER_LOST, |_, cluster: &Cluster| {
-                let config = cluster.coordinator.config;
-                !config.lost && holders(cluster, Part::Primary).all(|copy| copy.log.extends(cluster.saved))
+                (!cluster.coordinator.config.lost || may_lack_tail(cluster))
+                    && holders(cluster, Part::Primary).all(|copy| copy.log.extends(cluster.saved))
             }),
             Property::always(NEVER_FORKED, |_, cluster: &Cluster| !cluster.forked),
             Property::always(BACKUPS_ARE_COMPLETE, |_, cluster: &Cluster| {
                 holders(cluster, Part::Backup).all(|copy| copy.log.extends(cluster.saved))
             }),
-            Property::always(HEALS, |model, cluster| is_whole(model, cluster) || can_go_on(model, cluster)),
+            Property::always(BLOB_IS_KEPT, |_, cluster: &Cluster| {
+                holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup)).all(|copy| !copy.lacks_blob)
+            }),
+            Property::always(HEALS, |model, cluster| {
+                is_whole(model, cluster) || may_lack_tail(cluster) || can_go_on(model, cluster)
+            }),
             Property::sometimes(TWO_PRIMARIES, |_, cluster: &Cluster| {
                 cluster.copies.iter().filter(|copy| matches!(copy.role, Role::Primary(_))).count() > 1
             }),
@@ -120,13 +134,17 @@ impl Model for Replication {
             Property::sometimes(SAVED_AWAY, |_, cluster: &Cluster| {
                 let config = cluster.coordinator.config;
                 let is_new = |entry: log::Entry| entry.epoch == config.epoch && entry.record > 0;
-                config.primary() > Some(0) && cluster.saved.entries().any(is_new)
+                config.primary() > Some(HOME) && cluster.saved.entries().any(is_new)
             }),
             Property::sometimes(HANDED_BACK, |model, cluster: &Cluster| {
                 cluster.coordinator.config.epoch > 2 && is_whole(model, cluster)
             }),
             Property::sometimes(AWAITS_OFFERS, |_, cluster: &Cluster| {
-                cluster.coordinator.offers.iter().flatten().any(|reach| *reach < cluster.saved.tip())
+                cluster.coordinator.offers.iter().flatten().any(|offer| offer.reach < cluster.saved.tip())
+            }),
+            Property::sometimes(TAIL_UNKNOWN, |_, cluster: &Cluster| {
+                cluster.coordinator.offers.iter().flatten().count()
+                    == cluster.coordinator.config.last_proven.iter().flatten().count().max(2)
             }),
             Property::sometimes(EVICTED, |_, cluster: &Cluster| cluster.coordinator.barred.contains(&true)),
         ]
@@ -140,8 +158,13 @@ fn holders(cluster: &Cluster, part: Part) -> impl Iterator<Item = &copy::ShardCo
 
 fn is_whole(model: &Replication, cluster: &Cluster) -> bool {
     let config = cluster.coordinator.config;
-    let all_saved = cluster.copies[0].log == cluster.saved && cluster.saved.tip().epoch == config.epoch;
-    config.primary() == Some(0) && config.backups() + 1 == model.copies && all_saved
+    let all_saved = cluster.copies[HOME].log == cluster.saved && cluster.saved.tip().epoch == config.epoch;
+    config.primary() == Some(HOME) && config.backups() + 1 == model.copies && all_saved
+}
+
+/// A record is saved in two memories at least, so one crash never excuses waiting.
+fn may_lack_tail(cluster: &Cluster) -> bool {
+    cluster.crashes >= 2 && cluster.coordinator.config.primary().is_none()
 }
 
 fn can_go_on(model: &Replication, cluster: &Cluster) -> bool {
