@@ -2,7 +2,7 @@
 
 use upwell_protocol::{Digest, Kind, Map, ObjectId, Spec, TaskId};
 
-use super::{Applied, Promise, Violation};
+use super::{Applied, Promise, Violation, shown::Showing};
 use crate::workload::{FunctionId, Outcome};
 
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +18,13 @@ pub struct Origin {
 pub struct Reading {
     pub object: ObjectId,
     pub outcome: Outcome,
+}
+
+impl Reading {
+    fn is_twin_of(&self, other: &Reading) -> bool {
+        let (Ok(mine), Ok(theirs)) = (&self.outcome, &other.outcome) else { return false };
+        self.object == other.object && mine.number == theirs.number && mine.inner != theirs.inner
+    }
 }
 
 /// What one attempt made, and from what.
@@ -80,6 +87,23 @@ impl Ledger {
     pub fn product(&self, Reading { object, outcome }: &Reading) -> Option<&Product> {
         let products = &self.get(object.task)?.products;
         products.iter().rfind(|product| product.outcomes.get(object.index as usize) == Some(outcome))
+    }
+
+    /// What was read in making what is shown. A node that has been replaced may still run declared code, and make the
+    /// same result from values that hold IDs of its own. Which of two such attempts counted cannot be seen from outside.
+    pub fn sources(&self, showing: &Showing) -> Vec<Showing> {
+        let object = showing.reading.object;
+        let (Some(entry), Some(latest)) = (self.get(object.task), self.product(&showing.reading)) else {
+            return Vec::new();
+        };
+        let made_it =
+            |product: &&Product| product.outcomes.get(object.index as usize).is_some_and(|it| showing.allows(it));
+        let source = |(nth, reading): (usize, &Reading)| {
+            let rivals = entry.products.iter().filter(made_it).filter_map(|product| product.readings.get(nth));
+            let twins = rivals.filter(|rival| rival.is_twin_of(reading)).map(|twin| twin.outcome.clone()).collect();
+            Showing { reading: reading.clone(), twins }
+        };
+        latest.readings.iter().enumerate().map(source).collect()
     }
 
     pub fn finished_entries(&self) -> impl Iterator<Item = &Entry> {

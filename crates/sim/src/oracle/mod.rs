@@ -7,6 +7,7 @@
 mod actors;
 mod ledger;
 mod seats;
+mod shown;
 mod streams;
 mod violation;
 
@@ -25,10 +26,11 @@ pub use ledger::{Origin, Product, Reading};
 pub use violation::{Promise, Violation};
 
 use crate::context::{HostId, Life};
-use crate::workload::{Checkpoints, Datum, Function, FunctionId, Library, Outcome};
+use crate::workload::{Checkpoints, Datum, Function, FunctionId, Library};
 use actors::Actors;
 use ledger::{Entry, Ledger};
 use seats::{Seats, Stay};
+use shown::{Showing, Shown};
 use streams::Streams;
 
 pub struct Oracle {
@@ -39,7 +41,7 @@ pub struct Oracle {
     streams: Streams,
     cancels: Map<TaskId, Cancel>,
     callers: Set<CallerId>,
-    shown: Map<ObjectId, Outcome>,
+    shown: Shown,
     /// What each declared step's first attempt got from each of its reads.
     first_glimpses: Map<(TaskId, usize), u64>,
     /// IDs that another driver may read, and when each was written down.
@@ -89,7 +91,7 @@ impl Oracle {
     }
 
     pub fn values_shown(&self) -> usize {
-        self.shown.len()
+        self.shown.count()
     }
 
     /// How many calls all actors are known to have applied.
@@ -309,23 +311,20 @@ impl Oracle {
 
     pub(crate) fn shown(&mut self, reading: &Reading) {
         self.glimpsed(reading);
-        let mut readings = vec![reading.clone()];
-        while let Some(reading) = readings.pop() {
-            let Reading { object, outcome } = &reading;
+        let mut showings = vec![Showing { reading: reading.clone(), twins: Vec::new() }];
+        while let Some(showing) = showings.pop() {
+            let Reading { object, outcome } = &showing.reading;
             self.failures_shown.extend(outcome.clone().err());
             // None of these stands in for a value, and each was judged when it was glimpsed.
             if matches!(outcome, Err(Failure::Expired | Failure::Diverged { .. } | Failure::Lost)) {
                 continue;
             }
-            if let Some(before) = self.shown.get(object) {
-                if before != outcome {
-                    self.flag(Promise::OneValue, format!("{object:?} read as {before:?}, and then as {outcome:?}"));
-                }
-                continue;
+            match self.shown.add(&showing) {
+                Ok(true) => showings.extend(self.ledger.sources(&showing)),
+                Ok(false) => continue,
+                Err(violation) => return self.judge(Err(violation)),
             }
-            self.shown.insert(*object, outcome.clone());
-            let product = self.ledger.product(&reading);
-            readings.extend(product.iter().flat_map(|product| product.readings.clone()));
+            let product = self.ledger.product(&showing.reading);
             let verdict = match (self.ledger.kind(object.task), product, outcome) {
                 // The engine may have said so itself, whatever an attempt that was never saved said.
                 (_, _, Err(Failure::Cancelled { .. })) if self.is_cancelled(object.task) => Ok(()),
