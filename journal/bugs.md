@@ -148,9 +148,15 @@ seen on a real cluster with 300 MB of calls. Long letters now go in parts, which
 
 Both copies of a shard died, and one came back empty. The other led, and had sent the empty one its log but not yet its
 blobs when it died again. The two logs were then equal, the tie went to the home node, and the only disk with the blobs was
-dropped from the shard. The copy that was chosen is now chosen again until another has been proven, unless its disk has gone
-backwards. Found by the simulator, in one of 4,000 seeds. Guarded by
-`the_furthest_leads_again_if_it_dies_before_another_is_proven_however_much_of_its_log_they_have`.
+dropped from the shard. Found by the simulator, in one of 4,000 seeds.
+
+The first fix (`a766417`) had the coordinator choose the same copy again. The replication model, once it had a blob, showed that
+this was too narrow: the lone primary may also be a backup that was promoted, which no offer chose. Now a copy that may have to
+make an offer is sent its blobs before its log, so no offer can overstate, and the first fix is gone. Guarded by
+`a_copy_that_is_half_restored_when_power_is_lost_is_never_taken_for_the_furthest`.
+
+With `memory` durability a killed node's log can also be ahead of its blobs, since both are written in the background. So there an
+intact copy now leads, however long the others' logs are. That was found by reading, and seen only in the model.
 
 ## An actor that lost its last handle in mid-replay went on without its history
 

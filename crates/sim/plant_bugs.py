@@ -79,8 +79,8 @@ BUGS = {
     ),
     "take-the-first-disk-to-return": (
         "coordinator/src/plan/shards.rs",
-        "let is_complete = all_offered && has_tail;",
-        "let is_complete = has_tail;",
+        "all_offered && has_tail(offer)",
+        "has_tail(offer)",
     ),
     "name-a-blob-before-copying-it": (
         "node/src/shard/upkeep/keeper.rs",

@@ -110,9 +110,16 @@ fn a_blob_survives_an_empty_disk_and_two_power_cuts() {
 }
 
 #[test]
-fn forgetting_which_copy_was_furthest_promotes_one_that_has_the_log_without_its_blob() {
-    let model = with_blob(2, Budget { power_cuts: 2, ..ONE_WRITE });
-    assert_broken(Replication { defect: Some(Defect::ForgetsTheFurthest), ..model }, BLOB_IS_KEPT);
+fn a_blob_survives_an_empty_disk_and_two_deaths() {
+    assert_sound(with_blob(2, Budget { deaths: 2, ..ONE_WRITE }), &[AWAITS_OFFERS, HANDED_BACK]);
+}
+
+#[test]
+fn feeding_an_emptied_copy_its_log_first_can_make_it_a_primary_without_the_blob() {
+    let defect = Some(Defect::FeedsTheLogBeforeTheBlob);
+    for budget in [Budget { power_cuts: 2, ..ONE_WRITE }, Budget { deaths: 2, ..ONE_WRITE }] {
+        assert_broken(Replication { defect, ..with_blob(2, budget) }, BLOB_IS_KEPT);
+    }
 }
 
 fn in_memory(budget: Budget) -> Replication {
@@ -140,4 +147,11 @@ fn a_copy_that_must_hear_that_it_is_proven_can_leave_its_shard_waiting() {
 fn trusting_a_good_end_that_followed_a_crash_loses_a_record() {
     let model = in_memory(Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE });
     assert_broken(Replication { defect: Some(Defect::IntactAfterAnyGoodEnd), ..model }, NEVER_LOST);
+}
+
+#[test]
+fn in_memory_a_blob_survives_two_deaths_only_if_an_intact_copy_is_preferred_to_the_furthest() {
+    let model = Replication { has_blob: true, ..in_memory(Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
+    assert_sound(model, &[HANDED_BACK]);
+    assert_broken(Replication { defect: Some(Defect::PrefersFurthestToIntact), ..model }, BLOB_IS_KEPT);
 }

@@ -91,9 +91,6 @@ pub struct ShardConfig {
     /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
     /// new primary may start from whatever it has, or from nothing. Each comes with the life that had all that is saved.
     pub last_proven: BTreeMap<NodeId, Incarnation>,
-    /// Which of them was found to be furthest, and how far that was, until the shard can save again. The others may
-    /// since have been sent its log without its blobs, so they only seem to be as far.
-    pub furthest: Option<(NodeId, (Epoch, Lsn))>,
     /// All of `last_proven` came back with nothing usable, or an operator gave up on them. This is final: other shards
     /// fail what depended on this one, so it never has a primary again.
     pub lost: bool,

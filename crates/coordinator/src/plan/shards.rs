@@ -86,7 +86,6 @@ impl Reviser<'_> {
         config.learners.retain(|learner| is_living(self.view, *learner));
         if could_save {
             config.last_proven = proven;
-            config.furthest = None;
         }
         for request in requests {
             if let ShardChange::Evict { copy, .. } = request {
@@ -142,23 +141,14 @@ impl Reviser<'_> {
     fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig) -> Option<Peer> {
         let all_offered = self.offers.of(shard).count() == config.last_proven.len();
         let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
-        let is_still_furthest = |offer: &Offer| {
-            config.furthest.is_some_and(|(node, reach)| node == offer.from.node && offer.reach >= Some(reach))
-        };
-        let furthest =
-            usable.max_by_key(|offer| (is_still_furthest(offer), offer.reach, offer.from.node == shard.home()));
+        // Where saved means only in memory, even the furthest disk may lack the tail or its blobs, unless its node had
+        // time to write them down.
+        let has_tail = |offer: &Offer| offer.intact || self.view.charter.durability != Durability::Memory;
+        let furthest = usable.max_by_key(|offer| (has_tail(offer), offer.reach, offer.from.node == shard.home()));
         if all_offered {
             config.lost = furthest.is_none();
         }
-        // Where saved means only in memory, even the furthest disk may lack the tail, unless its node had time to
-        // write that down.
-        let has_tail = self.view.charter.durability != Durability::Memory || self.offers.of(shard).any(|o| o.intact);
-        let is_complete = all_offered && has_tail;
-        let chosen = furthest.filter(|_| is_complete)?;
-        config.furthest = chosen.reach.map(|reach| (chosen.from.node, reach));
-        // It is at least as far as a copy that has all that is saved, so this life has all of that too.
-        config.last_proven.insert(chosen.from.node, chosen.from.incarnation);
-        Some(chosen.from)
+        furthest.filter(|offer| all_offered && has_tail(offer)).map(|offer| offer.from)
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {

@@ -61,22 +61,6 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
 }
 
 #[test]
-fn the_furthest_leads_again_if_it_dies_before_another_is_proven_however_much_of_its_log_they_have() {
-    let mut cluster = cluster_with(CHARTER);
-    for victim in [7, 6, 5] {
-        kill_and_bury(&mut cluster, &[victim]);
-    }
-    (cluster.nodes[5].reach, cluster.nodes[6].reach) = (None, Some((Epoch(1), Lsn(9))));
-    (5..7).for_each(|index| cluster.restart(index));
-    cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
-    kill_and_bury(&mut cluster, &[6]);
-    cluster.nodes[5].reach = Some((Epoch(2), Lsn(10)));
-    cluster.restart(6);
-    cluster.run_until(|cluster| cluster.shard(5).primary.is_some());
-    assert_eq!(cluster.shard(5).primary, Some(cluster.peer(6)));
-}
-
-#[test]
 fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
     let mut cluster = cluster_with(CHARTER);
     kill_and_bury(&mut cluster, &[5, 6, 7]);
@@ -98,6 +82,17 @@ fn a_shard_that_was_saved_only_in_memory_waits_for_an_operator() {
     assert_eq!(cluster.shard(5).primary, None);
     cluster.propose(1, ShardChange::Abandon { shard: ShardId(5), version: cluster.shard(5).version });
     cluster.run_until(|cluster| cluster.shard(5).lost);
+}
+
+#[test]
+fn in_memory_an_intact_copy_leads_though_another_log_is_longer() {
+    let mut cluster = cluster_with(Charter { durability: Durability::Memory, ..CHARTER });
+    cluster.nodes[5].reach = Some((Epoch(1), Lsn(9)));
+    cluster.nodes[6].intact = true;
+    kill_and_bury(&mut cluster, &[5, 6, 7]);
+    (5..8).for_each(|index| cluster.restart(index));
+    cluster.run_until(|cluster| cluster.shard(5).primary.is_some());
+    assert_eq!(cluster.shard(5).primary, Some(cluster.peer(6)));
 }
 
 #[test]

@@ -95,7 +95,8 @@ impl Cluster {
             steps.extend((leads || model.in_memory).then_some(Step::Sync(node)));
             if leads {
                 for other in (0..NODES).filter(|other| self.is_heard(model, node, *other)) {
-                    steps.extend([Step::Feed { from: node, to: other }, Step::Receipt { from: other, to: node }]);
+                    steps.extend(self.may_be_fed(model, node, other).then_some(Step::Feed { from: node, to: other }));
+                    steps.push(Step::Receipt { from: other, to: node });
                     steps.extend(self.copies[other].lacks_blob.then_some(Step::Fetch { from: node, to: other }));
                 }
             }
@@ -199,6 +200,7 @@ impl Cluster {
 
     fn crash(&mut self, model: &Replication, node: Node) {
         self.crashes += u8::from(model.in_memory);
+        self.copies[node].lacks_blob |= model.has_blob && model.in_memory;
         self.copies[node].crash();
     }
 
@@ -252,6 +254,12 @@ impl Cluster {
         primary.links[follower].is_some_and(|link| link.life == copy.life)
             && ((follows && copy.view.epoch == leader.view.epoch)
                 || (model.has(Defect::NoFence) && copy.view.epoch > leader.view.epoch))
+    }
+
+    fn may_be_fed(&self, model: &Replication, primary: Node, follower: Node) -> bool {
+        self.copies[primary].view.last_proven[follower].is_none()
+            || !self.copies[follower].lacks_blob
+            || model.has(Defect::FeedsTheLogBeforeTheBlob)
     }
 
     pub fn is_member(&self, node: Node) -> bool {

@@ -18,7 +18,6 @@ pub struct Config {
     pub version: u8,
     pub parts: [Option<(Part, Life)>; NODES],
     pub last_proven: [Option<Life>; NODES],
-    pub furthest: Option<(Node, Position)>,
     pub lost: bool,
 }
 
@@ -77,7 +76,6 @@ impl Coordinator {
         if self.config.backups() > 0 {
             let proven = |(part, life)| (part != Part::Learner).then_some(life);
             self.config.last_proven = self.config.parts.map(|part| part.and_then(proven));
-            self.config.furthest = None;
         }
         for (part, living) in self.config.parts.iter_mut().zip(self.living) {
             part.take_if(|(_, life)| Some(*life) != living);
@@ -127,20 +125,17 @@ impl Coordinator {
     fn furthest_offer(&mut self, model: &Replication) -> Option<Node> {
         let all_offered =
             self.offers.map(|offer| offer.is_some()) == self.config.last_proven.map(|life| life.is_some());
-        let reaches = (0..NODES).filter_map(|node| Some((node, self.offers[node]?.reach)));
-        let usable = reaches.filter(|(_, reach)| *reach > Position::default());
-        let earlier = self.config.furthest.filter(|_| !model.has(Defect::ForgetsTheFurthest));
-        let is_still_furthest = |node, reach| earlier.is_some_and(|(chosen, then)| chosen == node && reach >= then);
-        let furthest = usable.max_by_key(|&(node, reach)| (is_still_furthest(node, reach), reach, node == HOME));
+        let offers = (0..NODES).filter_map(|node| Some((node, self.offers[node]?)));
+        let has_tail = |offer: Offer| offer.intact || !model.in_memory;
+        let usable = offers.filter(|(_, offer)| offer.reach > Position::default());
+        let is_preferred = |offer| has_tail(offer) || model.has(Defect::PrefersFurthestToIntact);
+        let furthest = usable.max_by_key(|&(node, offer)| (is_preferred(offer), offer.reach, node == HOME));
         if all_offered {
             self.config.lost = furthest.is_none();
         }
-        let has_tail = !model.in_memory || self.offers.iter().flatten().any(|offer| offer.intact);
-        let (chosen, reach) =
-            furthest.filter(|_| has_tail && (all_offered || model.has(Defect::TakesTheFirstOffer)))?;
-        self.config.furthest = Some((chosen, reach));
-        self.config.last_proven[chosen] = self.living[chosen];
-        Some(chosen)
+        let is_complete =
+            self.offers.into_iter().flatten().any(has_tail) && (all_offered || model.has(Defect::TakesTheFirstOffer));
+        furthest.filter(|_| is_complete).map(|(node, _)| node)
     }
 
     fn arrange_copies(&mut self, model: &Replication, mut primary: Node) {

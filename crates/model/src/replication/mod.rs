@@ -5,6 +5,7 @@
 //! - Raft. The coordinator is one state machine that never forgets, though it may be slow, and wrong about deaths.
 //! - Snapshots, batching, timers, the layout of the disk and lost shards.
 //! - Blobs, but for one that the shard has needed from the start. It passes in one step, and only from the primary.
+//!   With `memory` durability a crash always loses it.
 //! - Messages between copies. An entry or a receipt passes in one step, if both ends would take it then. A lost or late
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
 //! - With `disk` durability, a follower's sync as a step of its own. It syncs when it sends a receipt.
@@ -77,7 +78,8 @@ pub enum Defect {
     PromotesLearners,
     ProvesOnOldReceipts,
     TakesTheFirstOffer,
-    ForgetsTheFurthest,
+    FeedsTheLogBeforeTheBlob,
+    PrefersFurthestToIntact,
     IntactOnlyIfToldProven,
     IntactAfterAnyGoodEnd,
 }

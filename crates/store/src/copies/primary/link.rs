@@ -21,6 +21,8 @@ enum Standing {
 struct Streams {
     enrolment: u64,
     feed: Feed,
+    /// The feed does not start until it may, and then never stops.
+    is_fed: bool,
     orders: Orders,
 }
 
@@ -78,7 +80,7 @@ impl Link {
     pub fn handle_hello(&mut self, enrolment: u64, agreement: Option<u64>, base: u64, stream: u64, blobs: &Blobs) {
         if self.streams.as_ref().is_none_or(|streams| streams.enrolment < enrolment) {
             let (feed, orders) = (Feed::new(agreement, base), Orders::new(stream, blobs));
-            self.streams = Some(Streams { enrolment, feed, orders });
+            self.streams = Some(Streams { enrolment, feed, is_fed: false, orders });
             if self.standing == Standing::Closing {
                 self.standing = Standing::Learning;
             }
@@ -116,8 +118,11 @@ impl Link {
             channel.tell_follower(ToFollower::Invite, events);
         }
         if let Some(streams) = &mut self.streams {
-            streams.feed.poll(now, self.standing == Standing::Proven, context, channel, events);
             streams.orders.poll(now, context, channel, events);
+            streams.is_fed = streams.is_fed || streams.may_be_fed(self.peer, context);
+            if streams.is_fed {
+                streams.feed.poll(now, self.standing == Standing::Proven, context, channel, events);
+            }
             if self.standing == Standing::Learning && streams.are_close(context) {
                 self.standing = Standing::Closing;
             }
@@ -154,6 +159,13 @@ impl Link {
 }
 
 impl Streams {
+    /// If the primary dies, the nodes in `last_proven` are judged by their logs alone. So one that has come back with
+    /// an old or empty disk gets its blobs first.
+    fn may_be_fed(&self, peer: Peer, context: &Context) -> bool {
+        !context.config.last_proven.contains_key(&peer.node)
+            || (context.blobs.are_known() && self.lacking_named_blobs(context).next().is_none())
+    }
+
     fn are_close(&self, context: &Context) -> bool {
         self.feed.durable >= context.opening.max(context.log.base().at)
             && context.log.bytes_after(self.feed.durable.index) <= context.limits.window_bytes

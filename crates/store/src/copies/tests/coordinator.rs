@@ -156,7 +156,6 @@ impl Coordinator {
         change(shard);
         let config = &mut shard.config;
         if let Some(primary) = config.primary {
-            config.last_proven.clear();
             if !config.backups.is_empty() {
                 shard.witnesses = config.backups.iter().copied().chain([primary]).collect();
             }
@@ -167,8 +166,9 @@ impl Coordinator {
             config.learners.extend(recruits);
         } else {
             config.learners.clear();
-            config.last_proven = shard.witnesses.iter().map(|peer| (peer.node, peer.incarnation)).collect();
         }
+        let witnesses = shard.witnesses.iter().filter(|_| config.backups.is_empty());
+        config.last_proven = witnesses.map(|peer| (peer.node, peer.incarnation)).collect();
         if *config != before {
             config.version += 1;
             self.version += 1;

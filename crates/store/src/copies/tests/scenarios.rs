@@ -200,6 +200,21 @@ fn after_losing_power_everywhere_the_furthest_disk_wins_over_an_old_and_an_empty
 }
 
 #[test]
+fn a_copy_that_is_half_restored_when_power_is_lost_is_never_taken_for_the_furthest() {
+    for restoring_ms in 0..20 {
+        let mut world = World::new(restoring_ms, 2, 1, 2, Durability::Disk);
+        (0..100).for_each(|_| world.write_blobs(100));
+        world.settle();
+        world.machines[1].disk = Default::default();
+        world.restart(1);
+        world.run_for(restoring_ms);
+        (0..2).for_each(|at| world.restart(at));
+        world.settle();
+        assert!(world.machines.iter().all(|machine| machine.disk.blobs.len() == 100));
+    }
+}
+
+#[test]
 fn the_only_copy_is_never_taken_for_a_shorter_log_wherever_a_bit_flips() {
     let mut refusals = 0;
     for seed in 0..300 {
