@@ -12,7 +12,7 @@ would not show here. Forking replays, declared code, blobs, names and kills are 
 
 **Replication is a model written by hand.** `Copies` cannot be cloned or hashed, and the coordinator's rules are private
 to it. The model follows both function by function, but it checks the design, and can drift from the code. It has no
-Raft, snapshots, blobs or `memory` durability. An entry or a receipt passes in one step, and a node's next view is
+Raft or snapshots, and one blob at most. An entry or a receipt passes in one step, and a node's next view is
 always the latest. Each module's documentation has the full list.
 
 Both also check that a run cannot come to rest unfinished. That is weaker than progress: it does not rule out a loop.
@@ -25,12 +25,17 @@ Replication has three machines. A death is a restart, or a burial of a node that
 |---|---|---|---|
 | 3 | 2 | a death, a bad disk | 493,330 |
 | 3 | 1 | two deaths | 3,130,660 |
-| 2 | 1 | two deaths, a bad disk | 5,108,247 |
+| 2 | 1 | two deaths, a bad disk | 5,144,006 |
 | 3 | 2 | a power cut, a bad disk | 330,795 |
 | 3 | 1 | an eviction, a death | 1,942,837 |
 | 2 | 1 | an eviction, a death | 1,118,922 |
 | 2 | 1 | two evictions | 54,191 |
 | 3 | 1 | a death, from the founding on | 756,551 |
+| 2, with a blob | 0 | two deaths, a bad disk | 670,159 |
+| 2, with a blob | 0 | two power cuts, a bad disk | 7,115 |
+| 2 in memory | 0 | two deaths, from the founding on | 2,022,123 |
+| 2 in memory | 1 | a power cut, a death | 140,211 |
+| 2 in memory, with a blob | 0 | two deaths | 644,571 |
 
 Actor calls have one actor, one driver and one task.
 
@@ -51,12 +56,13 @@ of a busy machine, so only the searches that are meant to fail go breadth-first,
 
 ## Would it notice?
 
-Thirteen tests each take away one defence, and pass only if the checker finds the promise broken. Three more changes
+Seventeen tests each take away one defence, and pass only if the checker finds the promise broken. Three more changes
 were made by hand to a copy of the real tables, and each was caught: ignoring turns, and undoing each of the two fixes
 to barriers (a waiting call did not hold its barrier; a job that passed through a shard again got an older one). Those
-two were fixed before the model first ran, so it has found no bug of its own yet.
+two were fixed before the model first ran. It has found one bug of its own, on the day that it was given a blob: a
+half-restored copy could still be taken for the furthest (see `bugs.md`).
 
-Two of the thirteen went unnoticed at first. Showing an unsaved reply was missed because a full tail blocked the
+Two of the first thirteen went unnoticed at first. Showing an unsaved reply was missed because a full tail blocked the
 driver's reads as well as its writes, which was a hole in the model. Proving a learner on an old receipt needs a death
 as well as an eviction, which the budget did not allow.
 
