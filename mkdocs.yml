@@ -30,6 +30,7 @@ nav:
       - docs/scale.md
       - docs/long-runs.md
       - ARCHITECTURE.md
+      - journal/README.md
 
 markdown_extensions:
   - pymdownx.highlight
