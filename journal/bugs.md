@@ -81,7 +81,7 @@ of the fixes, and the seeds no longer reached them. So neither fix has been seen
 One that it found is still open, and is stated in the guarantees:
 
 - **An actor that cannot be pickled can keep itself alive.** It keeps its whole log, so an argument that leads back to its
-  own handle is a cycle of holds (about 90 seeds of 4,000). The audit kills such actors before it checks collection.
+  own handle is a cycle of holds (about 90 seeds of 4,000). The simulator kills such actors before it checks collection.
 
 ## A booking blocked a healthy actor for ever
 
@@ -210,9 +210,8 @@ socket open until it has been welcomed elsewhere. Found by a chaos run.
 
 ## After a failed call, a reused `joblib.Parallel` gave that call's results to the next
 
-Found by running the tests on
-Python 3.13 under load. joblib 1.6 keeps the batches that it has sliced off but not sent, and its own threading backend shows the
-same. Our backend now drops them as each call starts.
+joblib 1.6 keeps the batches that it has sliced off but not sent, and its own threading backend shows the same. Our backend
+now drops them as each call starts. Found by running the tests on Python 3.13 under load.
 
 ## A cancelled task broke its worker for other tasks
 

@@ -50,4 +50,4 @@ That is 400 saves in a row, of 0.75 ms each when nothing else is going on: the a
 last `remote()` returned.
 
 **Sending 10 MB to every node** ran at about 30 a second. The CPU goes to encryption, to copies in and out of sockets,
-and to checksums for the disk. Nothing was changed there.
+and to checksums for the disk. Sending it [in stripes](cost-of-a-save.md) came later.

@@ -22,6 +22,6 @@ A driver whose actors end by themselves costs one record and no letter. No poll 
 work of the program, so a submitted script costs the others nothing either. A loop that only other shards can see costs a
 letter to each shard and back every eight seconds. A shard with a queue long enough to be shelved answers that it is busy.
 
-The simulator's `orphan` scene leaves a chain of tasks behind that calls an actor at its end, and the audit no longer kills
+The simulator's `orphan` scene leaves a chain of tasks behind that calls an actor at its end, and the simulator no longer kills
 such actors for the engine. Ending them after one poll, whatever it says, broke P1 in 11 of 100 seeds
 (`python3 crates/sim/plant_bugs.py end-actors-while-their-program-runs`).

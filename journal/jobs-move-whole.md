@@ -13,8 +13,8 @@ actors, it would have twice its share for the rest of the run. And a re-run task
 get wrong: the job is in one shard or in one letter. A shard away from home runs nothing, so giving it back to a
 restarted node interrupts no work, and there are never more shards than nodes.
 
-**IDs are looked up, not derived.** The starting design derives a submission's ID from its caller and position, so that a
-re-run computes the same one. But an ID must also name its shard, and a re-run happens in another. So each process names
+**IDs are looked up, not derived.** The first plan was to derive a submission's ID from its caller and position, so that a
+re-run would compute the same one. But an ID must also name its shard, and a re-run happens in another. So each process names
 things afresh, and the history maps a position to the ID that was given the first time. A replay pays one round trip to
 its node for each submission; a first run pays nothing. This is safe only because no ID leaves a node before its record
 is saved, which is why `hex()` waits even in declared code.

@@ -8,8 +8,8 @@ and a damaged frame could have belonged to any shard.
 and an anchor then says that it needs nothing older. It stores new snapshots, moves idle shards forward, and makes durable
 what was read at start-up, which may have been only in the page cache. Entries name their predecessors, so recovery takes
 the furthest chain whatever their order on disk, and needs no record for truncation. Files of their own for snapshots
-were considered, and rejected since they share the disk queue anyway and add a second file to sync. Nothing here has
-been timed on a real disk yet.
+were considered, and rejected since they share the disk queue anyway and add a second file to sync. That was reasoned,
+not timed. [cost-of-a-save.md](cost-of-a-save.md) has what a save takes.
 
 **Damage or a torn write?** Each frame says how far the log was known to be synced when it was written, and an empty
 frame follows 100 ms of quiet. A flaw below such a claim is damage, and every copy anchored before it is offered as

@@ -25,7 +25,7 @@ reservations, as its predecessor's workers are gone. That one rule is all the re
 | 1,000 groups at once | 27 s | 12.8 and 12.3 s |
 
 The last row is the design's price: a node's load report lists every bundle on it. At first each turn of the loop also
-compared the whole list with the last report, which was 41% of the node's time. My first guess, that the global scheduler's
+compared the whole list with the last report, which was 41% of the node's time. The first guess, that the global scheduler's
 copying was to blame, changed nothing (31 s). What is left is mostly the sending and reading of reports. Sending only
 their changes would cure that, and has not been needed.
 

@@ -32,7 +32,7 @@ than a timer's would. A fault that destroys data waits until the cluster is whol
 caught, 13 within 100 seeds and the last at seed 1,382. Saving on one copy was missed until a fault was added that kills a
 shard's backups and then wipes its primary.
 
-**Not simulated.** Blobs have no real size, and a node pays no CPU. `Costs` is where a cost model goes.
+**Not simulated.** Blobs have no real size, and a node pays no CPU. [Another simulator](simulating-at-scale.md) charges for both.
 
 **The long sweep.** Seeds 0 to 99,999 all passed on `f6da955`, and again on `50d9d07`. On `4de9522`, `crates/sim/plant_bugs.py` caught all 19 of its bugs, the
 last at seed 1,784.
