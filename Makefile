@@ -13,7 +13,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools system-tools
-.PHONY: wheel site test-deployment test-wheel
+.PHONY: fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
 build: .venv/built
@@ -54,6 +54,14 @@ CHAOS_SECONDS ?= 180
 CHAOS_SEED ?= 1
 chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
+
+# See docs/fuzzing.md. Each target's corpus grows from one run to the next, in build/fuzz.
+FUZZ_RUNS ?= 1000000
+FUZZ_TARGETS ?= wire frames tray blob payload handshake http log damage records voter
+fuzz:
+	@cargo fuzz --version > /dev/null 2>&1 || cargo install --locked cargo-fuzz
+	FUZZ_CORPUS=$(CURDIR)/build/fuzz/corpus cargo test --locked -p upwell-fuzz
+	fuzz/run $(FUZZ_RUNS) $(FUZZ_TARGETS)
 
 # A wheel in dist/ for each of PYTHONS, tried on it. Zig links them for any Linux with glibc 2.28 or later.
 PYTHONS ?= $(PYTHON)

@@ -1,5 +1,6 @@
 //! How two processes find each other, prove that they belong together, and mark where one frame ends.
 
+pub mod blob;
 pub mod frame;
 pub mod tls;
 pub mod tray;

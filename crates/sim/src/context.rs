@@ -58,7 +58,7 @@ pub struct Activity {
 }
 
 impl Context {
-    pub fn new(setup: &Setup, library: Library, detail: Detail) -> Self {
+    pub fn new(setup: &Setup, library: Library, trace: Trace) -> Self {
         let library = Rc::new(library);
         Context {
             agenda: Agenda::new(),
@@ -67,7 +67,7 @@ impl Context {
             network: Network::new(setup),
             oracle: Oracle::new(library.clone()),
             library,
-            trace: Trace::new(detail),
+            trace,
             activity: Activity::default(),
             sessions: 0,
         }

@@ -32,4 +32,4 @@ pub use rng::{Rng, mix};
 pub use run::{Report, run_seed, run_seeds};
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;
-pub use trace::{Detail, Trace};
+pub use trace::{Detail, Passage, Tap, Trace};

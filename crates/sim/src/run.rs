@@ -9,7 +9,7 @@ use crate::nemesis::{Nemesis, RECOVERY_LIMIT};
 use crate::oracle::{Promise, Violation};
 use crate::setup::Setup;
 use crate::simulation::Simulation;
-use crate::trace::Detail;
+use crate::trace::{Detail, Trace};
 use crate::workload::Workload;
 
 pub struct Report {
@@ -20,11 +20,11 @@ pub struct Report {
 }
 
 /// Draws a cluster, a workload and faults from the seed, and judges what happens.
-pub fn run_seed(seed: u64, detail: Detail) -> Report {
+pub fn run_seed(seed: u64, trace: impl Into<Trace>) -> Report {
     let setup = Setup::draw(seed);
     let (nodes, mut nemesis) = (setup.machines.len(), Nemesis::draw(&setup));
     let Workload { library, scripts } = Workload::draw(seed, nodes, nemesis.crashes_workers());
-    let mut simulation = Simulation::new(setup, library, detail);
+    let mut simulation = Simulation::new(setup, library, trace);
     let verdict = catching_panics(|| {
         simulation.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
         nemesis.torment(&mut simulation, &scripts)?;

@@ -29,8 +29,8 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    pub fn new(setup: Setup, library: Library, detail: Detail) -> Self {
-        let mut cx = Context::new(&setup, library, detail);
+    pub fn new(setup: Setup, library: Library, trace: impl Into<Trace>) -> Self {
+        let mut cx = Context::new(&setup, library, trace.into());
         cx.tell(Detail::Faults, format_args!("{setup:?}"));
         let hosts: Vec<_> = (0..setup.machines.len()).map(|id| Host::new(id, &setup)).collect();
         hosts.iter().for_each(|host| cx.after_about(Duration::from_millis(50), Event::Boot(host.id)));

@@ -2,8 +2,10 @@
 
 use std::fmt::{self, Write};
 
+use upwell_node::{Input, Output};
 use upwell_protocol::Time;
 
+use crate::context::HostId;
 use crate::rng::mix;
 
 const LINE_LIMIT_BYTES: usize = 420;
@@ -20,15 +22,35 @@ pub enum Detail {
     Everything,
 }
 
+#[derive(Clone, Copy)]
+pub enum Passage<'a> {
+    In(&'a Input),
+    Out(&'a Output),
+}
+
+/// Is shown all that each node hears and does.
+pub type Tap = Box<dyn FnMut(HostId, Passage)>;
+
 pub struct Trace {
     detail: Detail,
     hash: u64,
     story: String,
+    tap: Option<Tap>,
+}
+
+impl From<Detail> for Trace {
+    fn from(detail: Detail) -> Self {
+        Trace::new(detail)
+    }
 }
 
 impl Trace {
     pub fn new(detail: Detail) -> Self {
-        Trace { detail, hash: 0, story: String::new() }
+        Trace { detail, hash: 0, story: String::new(), tap: None }
+    }
+
+    pub fn tapped(tap: Tap) -> Self {
+        Trace { tap: Some(tap), ..Trace::new(Detail::Nothing) }
     }
 
     /// Two runs with equal hashes had the same events at the same times, and sent the same bytes.
@@ -42,6 +64,10 @@ impl Trace {
 
     pub(crate) fn absorb(&mut self, word: u64) {
         self.hash = mix(self.hash, word);
+    }
+
+    pub(crate) fn show(&mut self, host: HostId, passage: Passage) {
+        self.tap.iter_mut().for_each(|tap| tap(host, passage));
     }
 
     pub(crate) fn tell(&mut self, detail: Detail, now: Time, what: fmt::Arguments) {

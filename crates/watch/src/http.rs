@@ -14,9 +14,30 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Tracebacks and labels come from users' programs, so the page may run nothing but its own files.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
-pub(crate) struct Request<'a> {
+pub struct Request<'a> {
     pub path: &'a str,
     pub bearer: &'a [u8],
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("Only GET is served.")]
+pub struct NotGet;
+
+impl<'a> Request<'a> {
+    /// `None` until all of its head is here.
+    pub fn parse(bytes: &'a [u8]) -> Result<Option<Self>, NotGet> {
+        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+        let mut request = httparse::Request::new(&mut headers);
+        match (request.parse(bytes), request.method, request.path) {
+            (Ok(httparse::Status::Partial), ..) => Ok(None),
+            (Ok(_), Some("GET"), Some(target)) => {
+                let authorization = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case("authorization"));
+                let bearer = authorization.and_then(|it| it.value.strip_prefix(b"Bearer ")).unwrap_or_default();
+                Ok(Some(Request { path: target.split_once('?').map_or(target, |(path, _)| path), bearer }))
+            }
+            _ => Err(NotGet),
+        }
+    }
 }
 
 pub(crate) struct Response {
@@ -54,16 +75,10 @@ fn converse(mut stream: TcpStream, answer: &impl Fn(Request) -> Response) -> io:
             0 => return Ok(()),
             count => filled += count,
         }
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-        let mut request = httparse::Request::new(&mut headers);
-        match (request.parse(&buffer[..filled]), request.method, request.path) {
-            (Ok(httparse::Status::Partial), ..) => {}
-            (Ok(_), Some("GET"), Some(target)) => {
-                let authorization = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case("authorization"));
-                let bearer = authorization.and_then(|it| it.value.strip_prefix(b"Bearer ")).unwrap_or_default();
-                break answer(Request { path: target.split_once('?').map_or(target, |(path, _)| path), bearer });
-            }
-            _ => break Response::text(400, "Only GET is served."),
+        match Request::parse(&buffer[..filled]) {
+            Ok(None) => {}
+            Ok(Some(request)) => break answer(request),
+            Err(refusal) => break Response::text(400, refusal),
         }
     };
     stream.set_write_timeout(Some(PATIENCE))?;

@@ -4,7 +4,7 @@
 
 mod explain;
 mod history;
-mod http;
+pub mod http;
 mod line;
 pub mod listing;
 mod metrics;

@@ -67,7 +67,7 @@ impl<'a> Outgoing<'a> {
         size_bytes
     }
 
-    pub(crate) fn to_bytes(&self) -> Bytes {
+    pub fn to_bytes(&self) -> Bytes {
         self.to_vec().into()
     }
 
@@ -117,7 +117,7 @@ impl<'a> Outgoing<'a> {
 }
 
 impl Incoming {
-    pub(crate) fn parse(mut bytes: Bytes, refs: Vec<Ref>) -> Result<Self, Error> {
+    pub fn parse(mut bytes: Bytes, refs: Vec<Ref>) -> Result<Self, Error> {
         match bytes.first() {
             // The engine's own results are empty.
             None => Ok(Incoming { refs, ..Incoming::default() }),

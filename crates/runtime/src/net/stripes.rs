@@ -1,11 +1,11 @@
 //! A large blob travels in stripes, side by side, since one core cannot encrypt as fast as a good network carries.
 
 use std::io::{self, Read};
-use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::time::Duration;
 use std::{mem, slice};
 
+use upwell_link::blob::{Header, Stripe};
 use upwell_protocol::{BlobId, Map};
 
 use crate::blobs::Buffer;
@@ -17,57 +17,9 @@ const CORES_PER_STRIPE: usize = 8;
 /// How long a stripe that is in waits for the others, after the last sign of any of them.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PIECE_BYTES: usize = 256 << 10;
-/// In a size, says that a [`Stripe`] follows.
-const STRIPED: u64 = 1 << 63;
 
 pub fn count_for(size_bytes: usize, cores: usize) -> usize {
     (size_bytes / MIN_STRIPE_BYTES).min(cores / CORES_PER_STRIPE).clamp(1, MAX_STRIPES)
-}
-
-/// What precedes the bytes of a blob, or of one of its stripes. Numbers are little-endian.
-#[derive(Clone, Copy)]
-pub struct Header {
-    pub blob: BlobId,
-    pub size_bytes: u64,
-    pub stripe: Option<Stripe>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Stripe {
-    /// Drawn anew for each sending, so that the stripes of two are never mixed.
-    pub transfer: u64,
-    pub index: u8,
-    pub count: u8,
-}
-
-impl Header {
-    pub fn encode(self) -> Vec<u8> {
-        let size = self.size_bytes | if self.stripe.is_some() { STRIPED } else { 0 };
-        let stripe = self.stripe.map(|it| [&it.transfer.to_le_bytes()[..], &[it.index, it.count]].concat());
-        [&self.blob.to_bytes()[..], &size.to_le_bytes(), &stripe.unwrap_or_default()].concat()
-    }
-
-    pub fn read(stream: &mut impl Read) -> io::Result<Self> {
-        let (blob, size) = (BlobId::from_bytes(take(stream)?), u64::from_le_bytes(take(stream)?));
-        let mut header = Header { blob, size_bytes: size & !STRIPED, stripe: None };
-        if size & STRIPED != 0 {
-            let (transfer, [index, count]) = (u64::from_le_bytes(take(stream)?), take(stream)?);
-            header.stripe = Some(Stripe { transfer, index, count });
-        }
-        Ok(header)
-    }
-
-    /// The part of the blob that follows. Those of one blob's stripes do not overlap, and leave no gap.
-    pub fn span(self) -> Range<usize> {
-        let (index, count) = self.stripe.map_or((0, 1), |it| (it.index.into(), it.count.into()));
-        let edge = |index: u128| (u128::from(self.size_bytes) * index / count) as usize;
-        edge(index)..edge(index + 1)
-    }
-}
-
-fn take<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    stream.read_exact(&mut bytes).map(|()| bytes)
 }
 
 /// The blobs of which some stripe is arriving. One is dropped when none of its connections waits for it any more.

@@ -11,13 +11,14 @@ use std::thread;
 
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{RecvFlags, Shutdown};
+use upwell_link::blob::{Header, Stripe};
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::tls::{self, Tls};
 use upwell_link::{Error, rustls};
 use upwell_protocol::{BlobId, Duration, Map, Set, Time, wire::Hello};
 
 use super::connection::{self, Connection, Socket, TURN_BYTES};
-use super::stripes::{self, Assemblies, Header, Stripe};
+use super::stripes::{self, Assemblies};
 use crate::blobs::{Content, Store};
 use crate::log::log;
 use crate::mailbox::{Mailbox, News};

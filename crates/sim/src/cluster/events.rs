@@ -7,7 +7,7 @@ use upwell_protocol::{BlobId, CallerId, Command, SessionId, TaskId, Volume};
 use super::network::Packet;
 use crate::client::{Delivery, Signal, Upload};
 use crate::context::{Context, DriverId};
-use crate::trace::Detail;
+use crate::trace::{Detail, Passage};
 
 pub enum HostEvent {
     Packet(Packet),
@@ -31,6 +31,7 @@ pub enum HostEvent {
 }
 
 pub fn tell_input(host: usize, input: &Input, cx: &mut Context) {
+    cx.trace.show(host, Passage::In(input));
     match input {
         Input::Message { from, message } => {
             cx.tell(Detail::Everything, format_args!("n{host} <- n{} {message:?}", from.node.0));
@@ -46,6 +47,7 @@ pub fn tell_input(host: usize, input: &Input, cx: &mut Context) {
 }
 
 pub fn tell_output(host: usize, output: &Output, cx: &mut Context) {
+    cx.trace.show(host, Passage::Out(output));
     match output {
         Output::Send { .. } => {}
         Output::Reply { session, reply } => {

@@ -283,6 +283,11 @@ impl Copies {
     }
 }
 
+/// The copies that a node would find in these files, if it started now.
+pub fn read_logs(files: Files) -> BTreeMap<ShardId, Contents> {
+    Wal::open(files, Limits::default()).1.into_iter().map(|(shard, log)| (shard, log.contents())).collect()
+}
+
 /// How many copies a shard has when it can gain no more. Until then, one that it has dropped may be wanted back.
 fn full_strength(view: &View) -> usize {
     let (copies, mut machines) = (usize::from(view.charter.copies), Set::default());

@@ -180,14 +180,14 @@ pub enum MoveReason {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Envelope {
-    pub letter: Letter,
+pub struct Envelope {
+    pub(super) letter: Letter,
     /// Values that the receiver would otherwise have to ask for.
-    pub values: Vec<(ObjectId, Value)>,
+    pub(super) values: Vec<(ObjectId, Value)>,
     /// Where the sender last heard of the actors that the letter mentions.
-    pub hosts: Vec<(ActorId, ShardId)>,
+    pub(super) hosts: Vec<(ActorId, ShardId)>,
     /// What the sender is borrowing and has not been lent yet, so that a hold there may keep nothing alive.
-    pub unsure: Vec<ObjectId>,
+    pub(super) unsure: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,67 @@
+//! Where one thing in a stream ends and the next begins.
+
+use std::{fs::File, io::Read, os::unix::fs::FileExt};
+
+use bytes::{Buf, Bytes};
+use upwell_link::{blob::Header, frame::FrameReader, tray::Tray};
+use upwell_protocol::{codec, wire::ClientFrame};
+
+const FRAME_LIMIT_BYTES: usize = 32 << 10;
+/// The counts of bytes left and taken, with which a tray begins.
+const TRAY_COUNTS_BYTES: usize = 16;
+const TRAY_LIMIT_BYTES: usize = 64 << 10;
+
+/// The first byte gives the size of each read. The frames must be those that a plain reading of the whole finds.
+pub fn check_frames(input: &[u8]) -> bool {
+    let [size, stream @ ..] = input else { return false };
+    let (mut reader, mut found) = (FrameReader::with_limit(FRAME_LIMIT_BYTES), Vec::<Bytes>::new());
+    let mut read_all = || {
+        for mut piece in stream.chunks(1 + usize::from(*size).pow(2)) {
+            while reader.read_from(&mut piece)? > 0 {
+                while let Some(frame) = reader.next_frame()? {
+                    found.push(frame);
+                }
+            }
+        }
+        Ok::<_, upwell_link::Error>(())
+    };
+    let is_sound = read_all().is_ok();
+    assert!((found, is_sound) == split(stream), "the frames depend on how the stream was cut");
+    is_sound
+}
+
+/// The frames up to the first fault, and whether there was none.
+fn split(mut stream: &[u8]) -> (Vec<Bytes>, bool) {
+    let mut frames = Vec::new();
+    while let Ok(length) = stream.try_get_u32_le().map(|length| length as usize) {
+        let Some((body, rest)) = stream.split_at_checked(length) else { return (frames, length <= FRAME_LIMIT_BYTES) };
+        match codec::decode(body) {
+            Ok(frame) if length <= FRAME_LIMIT_BYTES => frames.push(frame),
+            _ => return (frames, false),
+        }
+        stream = rest;
+    }
+    (frames, true)
+}
+
+/// A worker leaves frames, and then scribbles the first bytes of the input over its tray's counts.
+pub fn check_tray(input: &[u8]) -> bool {
+    let Some((counts, frames)) = input.split_at_checked(TRAY_COUNTS_BYTES) else { return false };
+    let (mut node, memory) = Tray::new().expect("there is memory for a tray");
+    Tray::map(&memory).expect("a tray can be mapped").leave(frames);
+    File::from(memory).write_all_at(counts, 0).expect("a tray can be written to");
+
+    let mut bytes = Vec::new();
+    node.by_ref().take(2 * TRAY_LIMIT_BYTES as u64).read_to_end(&mut bytes).expect("reading memory cannot fail");
+    assert!(bytes.len() <= TRAY_LIMIT_BYTES, "a tray gave more than it can hold");
+    FrameReader::default().read_frame::<ClientFrame>(&mut &bytes[..]).is_ok()
+}
+
+/// The receiver writes through a raw pointer, to wherever the span says.
+pub fn check_blob(input: &[u8]) -> bool {
+    let Ok(header) = Header::read(&mut &input[..]) else { return false };
+    let span = header.span();
+    assert!(span.start <= span.end && span.end as u64 <= header.size_bytes, "a stripe lies outside its blob");
+    assert!(input.starts_with(&header.encode()), "a header changed in being read and written");
+    true
+}
