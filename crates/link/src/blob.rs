@@ -36,6 +36,9 @@ impl Header {
         let mut header = Header { blob, size_bytes: size & !STRIPED, stripe: None };
         if size & STRIPED != 0 {
             let (transfer, [index, count]) = (u64::from_le_bytes(take(stream)?), take(stream)?);
+            if index >= count {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
             header.stripe = Some(Stripe { transfer, index, count });
         }
         Ok(header)

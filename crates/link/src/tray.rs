@@ -39,7 +39,7 @@ impl Tray {
     /// Returns whether there was room. Unless the tray is watched afterwards, the node must be told.
     pub fn leave(&mut self, frames: &[u8]) -> bool {
         let left = self.header().left.load(SeqCst);
-        let fits = self.unread_bytes() + frames.len() <= RING_BYTES;
+        let fits = self.unread_bytes().is_some_and(|unread| unread + frames.len() <= RING_BYTES);
         if fits {
             for (place, part) in self.parts(left, frames.len()) {
                 // SAFETY: `parts` stays within the ring, and the node does not read past `left`.
@@ -51,7 +51,7 @@ impl Tray {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.unread_bytes() == 0
+        self.unread_bytes() == Some(0)
     }
 
     /// Whether the node will soon look here by itself.
@@ -69,10 +69,10 @@ impl Tray {
         unsafe { &*self.0.as_ptr().cast() }
     }
 
-    /// Never more than the ring has, whatever the other process has written to the header.
-    fn unread_bytes(&self) -> usize {
+    /// `None` if it is more than the ring has, so that something has written over the header.
+    fn unread_bytes(&self) -> Option<usize> {
         let Header { left, taken, .. } = self.header();
-        left.load(SeqCst).wrapping_sub(taken.load(SeqCst)).min(RING_BYTES as u64) as usize
+        Some(left.load(SeqCst).wrapping_sub(taken.load(SeqCst)) as usize).filter(|unread| *unread <= RING_BYTES)
     }
 
     /// Where the bytes from `count` on are, before and after the ring wraps. `size_bytes` is at most the ring's.
@@ -86,7 +86,8 @@ impl Tray {
 /// Reads nothing if the tray is empty.
 impl Read for Tray {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let (taken, count) = (self.header().taken.load(SeqCst), self.unread_bytes().min(bytes.len()));
+        let unread = self.unread_bytes().ok_or(io::ErrorKind::InvalidData)?;
+        let (taken, count) = (self.header().taken.load(SeqCst), unread.min(bytes.len()));
         for (place, part) in self.parts(taken, count) {
             // SAFETY: `parts` stays within the ring, and the worker leaves these bytes alone until they are taken.
             unsafe { ptr::copy_nonoverlapping(place, bytes[part.clone()].as_mut_ptr(), part.len()) };

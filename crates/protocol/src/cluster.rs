@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::{net::SocketAddr, sync::Arc};
 
 use imbl::{OrdMap, ordmap::DiffItem};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Epoch, Incarnation, Lsn, NodeId, Resources, Set, ShardId};
 
@@ -149,12 +149,24 @@ pub struct View {
     pub charter: Charter,
     /// The founder's shard, which keeps actors' names.
     pub registry: ShardId,
+    #[serde(deserialize_with = "decode_map")]
     pub members: OrdMap<NodeId, Arc<Member>>,
     /// One for each node that has ever joined.
+    #[serde(deserialize_with = "decode_map")]
     pub shards: OrdMap<ShardId, Arc<ShardConfig>>,
     pub voters: Vec<NodeId>,
     /// The living nodes that act as global schedulers.
     pub schedulers: Vec<NodeId>,
+}
+
+/// `OrdMap` itself would first reserve room for as many entries as the bytes claim.
+fn decode_map<'de, D, K, V>(decoder: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    Vec::<(K, V)>::deserialize(decoder).map(OrdMap::from_iter)
 }
 
 impl View {

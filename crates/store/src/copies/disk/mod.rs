@@ -49,6 +49,7 @@ fn segment_name(segment: u32) -> String {
     format!("{segment:010}.wal")
 }
 
+/// A segment has a successor, so the highest number is not one of ours.
 fn segment_number(name: &str) -> Option<u32> {
-    name.strip_suffix(".wal")?.parse().ok()
+    name.strip_suffix(".wal")?.parse().ok().filter(|segment| *segment < u32::MAX)
 }

@@ -25,7 +25,7 @@ pub fn recover(segments: &BTreeMap<u32, Bytes>) -> BTreeMap<ShardId, Log> {
     let mut shards = BTreeMap::new();
     for (at, frame) in frames {
         let torn_off = tears.iter().any(|tear| (Address::start_of(frame.header.life)..at).contains(tear));
-        if !torn_off && (frame.version != codec::FORMAT_VERSION || sort(at, frame.payload, &mut shards).is_err()) {
+        if !torn_off && (frame.version != codec::FORMAT_VERSION || sort(at, frame.payload, &mut shards).is_none()) {
             last_damage = last_damage.max(Some(at));
         }
     }
@@ -59,17 +59,19 @@ fn scan(segments: &BTreeMap<u32, Bytes>) -> (Vec<(Address, Frame<'_>)>, Vec<Addr
     (frames, holes)
 }
 
-fn sort(at: Address, mut payload: &[u8], shards: &mut BTreeMap<ShardId, Pieces>) -> Result<(), codec::Malformed> {
+/// `None` if the frame says what no writer would, which is damage whatever its checksum.
+fn sort(at: Address, mut payload: &[u8], shards: &mut BTreeMap<ShardId, Pieces>) -> Option<()> {
     while !payload.is_empty() {
         let piece;
-        (piece, payload) = codec::decode_first(payload)?;
+        (piece, payload) = codec::decode_first(payload).ok()?;
         match piece {
+            Piece::Entry { after, entry, .. } if after.index.checked_add(1) != Some(entry.at.index) => return None,
             Piece::Entry { shard, after, entry } => shards.entry(shard).or_default().entries.push((at, after, entry)),
             Piece::Chunk { shard, rewrite, chunk } => shards.entry(shard).or_default().chunks.push((rewrite, chunk)),
             Piece::Anchor { shard, rewrite } => shards.entry(shard).or_default().anchor(rewrite),
         }
     }
-    Ok(())
+    Some(())
 }
 
 /// What has been read of one copy, from its last anchor's rewrite on.
