@@ -11,10 +11,14 @@ pub fn assert_round_trip<T: Serialize + DeserializeOwned>(value: &T) {
 
 /// For a value with hash maps, whose entries may come back in another order.
 pub fn assert_round_trip_in_any_order<T: Serialize + DeserializeOwned>(value: &T) {
-    let (mut first, mut second) = encode_twice(value);
-    first.sort_unstable();
-    second.sort_unstable();
-    assert!(first == second, "a value changed in being encoded and decoded");
+    let (first, second) = encode_twice(value);
+    assert!(first == second || tally(&first) == tally(&second), "a value changed in being encoded and decoded");
+}
+
+fn tally(bytes: &[u8]) -> [u32; 256] {
+    let mut counts = [0; 256];
+    bytes.iter().for_each(|byte| counts[usize::from(*byte)] += 1);
+    counts
 }
 
 fn encode_twice<T: Serialize + DeserializeOwned>(value: &T) -> (Vec<u8>, Vec<u8>) {

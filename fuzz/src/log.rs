@@ -4,6 +4,7 @@
 //! `UPWL` begins a frame, which is given its length and its checksum unless that begins with [`LEAVE_UNSOUND`].
 
 use bytes::{Buf, BufMut};
+use memchr::memmem::Finder;
 use upwell_protocol::Files;
 use upwell_store::copies::read_logs;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -38,14 +39,14 @@ pub fn seed(files: &Files) -> Option<Vec<u8>> {
 fn forge(mut input: &[u8]) -> Files {
     let mut files = Files::new();
     let Ok(mut number) = input.try_get_u32_le() else { return files };
-    let mut segment = Vec::new();
+    let (magic, mut segment) = (Finder::new(MAGIC), Vec::new());
     let mut close = |number: u32, segment: &mut Vec<u8>| {
         if !segment.is_empty() {
             files.insert(format!("{number:010}.wal"), std::mem::take(segment).into());
         }
     };
     while !input.is_empty() {
-        let length = (1..input.len()).find(|at| input[*at..].starts_with(MAGIC)).unwrap_or(input.len());
+        let length = magic.find(&input[1..]).map_or(input.len(), |at| at + 1);
         let frame;
         (frame, input) = input.split_at(length);
         if length < PAYLOAD || frame[CHECKSUM] == LEAVE_UNSOUND {

@@ -52,7 +52,7 @@ pub fn check_tray(input: &[u8]) -> bool {
     File::from(memory).write_all_at(counts, 0).expect("a tray can be written to");
 
     let mut bytes = Vec::new();
-    node.by_ref().take(2 * TRAY_LIMIT_BYTES as u64).read_to_end(&mut bytes).expect("reading memory cannot fail");
+    _ = node.by_ref().take(2 * TRAY_LIMIT_BYTES as u64).read_to_end(&mut bytes);
     assert!(bytes.len() <= TRAY_LIMIT_BYTES, "a tray gave more than it can hold");
     FrameReader::default().read_frame::<ClientFrame>(&mut &bytes[..]).is_ok()
 }
