@@ -1,15 +1,23 @@
-//! The parts, put together.
+//! Routes each message to the part that it concerns, and keeps those parts in line with the latest state.
 
 use std::{net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Body, CouncilId, Message, Position, Request};
+use upwell_protocol::coordination::{Body, Message, Position, Request};
 use upwell_protocol::{Charter, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
 
+use crate::clock::Clock;
 use crate::courier::Courier;
+use crate::disk::Record;
 use crate::genesis::{GENESIS, genesis};
+use crate::joining::Joining;
+use crate::leader::Leader;
+use crate::ledger::Ledger;
+use crate::office::Office;
 use crate::outbox::{Event, Outbox};
-use crate::{clock::Clock, council::Seat, disk::Record, joining::Joining, leader::Leader, ledger::Ledger};
-use crate::{petitions::Petitions, random::Random, recovery::Recovery, topology, watch::Watch};
+use crate::petitions::Petitions;
+use crate::random::Random;
+use crate::topology;
+use crate::watch::Watch;
 
 enum Life {
     Joining(Box<Joining>),
@@ -25,9 +33,7 @@ pub struct Coordinator {
     outbox: Outbox,
     ledger: Ledger,
     life: Life,
-    seat: Option<Seat>,
-    leader: Option<Leader>,
-    recovery: Option<Recovery>,
+    office: Office,
     /// The position that the parts above were last brought into line with.
     aligned: Position,
     view: Option<Arc<View>>,
@@ -68,9 +74,7 @@ impl Coordinator {
             random,
             outbox,
             ledger,
-            seat: None,
-            leader: None,
-            recovery: None,
+            office: Office::default(),
             aligned: Position::default(),
             view: None,
             courier: Courier::default(),
@@ -94,15 +98,11 @@ impl Coordinator {
     pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
         let now = self.stir(now);
         let Some(peer) = self.member_at(address) else { return };
-        if let Some(seat) = &mut self.seat {
-            seat.handle_gone(now, peer);
-        }
-        if let Some(leader) = &mut self.leader {
-            leader.handle_refused(now, address);
-        }
+        self.office.handle_gone(now, peer);
         // Any number of nodes may have been talking to the dead one, but its neighbours were for certain.
         let is_watched = matches!(&self.life, Life::Member(watch) if watch.includes(peer));
-        if (is_watched || self.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address) {
+        if (is_watched || self.office.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address)
+        {
             self.request(now, Request::Suspect(peer));
         }
     }
@@ -164,12 +164,12 @@ impl Coordinator {
     }
 
     fn is_founding(&self) -> bool {
-        self.ledger.position().version == GENESIS && self.seat.is_some()
+        self.ledger.position().version == GENESIS && self.office.is_seated()
     }
 
     /// With those that this node, if it leads, is about to admit.
     fn members(&self) -> usize {
-        let joining = self.leader.as_ref().map_or(0, Leader::joining);
+        let joining = self.office.leader.as_ref().map_or(0, Leader::joining);
         joining + self.ledger.state().map_or(0, |state| state.roll.len())
     }
 
@@ -179,11 +179,7 @@ impl Coordinator {
     }
 
     fn leader_peer(&self) -> Option<Peer> {
-        match &self.seat {
-            _ if self.leader.is_some() => Some(self.info.peer),
-            Some(seat) => seat.leader(),
-            None => self.ledger.state().map(|state| state.leader).filter(|peer| peer.node != self.info.peer.node),
-        }
+        self.office.leader_peer(self.info.peer, &self.ledger)
     }
 
     fn receive(&mut self, now: Time, from: Peer, Message { position, body, .. }: Message) {
@@ -198,7 +194,7 @@ impl Coordinator {
         if gets_no_answer && position.version < mine.version {
             self.outbox.show_position(from.address);
         }
-        if let Some(recovery) = &mut self.recovery {
+        if let Some(recovery) = &mut self.office.recovery {
             recovery.note_sender(now, from, position);
         }
         let is_worth_following = match (&mut self.life, &body) {
@@ -231,7 +227,7 @@ impl Coordinator {
                 }
             }
             Body::Join { info, replaces } => {
-                if let (Some(leader), Some(state)) = (&mut self.leader, self.ledger.state()) {
+                if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
                     leader.handle_join(now, &state.view, *info, replaces);
                 }
             }
@@ -242,7 +238,7 @@ impl Coordinator {
             }
             Body::Ping => self.outbox.send(from.address, Body::Pong),
             Body::Pong => {
-                if let Some(leader) = &mut self.leader {
+                if let Some(leader) = &mut self.office.leader {
                     leader.handle_pong(now, from);
                 }
             }
@@ -250,16 +246,13 @@ impl Coordinator {
             Body::Pull => self.ledger.answer_pull(from.address, position, &mut self.outbox),
             Body::News(deltas) => deltas.into_iter().for_each(|delta| self.ledger.commit(delta, &mut self.outbox)),
             Body::State(state) => self.ledger.adopt(state, &mut self.outbox),
-            Body::Raft(message) => {
-                if let Some(seat) = self.seat.as_mut().filter(|_| same_council) {
-                    seat.handle_message(now, from, message);
-                }
-            }
+            Body::Raft(message) if same_council => self.office.handle_raft(now, from, message),
+            Body::Raft(_) => {}
             Body::Recovery(message) => {
-                if let Some(recovery) = self.recovery.as_mut().filter(|_| same_council) {
+                if let Some(recovery) = self.office.recovery.as_mut().filter(|_| same_council) {
                     recovery.handle_message(from, position, message, &mut self.ledger, &mut self.outbox);
                     if recovery.has_promised() {
-                        (self.seat, self.leader) = (None, None);
+                        self.office.resign();
                     }
                 }
             }
@@ -267,7 +260,7 @@ impl Coordinator {
     }
 
     fn handle_request(&mut self, now: Time, request: Request, forwarded: bool) {
-        if let (Some(leader), Some(state)) = (&mut self.leader, self.ledger.state()) {
+        if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
             return leader.handle_request(now, &state.view, request);
         }
         match (self.leader_peer(), request) {
@@ -282,8 +275,14 @@ impl Coordinator {
 
     fn request(&mut self, now: Time, request: Request) {
         let Some(state) = self.ledger.state() else { return };
-        let route =
-            self.courier.route(now, &request, state, self.leader_peer(), self.leader.is_some(), &mut self.random);
+        let route = self.courier.route(
+            now,
+            &request,
+            state,
+            self.leader_peer(),
+            self.office.leader.is_some(),
+            &mut self.random,
+        );
         for peer in route {
             self.outbox.send(peer.address, Body::Request { request: request.clone(), forwarded: false });
         }
@@ -314,7 +313,7 @@ impl Coordinator {
 
     fn poll_life(&mut self, now: Time) {
         match &mut self.life {
-            Life::Joining(joining) if self.seat.is_none() => {
+            Life::Joining(joining) if !self.office.is_seated() => {
                 joining.poll(now, self.ledger.state().map(Arc::as_ref), &mut self.outbox);
             }
             Life::Member(watch) => {
@@ -328,27 +327,11 @@ impl Coordinator {
 
     /// Returns whether a change was proposed.
     fn poll_council(&mut self, now: Time) -> bool {
-        if let Some(recovery) = &mut self.recovery {
+        if let Some(recovery) = &mut self.office.recovery {
             let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.all_contacts_agree());
             recovery.poll(now, contacts_agree, &mut self.ledger, &mut self.outbox);
         }
-        let Some(seat) = &mut self.seat else { return false };
-        seat.poll(now, &mut self.ledger, &mut self.outbox);
-        let Some(state) = self.ledger.state().filter(|state| state.council.id == seat.council()) else { return false };
-        if !seat.is_in_charge(now) {
-            self.leader = None;
-            return false;
-        }
-        let leader = self.leader.get_or_insert_with(|| Leader::new(now, self.info.peer, state));
-        if state.view.version == GENESIS && seat.can_propose() {
-            leader.handle_join(now, &state.view, self.info.clone(), None);
-        }
-        let delta =
-            seat.can_propose().then(|| leader.plan(now, state, CouncilId(self.random.draw()), seat.is_worn_out()));
-        leader.poll(now, state, &mut self.outbox);
-        let Some(delta) = delta.flatten() else { return false };
-        seat.propose(delta, &mut self.ledger, &mut self.outbox);
-        true
+        self.office.poll(now, &self.info, &mut self.ledger, &mut self.outbox, &mut self.random)
     }
 
     /// Takes up or lays down whatever roles a new state calls for.
@@ -356,9 +339,7 @@ impl Coordinator {
         let Some(state) = self.ledger.state().filter(|state| state.position() != self.aligned) else { return };
         let me = self.info.peer;
         if state.council.id != self.aligned.council {
-            self.seat = Seat::take(now, me, state, self.random.draw());
-            self.recovery = Recovery::new(now, &self.info, &state.council, CouncilId(self.random.draw()));
-            self.leader.take_if(|_| self.seat.is_none() || state.leader != me);
+            self.office.handle_council(now, &self.info, state, &mut self.random);
         }
         self.aligned = state.position();
         self.courier.handle_news();
@@ -378,7 +359,7 @@ impl Coordinator {
         };
         let reason = format!("node {} {fate}, as of view {}", me.node, state.view.version);
         self.outbox.announce(Event::Expelled { reason });
-        (self.life, self.seat, self.leader, self.recovery) = (Life::Expelled, None, None, None);
+        (self.life, self.office) = (Life::Expelled, Office::default());
     }
 
     fn publish_view(&mut self) {
@@ -392,17 +373,10 @@ impl Coordinator {
 
     fn next_timer(&self) -> Option<Time> {
         let life = match &self.life {
-            Life::Joining(joining) => self.seat.is_none().then(|| joining.deadline()),
+            Life::Joining(joining) => (!self.office.is_seated()).then(|| joining.deadline()),
             Life::Member(watch) => watch.deadline(),
             Life::Expelled => return None,
         };
-        let can_propose = self.seat.as_ref().is_some_and(Seat::can_propose);
-        earliest([
-            life,
-            self.ledger.deadline(),
-            self.seat.as_ref().and_then(Seat::deadline),
-            self.leader.as_ref().and_then(|leader| leader.deadline(can_propose)),
-            self.recovery.as_ref().and_then(Recovery::deadline),
-        ])
+        earliest([life, self.ledger.deadline(), self.office.deadline()])
     }
 }

@@ -17,6 +17,7 @@ mod inquest;
 mod joining;
 mod leader;
 mod ledger;
+mod office;
 mod outbox;
 mod petitions;
 mod plan;

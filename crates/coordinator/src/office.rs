@@ -1,0 +1,98 @@
+//! A node's part in the council, if it has any: its seat, the leader's desk, and the recovery of a lost majority.
+
+use upwell_protocol::coordination::{CouncilId, RaftMessage, State};
+use upwell_protocol::{NodeInfo, Peer, Time, earliest};
+
+use crate::council::Seat;
+use crate::genesis::GENESIS;
+use crate::leader::Leader;
+use crate::ledger::Ledger;
+use crate::outbox::Outbox;
+use crate::random::Random;
+use crate::recovery::Recovery;
+
+#[derive(Default)]
+pub(crate) struct Office {
+    seat: Option<Seat>,
+    pub leader: Option<Leader>,
+    pub recovery: Option<Recovery>,
+}
+
+impl Office {
+    pub fn is_seated(&self) -> bool {
+        self.seat.is_some()
+    }
+
+    /// The leader that a voter follows now. Any other node goes by who made the latest state.
+    pub fn leader_peer(&self, me: Peer, ledger: &Ledger) -> Option<Peer> {
+        match &self.seat {
+            _ if self.leader.is_some() => Some(me),
+            Some(seat) => seat.leader(),
+            None => ledger.state().map(|state| state.leader).filter(|peer| peer.node != me.node),
+        }
+    }
+
+    /// The state has a council that this node has not seen before. A leader that it seats again keeps its desk.
+    pub fn handle_council(&mut self, now: Time, info: &NodeInfo, state: &State, random: &mut Random) {
+        self.seat = Seat::take(now, info.peer, state, random.draw());
+        self.recovery = Recovery::new(now, info, &state.council, CouncilId(random.draw()));
+        self.leader.take_if(|_| self.seat.is_none() || state.leader != info.peer);
+    }
+
+    /// Nothing listens at the peer's address.
+    pub fn handle_gone(&mut self, now: Time, peer: Peer) {
+        if let Some(seat) = &mut self.seat {
+            seat.handle_gone(now, peer);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_refused(now, peer.address);
+        }
+    }
+
+    pub fn handle_raft(&mut self, now: Time, from: Peer, message: RaftMessage) {
+        if let Some(seat) = &mut self.seat {
+            seat.handle_message(now, from, message);
+        }
+    }
+
+    pub fn resign(&mut self) {
+        (self.seat, self.leader) = (None, None);
+    }
+
+    /// Returns whether a change was proposed.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        info: &NodeInfo,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+        random: &mut Random,
+    ) -> bool {
+        let Some(seat) = &mut self.seat else { return false };
+        seat.poll(now, ledger, outbox);
+        let Some(state) = ledger.state().filter(|state| state.council.id == seat.council()) else { return false };
+        if !seat.is_in_charge(now) {
+            self.leader = None;
+            return false;
+        }
+
+        let leader = self.leader.get_or_insert_with(|| Leader::new(now, info.peer, state));
+        if state.view.version == GENESIS && seat.can_propose() {
+            leader.handle_join(now, &state.view, info.clone(), None);
+        }
+        let delta = seat.can_propose().then(|| leader.plan(now, state, CouncilId(random.draw()), seat.is_worn_out()));
+        leader.poll(now, state, outbox);
+        let Some(delta) = delta.flatten() else { return false };
+        seat.propose(delta, ledger, outbox);
+        true
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let can_propose = self.seat.as_ref().is_some_and(Seat::can_propose);
+        earliest([
+            self.seat.as_ref().and_then(Seat::deadline),
+            self.leader.as_ref().and_then(|leader| leader.deadline(can_propose)),
+            self.recovery.as_ref().and_then(Recovery::deadline),
+        ])
+    }
+}
