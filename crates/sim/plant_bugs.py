@@ -94,7 +94,7 @@ BUGS = {
         "|event| event.question == question",
         "|_| true",
     ),
-    "let-calls-overtake": ("store/src/tables/job.rs", "if turn > *due {", "if false {"),
+    "let-calls-overtake": ("store/src/tables/actor.rs", "if turn > *due {", "if false {"),
     "drop-the-barrier": ("store/src/tables/submissions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
     "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),

@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::hotline::MAX_UNSAVED_CALLS;
 use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 
+use super::actor::Actor;
 use super::delivery::Delivery;
-use super::job::{Actor, Job};
+use super::job::Job;
 use super::record::Errand;
 use super::{Effect, Tables, cancel, errands};
 

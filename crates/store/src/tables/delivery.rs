@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use upwell_protocol::{Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
-use super::job::Call;
+use super::actor::Call;
 use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Waiter};
@@ -34,7 +34,7 @@ impl Delivery<'_> {
         let mut envelope = Envelope { letter, values, hosts: Vec::new(), unsure: Vec::new() };
         let holds = envelope.holds();
         envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
-        envelope.unsure = holds.iter().copied().filter(|id| objects.is_borrowing(*id)).collect();
+        envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
         self.tables.objects.hold_all(holds);
         let written = self.tables.post.write(to, codec::encode(&envelope));
         self.effects.push(Effect::Posted(to, written));
@@ -101,7 +101,7 @@ impl Delivery<'_> {
             Letter::Hosting(actor) => tables.objects.set_host(actor, from),
             Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
             Letter::Borrow(id) => self.lend(id, from),
-            Letter::Lent(id) => tables.objects.confirm_borrow(id),
+            Letter::Lent(id) => tables.objects.debts.confirm_borrow(id),
             Letter::Release(ids) => tables.objects.release_all(ids),
             Letter::Want(id) => {
                 if !tables.objects.want(id, Some(Waiter::Shard(from))) {

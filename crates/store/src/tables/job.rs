@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{
-    ActorId, ActorOptions, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value,
-};
+use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
+use super::actor::{Actor, Call};
 use super::annex::Annex;
-use super::booking::{Partner, Service};
-use super::record::{Errand, MoveReason, Slot};
+use super::booking::Partner;
+use super::record::{MoveReason, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -74,44 +72,6 @@ pub struct Event {
 pub enum Answer {
     Made(TaskId),
     Ready(Vec<u32>),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Actor {
-    /// The constructor's spec, without its arguments.
-    pub spec: Spec,
-    pub checkpoint: Option<Value>,
-    pub death: Option<Failure>,
-    /// How often it has lost its worker or its machine. Only watchers read this.
-    pub restarts: u32,
-    /// For each calling shard, the call that is due next.
-    due: BTreeMap<ShardId, Turn>,
-    /// Calls that overtook an earlier one, because the route to the actor changed.
-    early: BTreeMap<(ShardId, Turn), Call>,
-    pub(super) service: Service,
-    /// The kills and cancellations that wait for the service to stop being exclusive.
-    pub(super) held: Vec<Errand>,
-    /// Its state rests on this record, besides those that order its calls.
-    #[serde(skip)]
-    pub(super) upset_at: Lsn,
-    /// The shards that forward letters to this actor.
-    pub(super) trail: Vec<ShardId>,
-}
-
-/// A call's place among those that one shard sends to one actor. A shard forgets an actor when it holds it no longer,
-/// by which time all its calls have finished; if it calls again, it does so in a later `series`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Turn {
-    pub series: u64,
-    pub number: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Call {
-    pub spec: Arc<Spec>,
-    pub turn: Turn,
-    /// The job that made it.
-    pub caller: TaskId,
 }
 
 impl Job {
@@ -195,9 +155,8 @@ impl Job {
     }
 
     pub(super) fn specs(&self) -> impl Iterator<Item = &Spec> {
-        let early = self.actor.iter().flat_map(|actor| actor.early.values()).map(|call| &call.spec);
-        let waiting = self.actor.iter().flat_map(|actor| actor.service.waiting());
-        self.steps.iter().map(|step| &step.spec).chain(early).chain(waiting).map(Arc::as_ref)
+        let unlogged = self.actor.iter().flat_map(|actor| actor.unlogged());
+        self.steps.iter().map(|step| &step.spec).chain(unlogged).map(Arc::as_ref)
     }
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
@@ -212,20 +171,7 @@ impl Job {
     /// Adds the call to the actor's log once its turn has come. Its order there rests on `lsn`.
     pub(super) fn accept(&mut self, call: Call, lsn: Lsn) {
         let actor = self.actor.as_mut().expect("calls go to actors");
-        let (from, turn) = (call.spec.id.owner(), call.turn);
-        let due = actor.due.entry(from).or_default();
-        *due = (*due).max(Turn { series: turn.series, number: 0 });
-        assert!(turn >= *due, "letters arrive once, so no turn is taken twice");
-        if turn > *due {
-            actor.early.insert((from, turn), call);
-            return;
-        }
-        let mut next = Some(call);
-        while let Some(Call { spec, caller, .. }) = next {
-            self.steps.extend(actor.service.admit(caller, spec).map(|spec| Step::new(spec, lsn)));
-            due.number += 1;
-            next = actor.early.remove(&(from, *due));
-        }
+        actor.accept(call, |spec| self.steps.push_back(Step::new(spec, lsn)));
     }
 
     pub(super) fn append(&mut self, calls: Vec<Arc<Spec>>, lsn: Lsn) {
@@ -260,12 +206,11 @@ impl Job {
     /// Leaves only a tombstone of the actor. Returns the calls that will now never be answered.
     pub(super) fn bury(&mut self, death: Failure) -> Vec<Arc<Spec>> {
         let actor = self.actor.as_mut().expect("a task leaves no tombstone");
-        (actor.death, actor.checkpoint) = (Some(death), None);
+
         self.barriers.clear();
         self.annex = None;
         let open = self.steps.drain(..).filter(|step| step.progress == Progress::Open).map(|step| step.spec);
-        let early = std::mem::take(&mut actor.early).into_values().map(|call| call.spec);
-        open.chain(actor.service.end()).chain(early).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()
+        open.chain(actor.bury(death)).filter(|spec| matches!(spec.kind, Kind::Call(_))).collect()
     }
 
     pub(super) fn count_restart(&mut self) {
@@ -313,43 +258,5 @@ impl Step {
             self.history.truncate(slot.position);
             self.history.push(event);
         }
-    }
-}
-
-impl Actor {
-    fn new(constructor: &Spec) -> Self {
-        let spec = Spec { args: Bytes::new(), needs: Vec::new(), refs: Vec::new(), ..constructor.clone() };
-        Actor {
-            spec,
-            checkpoint: None,
-            death: None,
-            restarts: 0,
-            due: BTreeMap::new(),
-            early: BTreeMap::new(),
-            service: Service::Anyone,
-            held: Vec::new(),
-            upset_at: Lsn(0),
-            trail: Vec::new(),
-        }
-    }
-
-    pub fn options(&self) -> &ActorOptions {
-        let Kind::Actor(_, options) = &self.spec.kind else { unreachable!("an actor is made from an actor's spec") };
-        options
-    }
-
-    pub fn died(&self, reason: impl Into<String>) -> Failure {
-        Failure::ActorDied { class: self.spec.label.clone(), reason: reason.into() }
-    }
-
-    /// The shards that letters to this actor may pass through.
-    pub(super) fn route(&self) -> impl Iterator<Item = ShardId> {
-        self.trail.iter().copied().chain([self.spec.id.owner()])
-    }
-
-    fn holds(&self) -> impl Iterator<Item = ObjectId> {
-        // A detached actor outlives its handles by being one of them.
-        let own = self.options().detached.then(|| self.spec.id.actor());
-        self.checkpoint.iter().flat_map(Value::holds).chain(own).chain(self.spec.group())
     }
 }

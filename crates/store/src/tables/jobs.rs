@@ -8,7 +8,8 @@ use std::sync::{Mutex, OnceLock};
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Lsn, Map, TaskId, codec};
 
-use super::job::{Actor, Job};
+use super::actor::Actor;
+use super::job::Job;
 
 /// A caller numbers its tasks in a row, so this many neighbours share one key.
 const ROW_LENGTH: u64 = 64;

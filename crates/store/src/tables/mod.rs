@@ -7,10 +7,12 @@
 //! Begin with `record`, which lists all that a log or a letter can say. `transitions` passes each record, and `delivery`
 //! each letter, to the module that it concerns.
 
+mod actor;
 mod annex;
 mod booking;
 mod cancel;
 mod crashes;
+mod debts;
 mod delivery;
 mod errands;
 pub mod estates;
@@ -34,10 +36,11 @@ use std::hash::Hash;
 
 use std::collections::BTreeMap;
 
+pub use actor::Actor;
 pub use annex::Annex;
 pub use booking::Queue;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
-pub use job::{Actor, Answer, Event, Job, Progress, Step, StepId};
+pub use job::{Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};

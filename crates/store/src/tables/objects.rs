@@ -3,34 +3,25 @@
 //! Counts are indirect: a shard that is sent a ref holds it at the sender, its *lender*, and never at the owner. The
 //! hold is in place before the ref arrives, so no message can race with a count reaching zero.
 
-use std::collections::{BTreeMap, VecDeque, hash_map};
+use std::collections::{VecDeque, hash_map};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 use upwell_protocol::{ActorId, Blob, BlobId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
 
-use super::job::Turn;
+use super::actor::Turn;
+use super::debts::Debts;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Objects {
     shard: ShardId,
     entries: Map<ObjectId, Entry>,
-    /// Holds to give back, in batches.
-    owed: BTreeMap<ShardId, Vec<ObjectId>>,
-    borrows: BTreeMap<ObjectId, Borrow>,
+    pub(super) debts: Debts,
     last_series: u64,
     /// Empty between records.
     #[serde(skip)]
     pub(super) chores: VecDeque<Chore>,
-}
-
-/// A hold that was asked of an object's owner, and may not be in place yet.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Borrow {
-    unanswered: u32,
-    /// Shards that have lent the object meanwhile. Theirs may be the only holds, so they are not given back yet.
-    lenders: Vec<ShardId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -121,14 +112,7 @@ impl State {
 
 impl Objects {
     pub(super) fn new(shard: ShardId) -> Self {
-        Objects {
-            shard,
-            entries: Map::default(),
-            owed: BTreeMap::new(),
-            borrows: BTreeMap::new(),
-            last_series: 0,
-            chores: VecDeque::new(),
-        }
+        Objects { shard, entries: Map::default(), debts: Debts::default(), last_series: 0, chores: VecDeque::new() }
     }
 
     pub fn count(&self) -> usize {
@@ -191,7 +175,7 @@ impl Objects {
     }
 
     pub fn owes(&self) -> bool {
-        !self.owed.is_empty()
+        self.debts.owes()
     }
 
     pub(super) fn tidy(&mut self) {
@@ -233,7 +217,7 @@ impl Objects {
                 let lender = Some(id.owner()).filter(|owner| *owner != self.shard);
                 vacant.insert(Entry { holds: 1, lender, state: State::unknown(id, lender.is_none()) });
                 if lender.is_some() {
-                    self.borrows.entry(id).or_default().unanswered += 1;
+                    self.debts.borrow(id);
                 }
                 self.chores.push_back(Chore::Borrow(id));
             }
@@ -250,33 +234,16 @@ impl Objects {
     pub(super) fn receive(&mut self, id: ObjectId, from: ShardId, is_sure: bool) -> bool {
         if !is_sure && !self.contains(id) && id.owner() != self.shard {
             self.hold(id);
-            self.borrows.entry(id).or_default().lenders.push(from);
+            self.debts.owe_once_lent(from, id);
             return true;
         }
         let entry = self.entries.entry(id);
         let entry = entry.or_insert_with(|| Entry { holds: 0, lender: Some(from), state: State::unknown(id, false) });
         entry.holds += 1;
         if entry.holds > 1 {
-            match self.borrows.get_mut(&id) {
-                Some(borrow) => borrow.lenders.push(from),
-                None => self.owed.entry(from).or_default().push(id),
-            }
+            self.debts.owe_once_lent(from, id);
         }
         entry.holds == 1
-    }
-
-    pub(super) fn is_borrowing(&self, id: ObjectId) -> bool {
-        self.borrows.contains_key(&id)
-    }
-
-    /// The owner has taken the hold that this shard asked for.
-    pub(super) fn confirm_borrow(&mut self, id: ObjectId) {
-        let borrow = self.borrows.get_mut(&id).expect("only a borrow is answered so");
-        borrow.unanswered -= 1;
-        if borrow.unanswered == 0 {
-            borrow.lenders.iter().for_each(|lender| self.owed.entry(*lender).or_default().push(id));
-            self.borrows.remove(&id);
-        }
     }
 
     pub(super) fn release_all(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
@@ -298,7 +265,7 @@ impl Objects {
         }
         let Entry { lender, state, .. } = entry.remove();
         if let Some(lender) = lender {
-            self.owed.entry(lender).or_default().push(id);
+            self.debts.owe(lender, id);
         }
         match state {
             State::Pending { .. } => {}
@@ -314,7 +281,7 @@ impl Objects {
     }
 
     pub(super) fn settle(&mut self) {
-        let owed = std::mem::take(&mut self.owed).into_iter();
+        let owed = self.debts.take_owed().into_iter();
         self.chores.extend(owed.map(|(lender, ids)| Chore::Release(ids, lender)));
     }
 
@@ -363,7 +330,7 @@ impl Objects {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.lender = Some(id.owner()).filter(|owner| *owner != self.shard);
         if entry.lender.is_some() {
-            self.borrows.entry(id).or_default().unanswered += 1;
+            self.debts.borrow(id);
         }
         self.chores.push_back(Chore::Borrow(id));
         if let (State::Pending { asked: true, .. }, Some(lender)) = (&entry.state, entry.lender) {

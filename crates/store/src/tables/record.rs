@@ -9,9 +9,10 @@ use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
 };
 
+use super::actor::Call;
 use super::estates::{Ruling, Word};
 use super::groups::{Decision, Note};
-use super::job::{Call, Job, StepId};
+use super::job::{Job, StepId};
 use super::names::Hearsay;
 use super::streams::Piece;
 

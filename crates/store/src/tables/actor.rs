@@ -1,0 +1,117 @@
+//! What an actor's job has beyond its steps: its checkpoint, and the calls that are yet to enter its log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{ActorOptions, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
+
+use super::booking::Service;
+use super::record::Errand;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Actor {
+    /// The constructor's spec, without its arguments.
+    pub spec: Spec,
+    pub checkpoint: Option<Value>,
+    pub death: Option<Failure>,
+    /// How often it has lost its worker or its machine. Only watchers read this.
+    pub restarts: u32,
+    /// For each calling shard, the call that is due next.
+    due: BTreeMap<ShardId, Turn>,
+    /// Calls that overtook an earlier one, because the route to the actor changed.
+    early: BTreeMap<(ShardId, Turn), Call>,
+    pub(super) service: Service,
+    /// The kills and cancellations that wait for the service to stop being exclusive.
+    pub(super) held: Vec<Errand>,
+    /// Its state rests on this record, besides those that order its calls.
+    #[serde(skip)]
+    pub(super) upset_at: Lsn,
+    /// The shards that forward letters to this actor.
+    pub(super) trail: Vec<ShardId>,
+}
+
+/// A call's place among those that one shard sends to one actor. A shard forgets an actor when it holds it no longer,
+/// by which time all its calls have finished; if it calls again, it does so in a later `series`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Turn {
+    pub series: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Call {
+    pub spec: Arc<Spec>,
+    pub turn: Turn,
+    /// The job that made it.
+    pub caller: TaskId,
+}
+
+impl Actor {
+    pub(super) fn new(constructor: &Spec) -> Self {
+        let spec = Spec { args: Bytes::new(), needs: Vec::new(), refs: Vec::new(), ..constructor.clone() };
+        Actor {
+            spec,
+            checkpoint: None,
+            death: None,
+            restarts: 0,
+            due: BTreeMap::new(),
+            early: BTreeMap::new(),
+            service: Service::Anyone,
+            held: Vec::new(),
+            upset_at: Lsn(0),
+            trail: Vec::new(),
+        }
+    }
+
+    pub fn options(&self) -> &ActorOptions {
+        let Kind::Actor(_, options) = &self.spec.kind else { unreachable!("an actor is made from an actor's spec") };
+        options
+    }
+
+    pub fn died(&self, reason: impl Into<String>) -> Failure {
+        Failure::ActorDied { class: self.spec.label.clone(), reason: reason.into() }
+    }
+
+    /// The shards that letters to this actor may pass through.
+    pub(super) fn route(&self) -> impl Iterator<Item = ShardId> {
+        self.trail.iter().copied().chain([self.spec.id.owner()])
+    }
+
+    /// Takes a call in its turn among those of its shard, and gives `log` each that may now enter the actor's log.
+    pub(super) fn accept(&mut self, call: Call, mut log: impl FnMut(Arc<Spec>)) {
+        let (from, turn) = (call.spec.id.owner(), call.turn);
+        let due = self.due.entry(from).or_default();
+        *due = (*due).max(Turn { series: turn.series, number: 0 });
+        assert!(turn >= *due, "letters arrive once, so no turn is taken twice");
+        if turn > *due {
+            self.early.insert((from, turn), call);
+            return;
+        }
+        let mut next = Some(call);
+        while let Some(Call { spec, caller, .. }) = next {
+            self.service.admit(caller, spec).for_each(&mut log);
+            due.number += 1;
+            next = self.early.remove(&(from, *due));
+        }
+    }
+
+    /// The calls that are here and not in its log.
+    pub(super) fn unlogged(&self) -> impl Iterator<Item = &Arc<Spec>> {
+        self.early.values().map(|call| &call.spec).chain(self.service.waiting())
+    }
+
+    /// Returns the calls that were not in its log.
+    pub(super) fn bury(&mut self, death: Failure) -> impl Iterator<Item = Arc<Spec>> {
+        (self.death, self.checkpoint) = (Some(death), None);
+        let early = std::mem::take(&mut self.early).into_values().map(|call| call.spec);
+        self.service.end().into_iter().chain(early)
+    }
+
+    pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        // A detached actor outlives its handles by being one of them.
+        let own = self.options().detached.then(|| self.spec.id.actor());
+        self.checkpoint.iter().flat_map(Value::holds).chain(own).chain(self.spec.group())
+    }
+}
