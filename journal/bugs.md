@@ -259,6 +259,12 @@ sharing then showed the same of a dict's `keys()`, and of a variable that two cl
 `concurrent.futures` asks whether an exception is true, and one whose class has a `__len__` may not be. A task's error now always
 is. Found by reading the code. Guarded by `test_a_future_raises_an_error_that_is_falsy`.
 
+## One rotten copy and a partition lost a blob
+
+The copy that was promoted found its file damaged, and the good ones were on nodes that had just been cut off. It proved two learners
+without the blob and told readers that it was lost. A lone primary now waits for its last backups: see
+[damaged-blobs.md](damaged-blobs.md). Found by the simulator.
+
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).

@@ -26,5 +26,8 @@ would keep a shard short of copies for ever once it is truly lost. So the primar
 blob, says that it lacks it, or stops being a backup. Saves go on meanwhile. The price is that a last backup which the
 coordinator hears and the primary cannot is not replaced, and so nothing is saved, until that link heals or the backup dies.
 
-A drain still ends after 300 s, and is then a crash. If the primary's copy is damaged and every backup has crashed before
-sending its own, the shard is made whole without the blob, and the backups delete it when they return.
+**If the last backups have gone before sending theirs, the primary waits 300 s for them**, and saves nothing meanwhile. It used
+to make the shard whole without the blob, so one rotten file and a partition of a few seconds lost a value (seed 207524, on a branch
+that became `04cfcc4`). Here there is no evidence to wait for, since a dead node may never answer. Letting the shard save meanwhile would
+need the coordinator to remember who must keep its blobs, for a case that takes a damaged file and two dead nodes at once. After
+the 300 s the value is lost, and the backups delete it if they return.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use upwell_protocol::{
-    BlobId, BlobMessage, Durability, Duration, Failure, Map, Message, NodeId, Peer, Time, View, earliest,
+    BlobId, BlobMessage, Durability, Duration, Failure, Map, Message, NodeId, Peer, ShardConfig, Time, View, earliest,
 };
 
 use crate::Output;
@@ -192,7 +192,8 @@ impl Blobs {
         // Until a copy that is down has been replaced, it may return with the bytes.
         let is_whole =
             config.backups.len() + 1 >= view.charter.copies.into() || view.members.values().all(|member| member.alive);
-        let all_lack_it = config.followers().all(|copy| entry.lacking.contains(copy));
+        let all_lack_it =
+            config.followers().copied().chain(returned(config, view)).all(|copy| entry.lacking.contains(&copy));
         !entry.present && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
     }
 
@@ -305,6 +306,9 @@ impl Blobs {
                     self.events.extend(primary.map(|_| BlobEvent::Missing(blob)));
                     // A primary whose own copy was damaged asks the others in turn. After a restart of all of them,
                     // they are only learners, and stay so until it has the blob.
+                    for copy in returned(config, view).filter(|_| kept) {
+                        out.send(copy.address, Message::Blob(BlobMessage::Pull { blob }));
+                    }
                     let copies = config.followers();
                     copies.cycle().nth(tries as usize).filter(|_| kept).map(|copy| copy.address)
                 }
@@ -358,4 +362,10 @@ impl Blobs {
     pub fn deadline(&self) -> Option<Time> {
         earliest([self.pulls.first().map(|(at, _)| *at), self.sweep_at])
     }
+}
+
+/// A lone primary's last backups that are alive again and have no part in the shard. They keep their blobs until it is whole.
+fn returned(config: &ShardConfig, view: &View) -> impl Iterator<Item = Peer> {
+    let living = config.last_backups().filter_map(|node| Some(view.living(node)?.peer));
+    living.filter(|peer| !config.learners.contains(peer))
 }

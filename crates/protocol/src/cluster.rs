@@ -109,6 +109,11 @@ impl ShardConfig {
         self.backups.iter().chain(&self.learners)
     }
 
+    /// While the primary is alone, the nodes that last had all that it has saved.
+    pub fn last_backups(&self) -> impl Iterator<Item = NodeId> {
+        self.last_proven.keys().copied().filter(|node| self.primary.is_some_and(|primary| primary.node != *node))
+    }
+
     /// Every copy.
     pub fn holders(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.proven().chain(&self.learners)

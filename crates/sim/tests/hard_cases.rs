@@ -428,6 +428,30 @@ fn nodes_that_drain_with_the_last_good_copies_of_a_value_hand_it_over_however_sl
     });
 }
 
+/// Stops both backups of the driver's shard, while the primary's copy of the driver's value is damaged.
+fn lose_the_last_good_copies(stop: impl Fn(Vec<HostId>) -> Fault, expected: &[Failure]) {
+    let write = |library: &mut Library| {
+        let script = library.add(Function::of([Put { large: true, export: None }, Compute(PAUSE), Get(vec![0])]));
+        Scene { script, star: script }
+    };
+    stage_unaudited(write, |sim, _| {
+        sim.run_for(PAUSE / 4)?;
+        sim.strike(stop(backups_of_home(sim)));
+        sim.strike(Fault::RotBlobs(HOME));
+        // No such shard exists. This leaves it to the test, rather than the oracle, to judge a loss.
+        sim.accept_loss(&[ShardId(MACHINES as u32)]);
+        sim.require(Promise::Completion, 6 * PATIENCE, |sim| sim.living_drivers().is_empty())?;
+        assert_eq!(sim.oracle().failures_shown(), expected);
+        sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)
+    });
+}
+
+#[test]
+fn a_damaged_value_waits_for_its_last_good_copies_to_return_but_not_for_ever() {
+    lose_the_last_good_copies(|hosts| Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: PATIENCE }, &[]);
+    lose_the_last_good_copies(|hosts| Fault::Destroy { hosts, how: Death::Killed }, &[Failure::Lost]);
+}
+
 #[test]
 fn a_value_that_is_damaged_on_every_copy_holds_up_no_drain() {
     let write = |library: &mut Library| {

@@ -12,6 +12,9 @@ pub const LEARNER_PATIENCE: Duration = Duration::from_secs(5);
 pub const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a primary looks for a blob that it lacks at one copy, before it tries the next.
 pub const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a lone primary that lacks a blob waits for its last backups to return, and so saves nothing. It is enough
+/// for a machine to boot.
+pub const RETURN_PATIENCE: Duration = Duration::from_secs(300);
 
 /// How long writes gather when no save waits for the disk.
 pub const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(20);

@@ -1,8 +1,9 @@
 //! The blobs that a shard needs on every copy.
 
-use upwell_protocol::{BlobId, Map, Peer, Set, ShardConfig, Time};
+use upwell_protocol::{BlobId, Duration, Map, Peer, Set, ShardConfig, Time};
 
-use crate::copies::{Event, holdings::Holdings, limits::SEARCH_INTERVAL};
+use crate::copies::limits::{RETURN_PATIENCE, SEARCH_INTERVAL};
+use crate::copies::{Event, holdings::Holdings};
 
 #[derive(Default)]
 pub struct Blobs {
@@ -19,6 +20,8 @@ pub struct Blobs {
     /// Blobs that this node lacks, as its disk has lost them, each with the copies that have said that they lack it too.
     missing: Map<BlobId, Vec<Peer>>,
     searches: usize,
+    /// How long the search has gone on without a backup.
+    sought_alone: Duration,
     next_search: Option<Time>,
 }
 
@@ -52,8 +55,11 @@ impl Blobs {
 
     /// Whether a backup may still have a blob that this node lacks, and so cannot have given to a learner. Time
     /// does not settle that, since a fetch may take any time: each backup sends the blob, says that it lacks it, or goes.
+    /// If the last have all gone they are waited for, but nothing can tell whether they will be back.
     pub fn are_sought(&self, config: &ShardConfig) -> bool {
-        self.missing.values().any(|lacking| config.backups.iter().any(|backup| !lacking.contains(backup)))
+        let backups = config.backups.iter().map(|backup| backup.node);
+        let mut keepers = backups.chain(config.last_backups().filter(|_| self.sought_alone < RETURN_PATIENCE));
+        keepers.any(|keeper| self.missing.values().any(|lacking| lacking.iter().all(|copy| copy.node != keeper)))
     }
 
     pub fn are_known(&self) -> bool {
@@ -139,11 +145,13 @@ impl Blobs {
     /// Looks for the missing blobs at each follower in turn.
     pub fn search(&mut self, now: Time, config: &ShardConfig, holdings: &mut Holdings, events: &mut Vec<Event>) {
         if self.missing.is_empty() {
-            self.next_search = None;
+            (self.next_search, self.sought_alone) = (None, Duration::ZERO);
         } else if self.next_search.is_none_or(|due| due <= now) {
             let source = config.backups.iter().chain(&config.learners).cycle().nth(self.searches);
             self.missing.keys().for_each(|&blob| holdings.keep(blob, source.map(|peer| peer.address), events));
             self.searches += 1;
+            self.sought_alone =
+                if config.backups.is_empty() { self.sought_alone + SEARCH_INTERVAL } else { Duration::ZERO };
             self.next_search = Some(now + SEARCH_INTERVAL);
         }
     }
