@@ -2,26 +2,27 @@
 
 from pathlib import Path
 
-import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-BLUE, RED, GREY = "#0b5cad", "#c8402f", "#777777"
+from .. import charts
+from ..charts import BLUE, RED
+
+GREY = "#777777"
 TARGET_S = 5
 
 
 def draw(what: str, result: dict, path: Path) -> None:
     """Does nothing for a measurement that has no curve."""
     picture = {"ages": _ages, "history": _history, "producer": _producer, "hour": _hour}.get(what)
-    style = {"font.size": 9, "axes.spines.top": False, "axes.spines.right": False, "legend.frameon": False}
     if picture:
-        with matplotlib.rc_context({**style, "svg.fonttype": "none", "svg.hashsalt": "upwell"}):
+        with charts.style():
             figure = Figure(figsize=(5.2, 3.2), layout="constrained")
             axes = figure.subplots()
             picture(axes, result)
             axes.set_ylim(bottom=0)
             axes.legend()
-            figure.savefig(path, metadata={"Date": None})
+            charts.save(figure, path)
 
 
 def _line(axes: Axes, points: list[dict], x: str, y: str, label: str, color: str) -> None:

@@ -3,23 +3,22 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
+from .. import charts
+from ..charts import BLUE, RED
 from .results import Report, Results, count, rate, sample_ends_s, work_rates
 
-BLUES, RED = ["#0b5cad", "#3fa0c8", "#2a9d6f"], "#c8402f"
+BLUES = [BLUE, "#3fa0c8", "#2a9d6f"]
 PANEL_INCHES = (3.7, 2.9)
 
 
 def draw(results: Results, folder: Path) -> None:
     pictures = {"nodes": _nodes, "hot": _hot, "disaster": _disaster, "old-actors": _old_actors}
-    style = {"font.size": 9, "axes.spines.top": False, "axes.spines.right": False, "legend.frameon": False}
-    # Text stays text, and the same figures give the same file.
-    with matplotlib.rc_context({**style, "svg.fonttype": "none", "svg.hashsalt": "upwell"}):
+    with charts.style():
         for name, picture in pictures.items():
-            picture(results).savefig(folder / f"{name}.svg", metadata={"Date": None})
+            charts.save(picture(results), folder / f"{name}.svg")
 
 
 def _panels(title: str, rows: int, columns: int) -> tuple[Figure, list[Axes]]:

@@ -3,21 +3,20 @@
 import statistics
 from pathlib import Path
 
-from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter, StrMethodFormatter
 
+from .. import charts
+
 COLOURS = ["#a8adb4", "#6fb3d2", "#1d6f9c"]
 INK = "#24292f"
 P99_GOAL_MS = 5
-# Text stays text, and the same figures give the same file.
-STYLE = {"svg.fonttype": "none", "svg.hashsalt": "upwell", "font.size": 9, "text.color": INK}
 
 
 def draw(figures: dict, path: Path) -> None:
     runs = figures["runs"]
-    with rc_context(STYLE):
+    with charts.style({"text.color": INK}):
         chart = Figure(figsize=(9.5, 2.4), layout="constrained")
         chart.suptitle(
             f"The main job: {figures['nodes']} nodes on one machine of {figures['cores']} cores, simulators on 75% of "
@@ -36,7 +35,7 @@ def draw(figures: dict, path: Path) -> None:
             axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
             axes.axvline(P99_GOAL_MS, color=INK, linestyle=":", linewidth=0.8)
             axes.set_xlabel(f"ms; the dotted line is the goal of {P99_GOAL_MS}")
-        chart.savefig(path, metadata={"Date": None})
+        charts.save(chart, path)
 
 
 def _panel(axes: Axes, title: str, runs: dict[str, list[dict]], figure: str, label: str) -> None:
@@ -47,5 +46,4 @@ def _panel(axes: Axes, title: str, runs: dict[str, list[dict]], figure: str, lab
         axes.plot(values, [name] * len(values), ".", color=INK, markersize=4)
         axes.annotate(label.format(median), (max(values), name), (6, 0), textcoords="offset points", va="center")
     axes.set_title(title, fontsize=9, loc="left")
-    axes.spines[["top", "right"]].set_visible(False)
     axes.tick_params(axis="y", length=0)
