@@ -78,9 +78,14 @@ def revive(calls: int, actors: int = 1, checkpoints: bool = True, from_task: boo
             back_s = time.monotonic() - died_s
     expected = functools.reduce(fold, range(calls), 0)
     return {
-        **{"calls": calls, "actors": actors, "checkpoints": checkpoints, "from_task": from_task},
-        **{"calls_per_s": round(actors * calls / (died_s - began_s)), "back_s": round(back_s, 2)},
-        **{"most_replayed": max(replayed), "right": set(digests) == {expected}},
+        "calls": calls,
+        "actors": actors,
+        "checkpoints": checkpoints,
+        "from_task": from_task,
+        "calls_per_s": round(actors * calls / (died_s - began_s)),
+        "back_s": round(back_s, 2),
+        "most_replayed": max(replayed),
+        "right": set(digests) == {expected},
     }
 
 
@@ -122,11 +127,9 @@ class Timekeeper:
         now_s = time.monotonic()
         self.first_s = self.first_s or now_s
         if self.was_saved:
-            self.checkpoints, self.paused_s, self.was_saved = (
-                self.checkpoints + 1,
-                self.paused_s + now_s - self.last_s,
-                False,
-            )
+            self.checkpoints += 1
+            self.paused_s += now_s - self.last_s
+            self.was_saved = False
         if ms:
             spin(ms)
         self.last_s = time.monotonic()

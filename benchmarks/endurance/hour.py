@@ -101,7 +101,13 @@ def measure(
     base, last = watch.levels[BASE_PERIOD - 1], watch.levels[-1]
     growth = {name: round(last[f"{name}_mb"] / base[f"{name}_mb"] - 1, 3) for name in ("memory", "disk")}
     return {
-        **{"cores": testbed.CORES, "simulators": simulators, "episodes": sum(map(len, record.episodes))},
-        **{"levels": watch.levels, "memory_growth": growth["memory"], "disk_growth": growth["disk"]},
-        **{"met": max(growth.values()) <= ALLOWED_GROWTH, "problems": problems, "right": not problems},
+        "cores": testbed.CORES,
+        "simulators": simulators,
+        "episodes": sum(map(len, record.episodes)),
+        "levels": watch.levels,
+        "memory_growth": growth["memory"],
+        "disk_growth": growth["disk"],
+        "met": max(growth.values()) <= ALLOWED_GROWTH,
+        "problems": problems,
+        "right": not problems,
     }

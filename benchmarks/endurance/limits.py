@@ -74,8 +74,13 @@ def measure_queue(tasks: int = 1_000_000, settle_s: float = SETTLE_S, kill: bool
         time.sleep(2 * settle_s)
         left_mb = None if kill else round((gauges.private_bytes(home.pid) - before[1]) / MB, 1)
     return {
-        **{"tasks": tasks, "bytes_on_its_node": node, "bytes_on_a_copy": max(others), "bytes_in_the_driver": driver},
-        **{"drained_s": drained_s, "left_on_its_node_mb": left_mb, "right": right},
+        "tasks": tasks,
+        "bytes_on_its_node": node,
+        "bytes_on_a_copy": max(others),
+        "bytes_in_the_driver": driver,
+        "drained_s": drained_s,
+        "left_on_its_node_mb": left_mb,
+        "right": right,
     }
 
 
