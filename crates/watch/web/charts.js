@@ -1,9 +1,12 @@
 // The four charts over time, and the stream of tasks.
 
-import { count, element } from "./panels.js";
+import { clock, count, element } from "./panels.js";
 
 const PALETTE = ["#2b6cb0", "#dd8a1e", "#2f9e6e", "#c9485b", "#9b51b8", "#3fc1d6", "#8a6650", "#e98fc6", "#a9b324", "#394452"];
 const [BLUE, ORANGE, GREEN] = PALETTE;
+// As in style.css, which a canvas does not read.
+const [FAINT, LINE, BAD] = ["#66727f", "#e3e7eb", "#c22f2f"];
+const GREY = "#9aa5b1";
 const OVERHEAD_AIM_MS = 5;
 const CHART_HEIGHT_PX = 125;
 const LEAST_SPAN_S = 30;
@@ -20,7 +23,7 @@ const CHARTS = {
     ...share,
     series: [
       { label: "busy", of: (point) => point.busy, stroke: BLUE, fill: `${BLUE}22` },
-      { label: "reserved", of: (point) => point.reserved, stroke: "#9aa5b1" },
+      { label: "reserved", of: (point) => point.reserved, stroke: GREY },
     ],
   },
   calls: {
@@ -35,7 +38,7 @@ const CHARTS = {
       { label: "p99", of: (point) => point.overhead_p99_ms, stroke: BLUE },
       { label: "p50", of: (point) => point.overhead_p50_ms, stroke: GREEN },
       { label: "save p99", of: (point) => point.save_p99_ms, stroke: ORANGE },
-      { label: "5 ms", of: () => OVERHEAD_AIM_MS, stroke: "#c22f2f", dash: [4, 4], width: 1 },
+      { label: "5 ms", of: () => OVERHEAD_AIM_MS, stroke: BAD, dash: [4, 4], width: 1 },
     ],
   },
   local: { ...share, series: [{ label: "local", of: (point) => point.local, stroke: GREEN, fill: `${GREEN}22` }] },
@@ -44,16 +47,15 @@ const CHARTS = {
 let deaths = [];
 
 function markDeaths(plot) {
-  plot.ctx.fillStyle = "#c22f2f";
+  plot.ctx.fillStyle = BAD;
   for (const at of deaths.filter((at) => at >= plot.scales.x.min && at <= plot.scales.x.max)) {
     plot.ctx.fillRect(plot.valToPos(at, "x", true), plot.bbox.top, devicePixelRatio, plot.bbox.height);
   }
 }
 
 function makePlot(section, { format, y, series }) {
-  const axis = { stroke: "#66727f", font: "10px system-ui, sans-serif", grid: { stroke: "#eef1f4", width: 1 }, ticks: { show: false } };
+  const axis = { stroke: FAINT, font: "10px system-ui, sans-serif", grid: { stroke: "#eef1f4", width: 1 }, ticks: { show: false } };
   const shown = (value) => (value == null ? "" : format(value));
-  const clock = (at) => new Date(at * 1000).toTimeString().slice(0, 8);
   const options = {
     width: 0,
     height: CHART_HEIGHT_PX,
@@ -92,7 +94,7 @@ function assignColours(spans) {
   colours = new Map([...colours].filter(([name]) => work.has(name)));
   for (const name of [...work.keys()].filter((name) => !colours.has(name)).sort((a, b) => work.get(b) - work.get(a))) {
     const taken = [...colours.values()];
-    colours.set(name, PALETTE.find((colour) => !taken.includes(colour)) ?? "#9aa5b1");
+    colours.set(name, PALETTE.find((colour) => !taken.includes(colour)) ?? GREY);
   }
 }
 
@@ -111,9 +113,9 @@ export function drawStream({ spans, at_s }) {
   const x = (at) => STREAM_MARGIN_PX + Math.max(0, 1 - (at_s - at) / STREAM_S) * (width - STREAM_MARGIN_PX);
   for (const node of new Set(recent.map((span) => span.node))) {
     const top = lanes.findIndex((lane) => lane.startsWith(node)) * laneHeight;
-    pen.fillStyle = "#e3e7eb";
+    pen.fillStyle = LINE;
     pen.fillRect(0, top, width, 1);
-    pen.fillStyle = "#66727f";
+    pen.fillStyle = FAINT;
     pen.fillText(node, 0, top + 11);
   }
   for (const span of recent) {

@@ -6,7 +6,7 @@ const NODE_MAP_AREA_PX2 = 100_000;
 
 const byId = (id) => document.getElementById(id);
 const total = (rows, of) => rows.reduce((sum, row) => sum + of(row), 0);
-const clock = (at) => new Date(at * 1000).toTimeString().slice(0, 8);
+export const clock = (at) => new Date(at * 1000).toTimeString().slice(0, 8);
 const duration = (us) => (us == null ? "–" : us < 1e6 ? `${Math.round(us / 1e3)} ms` : `${(us / 1e6).toFixed(1)} s`);
 const bytes = (size) => (size < 1e9 ? `${(size / 1e6).toFixed(1)} MB` : `${(size / 1e9).toFixed(1)} GB`);
 export const count = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
