@@ -92,16 +92,14 @@ bench: build .venv-ray/tools
 
 # See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 35 GB.
 SCALE ?= small
-scale: .venv/build-tools
-	$(BIN)/pip install --quiet "matplotlib>=3.7"
+scale: .venv/plot-tools
 	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),docs/scale,build/scale)
 	$(MAKE) --no-print-directory endurance
 
 # See docs/long-runs.md. Real nodes, for about five minutes. With SCALE=full it takes an hour and a quarter.
 ENDURE = $(BIN)/python -m benchmarks.endurance $(1) --out $(if $(filter full,$(SCALE)),docs/long-runs,build/long-runs) \
 	$(if $(filter full,$(SCALE)),,$(2))
-endurance: build
-	$(BIN)/pip install --quiet "matplotlib>=3.7"
+endurance: build .venv/plot-tools
 	$(call ENDURE,ages,--calls 1000000 --calls-without 1000000)
 	$(call ENDURE,crowd,--calls 10000)
 	$(call ENDURE,history,--calls 100000)
@@ -129,6 +127,10 @@ system-tools:
 	touch $@.began
 	$(BIN)/maturin develop --release
 	mv $@.began $@
+
+.venv/plot-tools: .venv/build-tools
+	$(BIN)/pip install --quiet "matplotlib>=3.7"
+	touch $@
 
 .venv/dev-tools: .venv/build-tools pyproject.toml
 	$(BIN)/pip install --quiet "pip>=25.1"
