@@ -314,6 +314,11 @@ impl Run {
     pub fn implied(spec: Arc<Spec>, values: Vec<Value>) -> Self {
         Run { spec, values, replaying: false, finished: false, implied: true, gpus: Vec::new(), unhurried: false }
     }
+
+    /// A call that came by hotline. Its place in the order is not saved, so what it submits is not implied.
+    pub fn by_hotline(spec: Arc<Spec>) -> Self {
+        Run { implied: false, ..Run::implied(spec, Vec::new()) }
+    }
 }
 
 /// Text for the person running a driver. It is not saved.

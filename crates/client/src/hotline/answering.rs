@@ -28,8 +28,7 @@ pub fn read(state: &mut State) {
     match end.receive::<Arc<Spec>>() {
         Ok(Some(spec)) => {
             *taken = Some(spec.id);
-            // Its place in the order is not saved, so what it submits does not follow from anything that is.
-            state.work.push(Order::Run(Run { implied: false, ..Run::implied(spec, Vec::new()) }, Vec::new()));
+            state.work.push(Order::Run(Run::by_hotline(spec), Vec::new()));
             state.wake_satisfied();
         }
         Ok(None) => {}

@@ -5,10 +5,10 @@ use upwell_protocol::{
     ActorOptions, Blob, Body, CallerId, Demand, Digest, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId, Resources,
     SessionId, Spec, TaskId, Time, Value, codec,
 };
+use upwell_sim::hotline::{Calling, Signal};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::hotline::Calling;
-use super::{Content, Datum, Order, Signal, Upload};
+use super::{Content, Datum, End, Order, Upload};
 use crate::costs::micros;
 use crate::machine::{Context, Event};
 use crate::meter::Count;
@@ -24,7 +24,7 @@ pub struct Caller {
     pub session: SessionId,
     /// How far the process has got. It runs ahead of the machine's clock while it has no need to wait.
     pub clock: Time,
-    pub calling: Option<Calling>,
+    pub calling: Option<Calling<End>>,
     /// The last request that is known to be saved.
     pub saved: u64,
     /// The last request that had a blob, until an actor has allowed for it.

@@ -9,7 +9,7 @@ mod thread;
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{BlobId, Body, ObjectId, Value};
 
-pub use self::hotline::{End, Signal};
+pub use self::hotline::End;
 pub use self::port::{Order, Port, Watch};
 pub use self::process::Process;
 

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{Finish, Op, Reply, Run};
 use upwell_protocol::{BlobId, Kind, SessionId, TaskId, Value, codec};
+use upwell_sim::hotline::{Answering, Calling, Heard, Signal};
 
 use super::caller::{Caller, digest_of};
-use super::hotline::{Answering, Calling};
 use super::thread::Thread;
-use super::{Content, Datum, Delivery, End, Port, Signal, unpack};
+use super::{Content, Datum, Delivery, End, Port, unpack};
 use crate::machine::Context;
 use crate::meter::Count;
 use crate::programs::{Function, Inputs, Program, Script};
@@ -27,7 +27,7 @@ pub struct Process {
     bundle: Option<Bundle>,
     /// Of the hotline that the node's next reply speaks of.
     pub offered: Option<End>,
-    answering: Option<Answering>,
+    answering: Option<Answering<End>>,
 }
 
 struct Bundle {
@@ -58,19 +58,8 @@ impl Process {
 
     pub fn handle_signal(&mut self, hotline: u64, signal: Signal, cx: &mut Context) {
         self.caller.wake(cx);
-        let calling = self.caller.calling.as_mut().filter(|calling| calling.end.hotline == hotline);
-        let answering = self.answering.as_mut().filter(|it| it.end.is_some_and(|end| end.hotline == hotline));
-        match (signal, calling, answering) {
-            (Signal::Response(response), Some(calling), _) => calling.response = Some(response),
-            (_, Some(_), _) => self.caller.calling = None,
-            (Signal::Call(spec), _, Some(answering)) => {
-                answering.taken = Some(spec.id);
-                let (values, replaying, finished, implied, gpus, unhurried) = Default::default();
-                let reply = Reply::Run(Run { spec, values, replaying, finished, implied, gpus, unhurried });
-                self.orders.push_back(Delivery { reply, loans: Vec::new() });
-            }
-            (_, _, Some(answering)) => answering.end = None,
-            (_, None, None) => {}
+        if let Heard::Call(run) = signal.deliver(hotline, &mut self.caller.calling, &mut self.answering) {
+            self.orders.push_back(Delivery { reply: Reply::Run(run), loans: Vec::new() });
         }
         self.advance(cx);
     }
@@ -121,7 +110,7 @@ impl Process {
                 break;
             }
         }
-        if self.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
+        if self.answering.take_if(|answering| answering.is_over()).is_some() {
             self.caller.send(None, false, Op::HangUp { unfinished: None }, cx);
         }
         if let Some(bundle) = self.bundle.take() {

@@ -5,9 +5,9 @@ use std::task::{self, Poll, Waker};
 
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{CallerId, Duration, Map, ObjectId, Spec, TaskId, Time};
+use upwell_sim::hotline::Outlook;
 
 use super::caller::{Caller, digest_of};
-use super::hotline::Outlook;
 use super::port::{Made, Port, Want, Watch};
 use super::{Datum, Delivery, unpack};
 use crate::machine::{Context, Event};
@@ -131,7 +131,8 @@ impl Thread {
         let direct = Op::Direct { spec: spec.clone(), digest };
         let number = caller.leave(step, confirm, direct, cx);
         let calling = caller.calling.as_mut().expect("a hotline outlasts its own calls");
-        calling.call(caller.clock, spec, cx);
+        let call = calling.call(spec, caller.clock);
+        calling.end.send(caller.clock, call, cx);
         if calling.leash.note_call(number).is_some_and(|overdue| overdue > caller.saved) {
             caller.send(None, true, Op::Flush, cx);
             caller.write(cx);
@@ -141,11 +142,11 @@ impl Thread {
     }
 
     fn get(&mut self, object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        match caller.calling.as_ref().map_or(Outlook::AskNode, |it| it.outlook(self.step(), object, caller.saved)) {
+        match caller.calling.as_mut().map_or(Outlook::AskNode, |it| it.read(self.step(), &[object], caller.saved)) {
             Outlook::Wait => Awaited::Hotline(object),
             Outlook::AskNode => Awaited::Answer(caller.send(self.step(), false, Op::Get(vec![object]), cx)),
-            Outlook::Show(value) => {
-                self.port.exchange().values = vec![unpack(value, &[], &mut cx.meter.wrong)];
+            Outlook::Show(values) => {
+                self.port.exchange().values = vec![unpack(&values[0], &[], &mut cx.meter.wrong)];
                 Awaited::Nothing
             }
         }

@@ -12,11 +12,12 @@ use upwell_node::{Config, Legacy, Limits, Replay};
 use upwell_protocol::{
     BlobId, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
 };
+use upwell_sim::hotline::Signal;
 use upwell_sim::{Agenda, Rng, address_of, mix};
 
 pub use self::network::Packet;
 use self::runtime::Runtime;
-use crate::client::{Content, Delivery, Signal, Upload};
+use crate::client::{Content, Delivery, Upload};
 use crate::cluster::Mailboxes;
 use crate::heap;
 use crate::meter::{Count, Meter};

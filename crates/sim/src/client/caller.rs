@@ -8,9 +8,10 @@ use upwell_protocol::session::{Op, Request};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Map, ObjectId, TaskId, Value, codec};
 use upwell_scheduler::{News, Nursery};
 
-use super::hotline::{Calling, Signal};
+use super::hotline::End;
 use super::pipe::{Pipe, Upload};
 use crate::context::Context;
+use crate::hotline::{Calling, Signal};
 use crate::oracle::Promise;
 use crate::workload::{BLOB_BYTES, Datum, FunctionId, digest_of};
 
@@ -32,7 +33,7 @@ pub struct Caller {
     confirmed: u64,
     /// The same, for any request.
     pub saved_through: u64,
-    pub calling: Option<Calling>,
+    pub calling: Option<Calling<End>>,
     /// The last request that had blobs, until an actor has allowed for it.
     pub last_with_blobs: Option<u64>,
 }
@@ -161,13 +162,14 @@ impl Caller {
         self.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
         let number = self.send(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
         let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");
-        calling.call(spec, cx);
+        let call = calling.call(spec, cx.now());
+        calling.end.send(call, cx);
         if calling.leash.note_call(number).is_some_and(|overdue| overdue > self.saved_through) {
             self.send(None, true, Op::Flush, cx);
         }
     }
 
-    pub fn hang_up_if(&mut self, is_over: impl FnOnce(&Calling) -> bool, cx: &mut Context) {
+    pub fn hang_up_if(&mut self, is_over: impl FnOnce(&Calling<End>) -> bool, cx: &mut Context) {
         if let Some(mut calling) = self.calling.take_if(|calling| is_over(calling)) {
             calling.end.send(Signal::HungUp, cx);
         }

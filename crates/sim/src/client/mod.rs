@@ -13,6 +13,6 @@ mod work;
 mod worker;
 
 pub use driver::{Driver, DriverEvent};
-pub use hotline::{End, Signal};
+pub use hotline::End;
 pub use pipe::{Delivery, Pipe, Upload};
 pub use worker::Worker;

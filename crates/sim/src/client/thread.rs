@@ -12,11 +12,11 @@ use upwell_scheduler::Newborn;
 
 use super::caller::{Caller, padded, submission_digest};
 use super::demand::{ACTOR_CPU, demand};
-use super::hotline::Outlook;
 use super::memory::Memory;
 use super::pipe::Delivery;
 use super::reader::{Reader, answers};
 use crate::context::Context;
+use crate::hotline::Outlook;
 use crate::oracle::{Origin, Promise};
 use crate::rng::mix;
 use crate::workload::groups::Wish;

@@ -7,12 +7,13 @@ use upwell_protocol::session::{BUNDLE_LIFE, Finish, Op, Reply, Run};
 use upwell_protocol::{Failure, Kind, TaskId, Time, Value, codec};
 
 use super::caller::Caller;
-use super::hotline::{Answering, Calling, Signal};
+use super::hotline::End;
 use super::memory::{ActorState, Memory};
 use super::pipe::Delivery;
 use super::thread::Thread;
 use super::turns::Turns;
 use crate::context::{Context, Life};
+use crate::hotline::{Answering, Calling, Heard, Signal};
 use crate::oracle::{Applied, Product, Promise};
 use crate::rng::mix;
 use crate::workload::{Arguments, Checkpoints, Datum, digest_of};
@@ -26,7 +27,7 @@ pub struct Work {
     pub bundle: Option<Bundle>,
     /// Results that are held back are written by this time.
     pub write_by: Time,
-    answering: Option<Answering>,
+    answering: Option<Answering<End>>,
     /// What hotlines have brought and is yet to be read, by their numbers. It may overtake the node's word of them.
     pub signals: Vec<(u64, Signal)>,
     pub turns: Turns,
@@ -132,27 +133,19 @@ impl Work {
 
     pub fn read_signals(&mut self) {
         for (number, signal) in std::mem::take(&mut self.signals) {
-            let calling = self.caller.calling.as_mut().filter(|calling| calling.end.number == number);
-            let answering =
-                self.answering.as_mut().filter(|it| it.end.as_ref().is_some_and(|end| end.number == number));
-            match (signal, calling, answering) {
-                (Signal::Response(response), Some(calling), _) => calling.response = Some(response),
-                (_, Some(_), _) => self.caller.calling = None,
-                (Signal::Call(spec), _, Some(answering)) => {
-                    answering.taken = Some(spec.id);
-                    let (values, replaying, finished, implied, gpus, unhurried) = Default::default();
-                    let reply = Reply::Run(Run { spec, values, replaying, finished, implied, gpus, unhurried });
-                    self.orders.push_back(Delivery { reply, loans: Vec::new(), hotline: None });
+            match signal.deliver(number, &mut self.caller.calling, &mut self.answering) {
+                Heard::Call(run) => {
+                    self.orders.push_back(Delivery { reply: Reply::Run(run), loans: Vec::new(), hotline: None })
                 }
-                (_, _, Some(answering)) => answering.end = None,
-                (signal, None, None) => self.signals.push((number, signal)),
+                Heard::Stray(signal) => self.signals.push((number, signal)),
+                Heard::Nothing => {}
             }
         }
     }
 
     /// Tells the node of an actor's hanging up, and each thread of what it awaits from its hotline.
     pub fn settle_hotlines(&mut self, cx: &mut Context) {
-        if self.answering.take_if(|answering| answering.end.is_none() && answering.taken.is_none()).is_some() {
+        if self.answering.take_if(|answering| answering.is_over()).is_some() {
             self.caller.send(None, false, Op::HangUp { unfinished: None }, cx);
         }
         for step in &mut self.steps {

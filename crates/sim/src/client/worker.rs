@@ -4,12 +4,12 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{SessionId, TaskId};
 
 use super::caller::Caller;
-use super::hotline::Signal;
 use super::pipe::{Delivery, Pipe, Upload};
 use super::thread::Pause;
 use super::work::{Bundle, Work};
 use crate::cluster::HostEvent;
 use crate::context::{Context, Event, Life};
+use crate::hotline::Signal;
 use crate::oracle::Promise;
 
 pub struct Worker {

@@ -5,8 +5,9 @@ use upwell_node::{Input, Output, Replay};
 use upwell_protocol::{BlobId, CallerId, Command, SessionId, TaskId, Volume};
 
 use super::network::Packet;
-use crate::client::{Delivery, Signal, Upload};
+use crate::client::{Delivery, Upload};
 use crate::context::{Context, DriverId};
+use crate::hotline::Signal;
 use crate::trace::{Detail, Passage};
 
 pub enum HostEvent {

@@ -12,8 +12,9 @@ use super::disk::{Disk, written_bytes};
 use super::events::{HostEvent, tell_input, tell_output};
 use super::network::{Cargo, Packet, address_of, host_at};
 use super::writer::Writer;
-use crate::client::{Delivery, DriverEvent, End, Pipe, Signal, Upload, Worker};
+use crate::client::{Delivery, DriverEvent, End, Pipe, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
+use crate::hotline::Signal;
 use crate::oracle::Promise;
 
 /// A node that is overdue this often in a row, with no input, would spin a real core.
