@@ -11,7 +11,7 @@ import time
 import pytest
 
 import upwell
-from support import attempt, echo
+from support import attempt, crash, echo, until
 from upwell import get, put, remote
 from upwell.exceptions import (
     ActorDiedError,
@@ -140,6 +140,61 @@ def test_getting_a_list_raises_without_waiting_for_what_may_never_end(timeout):
     with pytest.raises(GetTimeoutError):
         get([stuck, put(1)], timeout=0.2)
     upwell.cancel(stuck)
+
+
+@pytest.mark.parametrize("timeout", [None, 60])
+@pytest.mark.parametrize("declared", [False, True])
+def test_so_does_a_get_inside_a_task(timeout, declared):
+    @remote(deterministic=declared)
+    def gather(stuck):
+        return get([*stuck, remote(lambda: 1 / 0).remote()], timeout=timeout)
+
+    stuck = echo.options(resources={"absent": 1}).remote(1)
+    with pytest.raises(ZeroDivisionError):
+        get(gather.remote([stuck]), timeout=30)
+    upwell.cancel(stuck)
+
+
+@pytest.mark.parametrize("error_first", [False, True])
+def test_so_does_a_get_that_is_too_long_for_one_request(error_first):
+    def fail_at_length():
+        raise ZeroDivisionError("x" * 100_000)
+
+    stuck = echo.options(resources={"absent": 1}).remote(1)
+    refs = [stuck, *[put(1)] * 20_000, remote(fail_at_length).remote()]
+    with pytest.raises(ZeroDivisionError):
+        get(refs[::-1] if error_first else refs)
+    upwell.cancel(stuck)
+
+
+def test_a_long_get_with_a_slow_part_keeps_its_order():
+    slow = remote(lambda: time.sleep(1.2) or -1).remote()
+    numbers = [put(number) for number in range(10)]
+    assert get([*numbers * 1000, slow]) == [*list(range(10)) * 1000, -1]
+
+
+@pytest.mark.parametrize("declared", [False, True])
+@pytest.mark.parametrize("raised_early", [False, True])
+def test_a_rerun_raises_the_same_error_as_the_first_run(tmp_path, declared, raised_early):
+    @remote(num_cpus=0)
+    def fail(error):
+        until((tmp_path / error.__name__).exists)
+        raise error
+
+    @remote(deterministic=declared)
+    def gather():
+        refs = [fail.remote(KeyError), fail.remote(ValueError)]
+        (tmp_path / "ValueError").touch()
+        if not raised_early:
+            (tmp_path / "KeyError").touch()
+            upwell.wait(refs, num_returns=2)
+        with pytest.raises((KeyError, ValueError)) as raised:
+            get(refs)
+        (tmp_path / "KeyError").touch()
+        upwell.wait(refs, num_returns=2)
+        return crash() if attempt(tmp_path / "attempts") == 1 else isinstance(raised.value, ValueError)
+
+    assert get(gather.remote()) == raised_early
 
 
 def test_values_that_come_far_apart_keep_their_order():

@@ -3,24 +3,19 @@
 from __future__ import annotations
 
 import math
-import time
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from upwell._errors import exception_of, is_error
 from upwell._generators import ObjectRefGenerator
 from upwell._native import ObjectRef, unpickle, unpickle_all
-from upwell._process import attached, process
+from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
 from upwell.exceptions import GetTimeoutError, RaySystemError
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming, Session
+    from upwell._native import Incoming
 
 T = TypeVar("T")
-
-_LOOK_FOR_ERRORS_AFTER_S = 0.1
-# To watch a list the node goes through it twice, which is felt when it is long.
-_WATCHED_REFS_LIMIT = 256
 
 
 def put(value: T, *, _owner: object = None) -> ObjectRef[T]:
@@ -42,8 +37,8 @@ def get(object_refs: list[ObjectRef[T]], *, timeout: float | None = None) -> lis
 def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     """The value of a ref, or the values of a list of refs in the same order. NumPy arrays arrive read-only.
 
-    Raises the error of the first that failed, or `GetTimeoutError` after `timeout` seconds. A driver does not wait
-    for the rest once one has failed, unless there are hundreds. A task gives up its CPU while it waits.
+    Raises the error of the first that failed, or `GetTimeoutError` after `timeout` seconds. It does not wait long for
+    the rest once one has failed. A task gives up its CPU while it waits.
     """
     single = type(object_refs) is ObjectRef
     if not single and not isinstance(object_refs, list):
@@ -56,42 +51,10 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
         timeout = None if timeout == -1 else _seconds(timeout)
     if not single and not object_refs:
         return []
-    session = attached().session
-    # A worker's replay must raise what its first run did, and its hotlines and kept children need a plain get.
-    if single or process.is_worker or not 1 < len(object_refs) <= _WATCHED_REFS_LIMIT:
-        payloads = session.get([object_refs] if single else object_refs, timeout)
-    else:
-        payloads = _get_unless_one_fails(session, object_refs, timeout)
+    payloads = attached().session.get([object_refs] if single else object_refs, timeout)
     if payloads is None:
         raise GetTimeoutError(f"Get timed out: some object(s) not ready after {timeout} s.")
     return value_of(payloads[0]) if single else unpickle_all(payloads) or [value_of(payload) for payload in payloads]
-
-
-def _get_unless_one_fails(session: Session, refs: list[ObjectRef[Any]], timeout: float | None) -> list[Incoming] | None:
-    """The others may never end, as when they wait at a barrier for the one that failed."""
-    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-
-    def time_left() -> float:
-        return max(deadline - time.monotonic(), 0)
-
-    pending = refs
-    arrived: dict[ObjectRef[Any], Incoming] = {}
-    while (payloads := session.get(pending, min(time_left(), _LOOK_FOR_ERRORS_AFTER_S))) is None:
-        pending = list(dict.fromkeys(pending))
-        session.wait(pending, 1, _seconds(time_left()))
-        ready, pending = session.wait(pending, len(pending), 0)
-        for ref, payload in zip(ready, session.get(ready, None) if ready else [], strict=True):
-            if is_error(payload):
-                raise exception_of(payload)
-            arrived[ref] = payload
-        if not pending:
-            return [arrived[ref] for ref in refs]
-        if not time_left():
-            return None
-    if not arrived:
-        return payloads
-    arrived.update(zip(pending, payloads, strict=True))
-    return [arrived[ref] for ref in refs]
 
 
 def wait(

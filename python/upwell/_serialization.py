@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from upwell._native import Outgoing
 
 VALUE_TAG = 0
-ERROR_TAG = 1
+ERROR_TAG = 1  # The client knows this one too.
 HIDDEN_ERROR_TAG = 2
 """The result of a generator that raised. It reads as None, and carries the error for the stream's reader."""
 

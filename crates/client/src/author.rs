@@ -16,6 +16,7 @@ use crate::threads::context::{Context, Contexts};
 use crate::threads::exchange::{Exchange, Locked};
 use crate::threads::waiters::Want;
 use crate::transport::memory::Memory;
+use crate::values::payload::ERROR_TAG;
 use crate::worker::work::Step;
 use crate::{Error, Host, Outgoing};
 
@@ -80,9 +81,9 @@ impl Author {
         digest: impl FnOnce() -> Digest,
         blobs: &mut Vec<Staged>,
     ) -> Result<Value, Error> {
-        let (size_bytes, refs) = (payload.size_bytes(), payload.distinct_refs());
+        let (size_bytes, refs, is_error) = (payload.size_bytes(), payload.distinct_refs(), payload.tag == ERROR_TAG);
         if size_bytes <= INLINE_LIMIT_BYTES {
-            return Ok(Value { body: Body::Inline(payload.to_bytes()), refs });
+            return Ok(Value { body: Body::Inline(payload.to_bytes()), refs, is_error });
         }
         let blob = Blob { id: self.next_id().blob(), size_bytes: size_bytes as u64, digest: digest(), rebuild_us: 0 };
         let memory = self.exchange.open()?.allocate(blob.id, blob.size_bytes);
@@ -99,7 +100,7 @@ impl Author {
                 (payload.with_pieces(|pieces| place(&memory, offset, pieces, must_keep))?, Some(memory));
             Ok::<_, Error>(Staged { id: blob.id, placed_in, bytes })
         })?);
-        Ok(Value { body: Body::Blob(blob), refs })
+        Ok(Value { body: Body::Blob(blob), refs, is_error })
     }
 
     /// Sends a submission or a put, and learns its true ID. The caller takes its refs, and then calls

@@ -13,7 +13,6 @@ use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, ShardId, Spec};
 
 use crate::author::{Author, Made, Purpose};
-use crate::hotline::calling;
 use crate::ledger::Answer;
 use crate::state::{Role, State};
 use crate::threads::alarm::Bell;
@@ -25,14 +24,13 @@ use crate::threads::waiters::Want;
 use crate::transport::connection::{Welcome, breach};
 use crate::transport::dial;
 use crate::transport::dial::Dialled;
+use crate::values::getting;
 use crate::values::lease::Lease;
 use crate::values::payload::ARGS_ELSEWHERE;
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
-/// A larger get is made in parts, so that no answer is too large for a frame.
-const OBJECTS_PER_GET: usize = 8192;
 /// How long after its timeout a wait is given up without the node's answer.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
 /// How long the news that a node has joined may take to reach this one, and how often to ask for it.
@@ -149,49 +147,15 @@ impl Session {
         }
     }
 
-    /// `None` if the time runs out.
+    /// `None` if the time runs out. If one is an error, the answer may be that one alone.
     pub fn get(
         &self,
         host: &impl Host,
         objects: &[ObjectId],
         timeout: Option<Duration>,
     ) -> Result<Option<Vec<Outcome>>, Error> {
-        if timeout.is_some() {
-            let mut distinct = objects.to_vec();
-            distinct.sort_unstable();
-            distinct.dedup();
-            if self.wait(host, &distinct, distinct.len(), timeout)?.len() < distinct.len() {
-                return Ok(None);
-            }
-        }
-        let mut deliveries = self.at_hand(objects)?;
-        let lacking: Vec<_> = (0..objects.len()).filter(|index| deliveries[*index].is_none()).collect();
-        for part in lacking.chunks(OBJECTS_PER_GET) {
-            let fetched = self.fetch(host, &part.iter().map(|index| objects[*index]).collect::<Vec<_>>())?;
-            part.iter().zip(fetched).for_each(|(index, delivery)| deliveries[*index] = Some(delivery));
-        }
-        deliveries.into_iter().flatten().map(|delivery| self.open(delivery)).collect::<Result<_, _>>().map(Some)
-    }
-
-    /// For each object, its value if the node need not be asked for that.
-    fn at_hand(&self, objects: &[ObjectId]) -> Result<Vec<Option<Delivery>>, Error> {
-        if self.author.role == Role::Worker {
-            return Children(self).values(objects);
-        }
-        let known = &mut self.author.exchange.open()?.readiness;
-        known.note_read(objects);
-        Ok(objects.iter().map(|id| known.preview(*id)).collect())
-    }
-
-    fn fetch(&self, host: &impl Host, objects: &[ObjectId]) -> Result<Vec<Delivery>, Error> {
-        if let Some(deliveries) = calling::fetch(host, &self.author.exchange, self.author.contexts.get().step, objects)?
-        {
-            return Ok(deliveries);
-        }
-        match self.ask(host, Op::Get(objects.to_vec()), None)? {
-            Some(Answer::Values(deliveries)) if deliveries.len() == objects.len() => Ok(deliveries),
-            _ => Err(breach("gave a get the wrong answer").into()),
-        }
+        let deliveries = getting::get(self, host, objects, timeout)?;
+        deliveries.map(|all| all.into_iter().map(|delivery| self.open(delivery)).collect()).transpose()
     }
 
     /// The indices of at most `count` objects that are ready, in ascending order.
@@ -202,6 +166,18 @@ impl Session {
         count: usize,
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
+        self.await_ready(host, objects, count, timeout, false)
+    }
+
+    /// As [`Op::Wait`].
+    pub(crate) fn await_ready(
+        &self,
+        host: &impl Host,
+        objects: &[ObjectId],
+        count: usize,
+        timeout: Option<Duration>,
+        until_error: bool,
+    ) -> Result<Vec<u32>, Error> {
         // A step's waits are choices in its history, so a worker leaves them all to its node.
         let (count, is_driver) = (count.min(objects.len()), self.author.role != Role::Worker);
         if is_driver
@@ -209,9 +185,13 @@ impl Session {
         {
             return Ok(indices);
         }
-        match self.ask(host, Op::Wait { objects: objects.to_vec(), count: count as u32, timeout }, timeout)? {
+        match self.ask(
+            host,
+            Op::Wait { objects: objects.to_vec(), count: count as u32, timeout, until_error },
+            timeout,
+        )? {
             Some(Answer::Ready(mut indices)) => {
-                if is_driver {
+                if is_driver && (!until_error || indices.len() == count) {
                     self.author.exchange.lock()?.readiness.learn(Instant::now(), objects, &indices);
                 }
                 indices.truncate(count);
@@ -271,7 +251,7 @@ impl Session {
     /// Submits a question that the engine answers itself, and waits for the answer.
     pub fn inquire(&self, host: &impl Host, question: &Recipe) -> Result<Result<Bytes, Failure>, Error> {
         let result = self.submit(host, question, &Outgoing::default(), &[])?;
-        Ok(self.fetch(host, &[result[0].id()])?.remove(0).body)
+        Ok(getting::one(self, host, result[0].id())?.body)
     }
 
     /// Takes a value apart. Outside a step its refs are held on the lease, so the value must still be held itself.

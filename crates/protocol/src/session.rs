@@ -11,6 +11,14 @@ use crate::{
     Yield,
 };
 
+/// No [`Reply::Values`] has more, so that none is too large for a frame.
+pub const VALUES_PER_REPLY: usize = 8192;
+
+/// Whether one of these may fail while another is still to come. One task's results come together.
+pub fn is_race(objects: &[ObjectId]) -> bool {
+    objects.iter().any(|object| object.task != objects[0].task)
+}
+
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
 
@@ -66,13 +74,18 @@ pub enum Op {
     /// Does nothing, to be confirmed.
     Flush,
 
-    /// Answered by [`Reply::Values`]. A step gives up its CPU meanwhile.
+    /// Answered by [`Reply::Values`] once all are sealed. A step gives up its CPU meanwhile.
+    ///
+    /// If they are [a race](is_race), and one is an error while others keep it waiting, the answer is an empty
+    /// [`Reply::Ready`]. That shows nothing, so no history records it: the reader goes on with a wait `until_error`.
     Get(Vec<ObjectId>),
     /// Answered by [`Reply::Ready`]. A `get` with a timeout is a wait for all, and then a get.
     Wait {
         objects: Vec<ObjectId>,
         count: u32,
         timeout: Option<Duration>,
+        /// For a wait for all. If they are not all ready, the answer is one that is an error, or else none.
+        until_error: bool,
     },
     /// Answered by an empty [`Reply::Ready`] once fewer than this many of the shard's submissions are unfinished, or
     /// else after a while, since they may be waiting for this very caller. A step gives up its CPU meanwhile.
@@ -225,7 +238,7 @@ pub enum Reply {
         id: TaskId,
         replaying: bool,
     },
-    /// In the order asked. Every blob is on this node.
+    /// In the order asked, up to [`VALUES_PER_REPLY`]. Every blob is on this node.
     Values {
         number: u64,
         values: Vec<Value>,

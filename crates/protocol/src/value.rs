@@ -27,9 +27,11 @@ pub struct Value {
     pub body: Body,
     /// The refs and actor handles inside the body. They live as long as this value does.
     pub refs: Vec<ObjectId>,
+    /// Reading it raises: it is a failure, or its client says that it is an exception.
+    pub is_error: bool,
 }
 
-/// The core never looks inside a payload. An exception raised by user code is a payload like any other.
+/// The core never looks inside a payload. An exception raised by user code is a payload too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     Inline(Bytes),
@@ -70,7 +72,7 @@ pub enum Failure {
 
 impl Value {
     pub fn inline(bytes: impl Into<Bytes>) -> Self {
-        Value { body: Body::Inline(bytes.into()), refs: Vec::new() }
+        Value { body: Body::Inline(bytes.into()), refs: Vec::new(), is_error: false }
     }
 
     /// The result of a submission that has nothing to say but that it is done.
@@ -94,6 +96,6 @@ impl Value {
 
 impl From<Failure> for Value {
     fn from(failure: Failure) -> Self {
-        Value { body: Body::Failure(failure), refs: Vec::new() }
+        Value { body: Body::Failure(failure), refs: Vec::new(), is_error: true }
     }
 }

@@ -574,6 +574,21 @@ fn a_half_read_stream_goes_on_where_it_was_or_says_that_it_cannot() {
 }
 
 #[test]
+fn a_rerun_meets_the_error_that_the_first_run_met_first() {
+    stage(
+        |library| extras::racing_errors(library, GO_AWAY),
+        |sim, reader| {
+            sim.run_for(PAUSE)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(reader).len(), 2);
+            assert!(sim.oracle().failures_shown().iter().all(|it| matches!(it, Failure::Cancelled { .. })));
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn a_cancellation_finds_a_task_whose_machine_has_just_died() {
     let write = |library: &mut Library| {
         let star = library.add(Function::of([Compute(PATIENCE * 100)]));

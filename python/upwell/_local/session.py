@@ -5,6 +5,7 @@ from __future__ import annotations
 import concurrent.futures
 import contextlib
 import itertools
+import math
 import queue
 import threading
 import time
@@ -24,6 +25,8 @@ from upwell._process import Attachment, Process, process, thread
 from upwell._serialization import dumps
 from upwell._worker.performance import complete
 from upwell.exceptions import ActorAlreadyExistsError, WorkerCrashedError
+
+_LOOK_FOR_ERRORS_AFTER_S = 0.1
 
 
 class LocalSession:
@@ -74,8 +77,16 @@ class LocalSession:
 
     def get(self, refs: list[ObjectRef[Any]], timeout_s: float | None) -> list[Any] | None:
         futures = self.futures_of(refs)
-        _await(set(futures), len(set(futures)), timeout_s)
-        return [future.result() for future in futures] if all(future.done() for future in futures) else None
+        deadline = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
+        while True:
+            _await(set(futures), len(set(futures)), min(deadline - time.monotonic(), _LOOK_FOR_ERRORS_AFTER_S))
+            arrived = [future.result() for future in futures if future.done()]
+            if len(arrived) == len(futures):
+                return arrived
+            if failed := next(filter(_errors.is_error, arrived), None):
+                return [failed]
+            if time.monotonic() >= deadline:
+                return None
 
     def wait(self, refs: list[ObjectRef[Any]], count: int, timeout_s: float | None) -> tuple[list[Any], list[Any]]:
         futures = dict(zip(refs, self.futures_of(refs), strict=True))

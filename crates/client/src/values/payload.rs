@@ -14,12 +14,15 @@ const FULL: u8 = 1;
 /// Stands for arguments that were too large for their submission, and are its last need instead.
 pub const ARGS_ELSEWHERE: &[u8] = &[2];
 
+/// The tag of a payload that is to be raised.
+pub const ERROR_TAG: u8 = 1;
+
 const ALIGNMENT_BYTES: usize = 64;
 
 /// A payload on its way out. Whoever makes one keeps its `refs` held until the call that takes it returns.
 #[derive(Clone, Debug, Default)]
 pub struct Outgoing<'a> {
-    /// Means something only to the caller.
+    /// Unless it is [`ERROR_TAG`], it means something only to the caller.
     pub tag: u8,
     /// A pickle, in pieces.
     pub stream: Vec<&'a [u8]>,
@@ -46,6 +49,10 @@ pub struct Delivery {
 }
 
 impl Delivery {
+    pub(crate) fn is_error(&self) -> bool {
+        self.body.as_ref().map_or(true, |bytes| bytes.starts_with(&[FULL, ERROR_TAG]))
+    }
+
     pub(crate) fn inline(value: &Value) -> Option<Self> {
         let Body::Inline(bytes) = &value.body else { return None };
         Some(Delivery { body: Ok(bytes.clone()), refs: value.refs.clone() })

@@ -240,7 +240,7 @@ pub fn plain(stream: &[u8]) -> Value {
 
 pub fn blob(id: BlobId, bytes: &[u8]) -> Value {
     let blob = Blob { id, size_bytes: bytes.len() as u64, digest: Digest::default(), rebuild_us: 0 };
-    Value { body: Body::Blob(blob), refs: Vec::new() }
+    Value { body: Body::Blob(blob), refs: Vec::new(), is_error: false }
 }
 
 pub fn call(session: &Session, args: &[u8]) -> Result<Ref, upwell_client::Error> {

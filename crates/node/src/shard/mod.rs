@@ -237,6 +237,7 @@ impl Shard {
         self.mailer.poll(cx, &self.ledger);
         self.pairing.poll(cx.now, &mut self.ledger);
         self.ledger.poll(cx);
+        self.reads.arm(cx.now, &self.ledger);
         self.lookout.arm(cx.now, &self.ledger);
         self.sweeper.arm(cx, &self.ledger);
     }

@@ -189,7 +189,8 @@ pub fn values(session: SessionId, numbers: &[u64]) -> Output {
     let body = |number| {
         Body::Blob(Blob { id: blob(number), size_bytes: 0, digest: Digest::default(), rebuild_us: Default::default() })
     };
-    let values = numbers.iter().map(|number| Value { body: body(*number), refs: Vec::new() }).collect();
+    let values =
+        numbers.iter().map(|number| Value { body: body(*number), refs: Vec::new(), is_error: false }).collect();
     Output::Reply { session, reply: Reply::Values { number: 0, values } }
 }
 

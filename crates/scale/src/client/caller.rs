@@ -93,13 +93,13 @@ impl Caller {
         let mut bytes = word.to_le_bytes().to_vec();
         if size_bytes <= INLINE_LIMIT_BYTES as u64 {
             bytes.resize(bytes.len().max(size_bytes as usize), 0);
-            return Value { body: Body::Inline(bytes.into()), refs };
+            return Value { body: Body::Inline(bytes.into()), refs, is_error: false };
         }
         self.spend(cx.shape.costs.handling_us(size_bytes));
         let blob = Blob { id: self.name().blob(), size_bytes, digest: digest_of(&bytes), rebuild_us: 0 };
         self.last_with_blob = Some(self.number + 1);
         self.unsent.push(Upload::Blob(blob.id, Content { word, size_bytes }));
-        Value { body: Body::Blob(blob), refs }
+        Value { body: Body::Blob(blob), refs, is_error: false }
     }
 
     /// Each process puts a function's code the first time that it submits it.

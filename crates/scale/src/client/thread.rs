@@ -91,7 +91,7 @@ impl Thread {
             Want::Get(objects) if objects.len() == 1 => return self.get(objects[0], caller, cx),
             Want::Get(objects) => return Awaited::Answer(caller.send(step, false, Op::Get(objects), cx)),
             Want::Wait(object) => {
-                let wait = Op::Wait { objects: vec![object], count: 1, timeout: None };
+                let wait = Op::Wait { objects: vec![object], count: 1, timeout: None, until_error: false };
                 return Awaited::Answer(caller.send(step, false, wait, cx));
             }
             Want::Watch(watch) => {

@@ -144,7 +144,7 @@ impl Nursery {
 
     /// Keeps the result of the running child, if it is small and has no refs. Any other finish comes back.
     pub fn finish(&mut self, id: TaskId, finish: Finish) -> Option<Finish> {
-        let [Value { body: Body::Inline(result), refs }] = &finish.results[..] else { return Some(finish) };
+        let [Value { body: Body::Inline(result), refs, .. }] = &finish.results[..] else { return Some(finish) };
         if self.running.take_if(|running| running.id == id && refs.is_empty()).is_none() {
             return Some(finish);
         }

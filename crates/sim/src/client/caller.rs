@@ -77,12 +77,12 @@ impl Caller {
     /// The value must be named by the next request.
     pub fn pack(&mut self, meaning: &impl Serialize, refs: Vec<ObjectId>, large: bool, cx: &Context) -> Value {
         if !large {
-            return Value { body: Body::Inline(padded(meaning, cx)), refs };
+            return Value { body: Body::Inline(padded(meaning, cx)), refs, is_error: false };
         }
         let bytes = Bytes::from(codec::encode(meaning));
         let blob = Blob { id: self.name().blob(), size_bytes: BLOB_BYTES, digest: digest_of(&bytes), rebuild_us: 0 };
         self.attachments.push(Upload::Blob(blob.id, bytes));
-        Value { body: Body::Blob(blob), refs }
+        Value { body: Body::Blob(blob), refs, is_error: false }
     }
 
     /// Each process puts a function's code the first time that it submits it.

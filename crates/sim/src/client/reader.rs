@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{Op, Reply, is_race};
 use upwell_protocol::{ObjectId, Spec, StreamPart, TaskId, Value};
 
 use super::caller::Caller;
@@ -20,11 +20,37 @@ pub struct Reader {
     pub readings: Vec<Reading>,
     /// What its open get asks for, with the values that were kept.
     pub getting: Vec<(ObjectId, Option<Value>)>,
+    /// That get has met an error.
+    has_met_error: bool,
 }
 
 impl Reader {
     pub fn of(spec: &Spec) -> Self {
         Reader { step: Some(spec.id), declared: spec.deterministic, ..Reader::default() }
+    }
+
+    /// The wait that decides what the open get raises, if this answers its request `asked` and shows that it will raise.
+    pub fn heed_errors(&mut self, asked: u64, reply: &Reply) -> Option<Op> {
+        let objects: Vec<_> = self.getting.iter().map(|(object, _)| *object).collect();
+        let must_wait = match reply {
+            Reply::Ready { number, .. } => *number == asked,
+            Reply::Values { number, values } if *number == asked && self.step.is_some() => {
+                !self.has_met_error && is_race(&objects) && values.iter().any(|value| value.is_error)
+            }
+            _ => false,
+        };
+        self.has_met_error |= must_wait;
+        must_wait.then_some(Op::Wait { count: objects.len() as u32, objects, timeout: None, until_error: true })
+    }
+
+    /// What to ask after this wait. The program catches the error, waits for the rest, and gets them all.
+    pub fn resume_get(&self, answered: Op) -> Option<Op> {
+        let Op::Wait { objects, count, timeout, until_error } = answered else { return None };
+        let lacking = || self.getting.iter().filter(|(_, kept)| kept.is_none()).map(|(id, _)| *id).collect();
+        self.has_met_error.then(|| match until_error {
+            true => Op::Wait { objects, count, timeout, until_error: false },
+            false => Op::Get(lacking()),
+        })
     }
 
     /// Reads what the open get asked for. `fetched` is the part that was not kept.
@@ -36,6 +62,7 @@ impl Reader {
         cx: &mut Context,
     ) -> Vec<Outcome> {
         let (objects, kept): (Vec<_>, Vec<_>) = std::mem::take(&mut self.getting).into_iter().unzip();
+        self.has_met_error = false;
         let mut fetched = fetched.iter().cloned();
         let mut values: Vec<_> = kept.into_iter().filter_map(|kept| kept.or_else(|| fetched.next())).collect();
         values.extend(fetched);
@@ -93,9 +120,9 @@ impl Reader {
 
 /// Whether `indices` is an answer that the question allows.
 pub fn answers(indices: &[u32], question: &Op, is_step: bool) -> bool {
-    let Op::Wait { objects, count, timeout } = question else { return indices.is_empty() };
+    let Op::Wait { objects, count, timeout, until_error } = question else { return indices.is_empty() };
     let is_enough = match indices.len().cmp(&(*count as usize)) {
-        Ordering::Less => timeout.is_some(),
+        Ordering::Less => timeout.is_some() || (*until_error && indices.len() == 1),
         Ordering::Equal => true,
         Ordering::Greater => !is_step,
     };

@@ -186,7 +186,7 @@ impl Thread {
                 let objects = memory.objects(slots);
                 let count = (*count).min(objects.len() as u32);
                 if count > 0 {
-                    self.ask(Op::Wait { objects, count, timeout: *timeout }, false, caller, cx);
+                    self.ask(Op::Wait { objects, count, timeout: *timeout, until_error: false }, false, caller, cx);
                 }
             }
             Instruction::Pace if cx.rng.percent(PACE_PERCENT) => {
@@ -411,6 +411,12 @@ impl Thread {
                 Some(Awaited::Answer { number: awaited, question: Op::Get(objects), .. }),
                 Reply::Values { number, .. },
             ) if awaited == *number && matches!(cx.oracle.stream_part(objects[0]), Some(StreamPart::Receipt(_))) => {}
+            (Some(Awaited::Answer { number: awaited, question: Op::Get(_), .. }), reply)
+                if let Some(wait) = self.reader.heed_errors(awaited, reply) =>
+            {
+                self.ask(wait, false, caller, cx);
+                return false;
+            }
             (
                 Some(Awaited::Answer { number: awaited, question: Op::Get(objects), opens }),
                 Reply::Values { number, values },
@@ -427,6 +433,10 @@ impl Thread {
                     cx.oracle.flag(Promise::Contract, format!("{indices:?} is no answer to {question:?}"));
                 }
                 indices.iter().for_each(|index| self.memory.learn(u64::from(*index)));
+                if let Some(next) = self.reader.resume_get(question) {
+                    self.ask(next, false, caller, cx);
+                    return false;
+                }
             }
             (awaited, _) => {
                 self.awaited = awaited;

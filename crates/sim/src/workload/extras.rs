@@ -100,6 +100,21 @@ fn cancelled_tasks(library: &mut Library, rng: &mut Rng, placement: Placement) -
     Scene { script: host(library, rng, None, body), star }
 }
 
+/// A declared task gets three results, which fail from the last to the first. It acts on the error that came first, and
+/// then lingers. That task is the star.
+pub fn racing_errors(library: &mut Library, placement: Placement) -> Scene {
+    let victim = library.add(Function { may_be_cancelled: true, ..Function::of([Compute(LINGER)]) });
+    let body = [Get(vec![0, 1, 2]), Put { large: false, export: None }, Compute(LINGER)];
+    let star = library.add(Function { declared: true, ..Function::of(body) });
+    let mut body = vec![Task(victim.with(&[], &[]), Placement::Anywhere); 3];
+    body.push(Task(star.with(&[], &[0, 1, 2]), placement));
+    for slot in [2, 1, 0] {
+        body.extend([Compute(Duration::from_secs(1)), Cancel { slot, force: false, recursive: false }]);
+    }
+    body.push(Get(vec![3]));
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// Some of a row of calls are cancelled, among them some that wait for an argument. The star is the method.
 fn cancelled_calls(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene {
     let slow = library.add(Function::of([Compute(Duration::from_secs(1))]));

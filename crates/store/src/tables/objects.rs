@@ -19,6 +19,7 @@ pub struct Objects {
     entries: Map<ObjectId, Entry>,
     pub(super) debts: Debts,
     last_series: u64,
+    errors_sealed: u64,
     /// Empty between records.
     #[serde(skip)]
     pub(super) chores: VecDeque<Chore>,
@@ -112,7 +113,14 @@ impl State {
 
 impl Objects {
     pub(super) fn new(shard: ShardId) -> Self {
-        Objects { shard, entries: Map::default(), debts: Debts::default(), last_series: 0, chores: VecDeque::new() }
+        Objects {
+            shard,
+            entries: Map::default(),
+            debts: Debts::default(),
+            last_series: 0,
+            errors_sealed: 0,
+            chores: VecDeque::new(),
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -133,6 +141,15 @@ impl Objects {
 
     pub fn value(&self, id: ObjectId) -> Option<(&Value, Marks)> {
         if let State::Sealed(sealed) = self.state(id)? { Some((&sealed.value, sealed.marks)) } else { None }
+    }
+
+    pub fn is_error(&self, id: ObjectId) -> bool {
+        self.value(id).is_some_and(|(value, _)| value.is_error)
+    }
+
+    /// How many values here have ever been errors.
+    pub fn errors_sealed(&self) -> u64 {
+        self.errors_sealed
     }
 
     pub fn is_pending(&self, id: ObjectId) -> bool {
@@ -291,6 +308,7 @@ impl Objects {
             return;
         }
         self.hold_all(value.holds());
+        self.errors_sealed += u64::from(value.is_error);
         let state = self.state_mut(id).expect("it is pending");
         if let State::Pending { waiters, .. } = std::mem::replace(state, State::Sealed(Sealed { value, marks }.into()))
         {

@@ -198,6 +198,16 @@ impl Ledger {
         marks.map(|marks| sight.needs(marks)).max().unwrap_or_default()
     }
 
+    /// Whether the objects are all sealed. Those before `sealed` are known to be.
+    pub fn await_seals(&mut self, waiter: Waiter, objects: &[ObjectId], sealed: usize) -> Result<(), Lack> {
+        let table = self.tables.objects();
+        let Some(index) = (sealed..objects.len()).find(|index| table.is_pending(objects[*index])) else {
+            return Ok(());
+        };
+        self.park(objects[index], waiter);
+        Err(Lack::Value(index))
+    }
+
     /// The values, if they may be shown now. Those before `sealed` are known to be sealed.
     pub fn gather(
         &mut self,
@@ -207,11 +217,8 @@ impl Ledger {
         sealed: usize,
         sight: Sight,
     ) -> Result<Vec<Value>, Lack> {
+        self.await_seals(waiter, objects, sealed)?;
         let table = self.tables.objects();
-        if let Some(index) = (sealed..objects.len()).find(|index| table.is_pending(objects[*index])) {
-            self.park(objects[index], waiter);
-            return Err(Lack::Value(index));
-        }
         let value =
             |id: &ObjectId| table.value(*id).map_or_else(|| Failure::Expired.into(), |(value, _)| value.clone());
         let values = objects.iter().map(value).collect();

@@ -2,6 +2,7 @@
 
 mod callers;
 mod census;
+mod errors;
 mod pairing;
 mod reads;
 mod reception;

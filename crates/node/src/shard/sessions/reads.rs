@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::Reply;
-use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec};
-use upwell_store::tables::{Answer, Record};
+use upwell_protocol::session::{Reply, VALUES_PER_REPLY, is_race};
+use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec, earliest};
+use upwell_store::tables::{Answer, Objects, Record};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::errors::ErrorWatch;
 use crate::context::Context;
 use crate::shard::execution::{Executor, Verdict, end_if_replay_is_lost};
 use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
@@ -31,6 +32,7 @@ pub(crate) struct Reads {
     timeouts: BTreeSet<(Time, ReadId)>,
     /// Those that wait for room, by the backlog that each must see the shard fall below.
     crowded: BTreeSet<(u64, ReadId)>,
+    errors: ErrorWatch,
 }
 
 struct Read {
@@ -59,8 +61,20 @@ enum Kind {
 enum Outcome {
     /// The first `count` that are ready. If that might have been otherwise, the step's history records the question.
     First { count: usize, question: Option<Digest> },
+    /// All, or else one that is an error, or else none.
+    AllOrError { question: Option<Digest> },
     /// As an earlier attempt chose. The read's objects are just the chosen ones.
     Replayed(Vec<u32>),
+}
+
+impl Read {
+    fn ends_at_an_error(&self) -> bool {
+        match self.kind {
+            Kind::Get { .. } => is_race(&self.objects),
+            Kind::Wait { ref outcome, .. } => matches!(outcome, Outcome::AllOrError { .. }),
+            Kind::Room { .. } => false,
+        }
+    }
 }
 
 impl Reads {
@@ -87,22 +101,28 @@ impl Reads {
         reader: Reader,
         wait: Wait,
     ) {
-        let Wait { mut objects, mut count, mut timeout } = wait;
+        let Wait { mut objects, mut count, mut timeout, until_error } = wait;
         count = count.min(objects.len());
-        let is_choice = reader.task.is_some() && (count < objects.len() || timeout.is_some());
-        let question = is_choice.then(|| Digest(xxh3_128(&codec::encode(&(&objects, count))).to_le_bytes()));
+        let is_choice = reader.task.is_some() && (count < objects.len() || timeout.is_some() || until_error);
+        let question =
+            is_choice.then(|| Digest(xxh3_128(&codec::encode(&(&objects, count, until_error))).to_le_bytes()));
         let recalled = executor
             .attempt(id.session, reader.task)
             .zip(question)
             .and_then(|(attempt, question)| attempt.recall(ledger.tables().step(attempt.step)?, question));
-        let mut outcome = Outcome::First { count, question };
+        let mut outcome =
+            if until_error { Outcome::AllOrError { question } } else { Outcome::First { count, question } };
         if let Some(Answer::Ready(indices)) = recalled {
             objects = indices.iter().map(|index| objects[*index as usize]).collect();
             (count, timeout, outcome) = (objects.len(), None, Outcome::Replayed(indices));
         }
         ask_for(cx, ledger, &objects);
         let pending: Vec<_> = objects.iter().copied().filter(|id| ledger.tables().objects().is_pending(*id)).collect();
-        let lacking = count.saturating_sub(objects.len() - pending.len());
+        // Such a wait follows a get that has met an error, and has had its grace.
+        let has_failed = matches!(outcome, Outcome::AllOrError { .. })
+            && timeout.is_none()
+            && objects.iter().any(|id| ledger.tables().objects().is_error(*id));
+        let lacking = if has_failed { 0 } else { count.saturating_sub(objects.len() - pending.len()) };
         if lacking > 0 {
             pending.into_iter().for_each(|object| ledger.park(object, Waiter::Read(id)));
         }
@@ -142,7 +162,9 @@ impl Reads {
         let Some(read) = self.open.get_mut(&id) else { return };
         match &mut read.kind {
             Kind::Get { sealed } => {
-                match ledger.gather(cx, Waiter::Read(id), &read.objects, *sealed, read.reader.sight) {
+                let (waiter, shown) = (Waiter::Read(id), &read.objects[..read.objects.len().min(VALUES_PER_REPLY)]);
+                let all_sealed = ledger.await_seals(waiter, &read.objects, *sealed);
+                match all_sealed.and_then(|()| ledger.gather(cx, waiter, shown, shown.len(), read.reader.sight)) {
                     Ok(values) => {
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
@@ -166,15 +188,32 @@ impl Reads {
             }
             Kind::Wait { .. } | Kind::Room { .. } => {}
         }
-        if !std::mem::replace(&mut read.blocked, true)
-            && let Some(task) = read.reader.task
-        {
+        if std::mem::replace(&mut read.blocked, true) {
+            return;
+        }
+        if read.ends_at_an_error() {
+            self.errors.add(cx.now, id);
+        }
+        if let Some(task) = read.reader.task {
             executor.block(cx.now, id.session, task);
         }
     }
 
+    /// One of the read's objects is an error.
+    fn cut_short(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+        let read = &self.open[&id];
+        match read.kind {
+            // It lacks no more than a blob or a save.
+            Kind::Get { sealed } if sealed == read.objects.len() => return,
+            Kind::Get { .. } => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
+            Kind::Wait { .. } | Kind::Room { .. } => answer_wait(cx, ledger, executor, id, read),
+        }
+        self.close(cx.now, ledger, executor, id);
+    }
+
     pub fn close(&mut self, now: Time, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.remove(&id) else { return };
+        self.errors.remove(id);
         let parked_on = match read.kind {
             Kind::Get { sealed } => read.objects.get(sealed..=sealed).unwrap_or_default(),
             Kind::Wait { timeout_at, .. } => {
@@ -220,10 +259,18 @@ impl Reads {
         while let Some(&(_, id)) = self.crowded.last().filter(|(below, _)| ledger.tables().unfinished() < *below) {
             self.advance(cx, ledger, executor, id);
         }
+        for id in self.errors.poll(cx.now, ledger.tables().objects(), |id| &self.open[&id].objects) {
+            self.cut_short(cx, ledger, executor, id);
+        }
+    }
+
+    /// Call once all else has acted.
+    pub fn arm(&mut self, now: Time, ledger: &Ledger) {
+        self.errors.arm(now, ledger.tables().objects());
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.timeouts.first().map(|(at, _)| *at)
+        earliest([self.timeouts.first().map(|(at, _)| *at), self.errors.deadline()])
     }
 }
 
@@ -231,6 +278,7 @@ pub(crate) struct Wait {
     pub objects: Vec<ObjectId>,
     pub count: usize,
     pub timeout: Option<Duration>,
+    pub until_error: bool,
 }
 
 fn ask_for(cx: &mut Context, ledger: &mut Ledger, objects: &[ObjectId]) {
@@ -251,12 +299,26 @@ fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(O
     within_limit.collect()
 }
 
+fn all_or_error(table: &Objects, objects: &[ObjectId]) -> Vec<u32> {
+    let indices = 0..objects.len() as u32;
+    match objects.iter().any(|id| table.is_pending(*id)) {
+        true => indices.filter(|index| table.is_error(objects[*index as usize])).take(1).collect(),
+        false => indices.collect(),
+    }
+}
+
 fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId, read: &Read) {
     let Kind::Wait { outcome, .. } = &read.kind else { unreachable!("only a wait is answered so") };
     let attempt = executor.attempt(id.session, read.reader.task);
     let mut lsn = attempt.as_ref().filter(|attempt| attempt.replaying).map(|attempt| attempt.began).unwrap_or_default();
-    let indices = match outcome {
-        Outcome::Replayed(indices) => indices.clone(),
+    let (indices, question) = match outcome {
+        Outcome::Replayed(indices) => (indices.clone(), None),
+        Outcome::AllOrError { question } => {
+            let indices = all_or_error(ledger.tables().objects(), &read.objects);
+            let chosen = indices.iter().map(|index| read.objects[*index as usize]);
+            lsn = lsn.max(ledger.showable_at(chosen, read.reader.sight));
+            (indices, *question)
+        }
         Outcome::First { count, question } => {
             let mut ready = (0..).zip(&read.objects).filter(|(_, id)| !ledger.tables().objects().is_pending(**id));
             let (mut indices, objects): (Vec<u32>, Vec<ObjectId>) =
@@ -267,17 +329,17 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
                 let is_free = |at: Lsn| at <= lsn || ledger.is_saved(at);
                 indices.extend(ready.filter(|(_, id)| is_free(showable_at(id))).map(|(index, _)| index));
             }
-            let verdict = attempt
-                .zip(*question)
-                .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));
-            if let Some(Verdict::New(by)) = verdict {
-                ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
-                // What declared code does next is implied only if this choice is saved.
-                lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };
-            }
-            indices
+            (indices, *question)
         }
     };
+    let verdict = attempt
+        .zip(question)
+        .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));
+    if let Some(Verdict::New(by)) = verdict {
+        ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
+        // What declared code does next is implied only if this choice is saved.
+        lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };
+    }
     if read.reader.task.is_none() {
         let previews = previews_of(ledger, indices.iter().map(|index| read.objects[*index as usize]));
         if !previews.is_empty() {

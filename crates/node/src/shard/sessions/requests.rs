@@ -110,7 +110,7 @@ impl Desk<'_> {
                 let sight = offered.unwrap_or(sight);
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
-            Op::Wait { objects, count, timeout } => {
+            Op::Wait { objects, count, timeout, until_error } => {
                 self.end_streak(cx, asker);
                 self.hold_strays(cx, by, &objects);
                 self.reads.wait(
@@ -119,7 +119,7 @@ impl Desk<'_> {
                     self.executor,
                     id,
                     reader,
-                    Wait { objects, count: count as usize, timeout },
+                    Wait { objects, count: count as usize, timeout, until_error },
                 );
             }
             // This ends no streak: it has a time limit, and a re-run in another process may ask at another point.
