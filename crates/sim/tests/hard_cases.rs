@@ -156,6 +156,24 @@ fn a_kill_ends_a_booked_actor_that_hangs_in_a_call() {
 }
 
 #[test]
+fn a_reply_stands_although_the_call_before_it_is_cancelled_just_before_a_crash_or_after_it() {
+    for after in [Duration::ZERO, PAUSE] {
+        stage(
+            |library| stepping::cancelled_ahead(library, GO_AWAY, 2 * PAUSE, after),
+            |sim, cancelled| {
+                run_until_started(sim, cancelled, 1)?;
+                sim.run_for(Duration::from_millis(100))?;
+                let others = (0..MACHINES).filter(|host| *host != AWAY).collect();
+                sim.strike(Fault::split(vec![AWAY], others, None, PAUSE));
+                sim.run_for(PAUSE / 8)?;
+                sim.strike(destroy(AWAY));
+                finish_work(sim)
+            },
+        );
+    }
+}
+
+#[test]
 fn a_call_that_is_running_on_a_hotline_can_be_cancelled() {
     stage(
         |library| stepping::cancelled_step(library, GO_AWAY),

@@ -47,6 +47,27 @@ pub fn killed_late(
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// A rollout's one call is queued behind one of the driver's, which is the star. The simulator has no checkpoints and takes
+/// `start` to construct. The driver cancels its call this long after that.
+pub fn cancelled_ahead(library: &mut Library, placement: Placement, start: Duration, after: Duration) -> Scene {
+    let declared =
+        |body: Vec<Instruction>| Function { declared: true, checkpoints: Checkpoints::Never, ..Function::of(body) };
+    let [simulator, step] = [vec![Compute(start)], vec![]].map(|body| library.add(declared(body)));
+    let star = library.add(Function { may_be_cancelled: true, ..declared(vec![Compute(Duration::from_millis(300))]) });
+    let rollout = library.add(declared(vec![Compute(start / 2), Call(0, step.with(&[], &[])), Get(vec![1])]));
+    let body = [
+        Actor(simulator.with(&[], &[]), placement, None),
+        Call(0, step.with(&[], &[])),
+        Call(0, star.with(&[], &[])),
+        Task(rollout.with(&[], &[0]), placement),
+        Get(vec![1]),
+        Compute(after),
+        Cancel { slot: 2, force: false, recursive: false },
+        Get(vec![2, 3]),
+    ];
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// A rollout cancels its last call, once that has begun. The star is that call.
 pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
     library.max_retries = 1;

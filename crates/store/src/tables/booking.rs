@@ -144,12 +144,12 @@ pub(super) fn queue(actor: &Actor) -> Option<Queue> {
 }
 
 /// A step has ended in a way that a re-run might not repeat: it was cancelled or skipped, or was slow enough to be taken
-/// for one that hangs. So no later reply is shown until this record is saved, and a streak begins afresh.
+/// for one that hangs. So no later reply is shown until this record is saved, and a streak counts from here.
 pub(super) fn upset(job: &mut Job, lsn: Lsn) {
     let Some(actor) = &mut job.actor else { return };
     actor.upset_at = lsn;
-    if let Service::Streak { .. } = actor.service {
-        actor.service = Service::Anyone;
+    if let Service::Streak { since, .. } | Service::Hotline { since, .. } = &mut actor.service {
+        *since = lsn;
     }
 }
 

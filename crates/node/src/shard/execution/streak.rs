@@ -40,6 +40,8 @@ impl Streak {
         } else if self.recent.len() == MAX_UNSAVED_CALLS as usize {
             self.recent.pop_front();
         }
+        // The actor's streak counts anew from any record that its later replies must rest on.
+        while self.recent.pop_front_if(|call| Some(*call) < since).is_some() {}
         self.recent.extend(since.map(|_| log_end));
         self.recent.len() == 1
     }
