@@ -47,3 +47,26 @@ pub(super) fn incoming(from: u64, to: u64, message: RaftMessage) -> Message {
         ..Message::default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use raft::eraftpb::EntryType;
+
+    use super::*;
+
+    /// The library parses protobuf only for a proposed change of membership, and its parser can overflow the stack
+    /// (RUSTSEC-2024-0437).
+    #[test]
+    fn no_message_reaches_the_protobuf_parser() {
+        for (kind, _) in KINDS {
+            let entries = vec![(1, "\x0b".repeat(100).into())];
+            let message = incoming(1, 2, RaftMessage { kind, entries, ..outgoing(append()) });
+            assert_ne!(message.msg_type, MessageType::MsgPropose);
+            assert_eq!(message.entries[0].entry_type, EntryType::EntryNormal);
+        }
+    }
+
+    fn append() -> Message {
+        Message { msg_type: MessageType::MsgAppend, ..Message::default() }
+    }
+}
