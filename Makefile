@@ -13,7 +13,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools system-tools
-.PHONY: fuzz wheel site test-deployment test-wheel
+.PHONY: advisories fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
 build: .venv/built
@@ -27,6 +27,7 @@ lint: .venv/dev-tools rust-tools
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
+	$(BIN)/python deploy/notices.py
 
 test-rust: .venv/build-tools
 	cargo test --locked --workspace
@@ -62,6 +63,11 @@ fuzz:
 	@cargo fuzz --version > /dev/null 2>&1 || cargo install --locked cargo-fuzz
 	FUZZ_CORPUS=$(CURDIR)/build/fuzz/corpus cargo test --locked -p upwell-fuzz
 	fuzz/run $(FUZZ_RUNS) $(FUZZ_TARGETS)
+
+# Known holes in the crates that we use. It fetches RustSec's database, so its verdict can change with no change here.
+advisories:
+	@cargo deny --version > /dev/null 2>&1 || cargo install --locked cargo-deny
+	cargo deny --locked check advisories licenses sources
 
 # A wheel in dist/ for each of PYTHONS, tried on it. Zig links them for any Linux with glibc 2.28 or later.
 PYTHONS ?= $(PYTHON)
