@@ -1,12 +1,17 @@
 //! Just enough of an HTTP server: one `GET` to a connection, within limits that a stranger cannot stretch.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
+/// Beyond this many, each new connection pushes out the oldest. Otherwise idle ones could keep out a liveness probe,
+/// and so have the node killed.
 const MAX_CONNECTIONS: usize = 64;
+/// The thread of a connection that is pushed out lives on until it has its answer.
+const MAX_THREADS: usize = 4 * MAX_CONNECTIONS;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -53,13 +58,15 @@ impl Response {
 }
 
 pub(crate) fn serve(listener: TcpListener, answer: impl Fn(Request) -> Response + Send + Sync + 'static) -> ! {
-    let answer = Arc::new(answer);
+    let (answer, mut open) = (Arc::new(answer), VecDeque::new());
     loop {
         match listener.accept() {
-            Ok((stream, _)) if Arc::strong_count(&answer) <= MAX_CONNECTIONS => {
-                let answer = answer.clone();
+            Ok((stream, _)) if Arc::strong_count(&answer) <= MAX_THREADS => {
+                let (answer, stream) = (answer.clone(), Arc::new(stream));
+                make_room(&mut open);
+                open.push_back(Arc::downgrade(&stream));
                 // A connection that fails concerns only its client.
-                let _ = thread::Builder::new().name("http".into()).spawn(move || converse(stream, &*answer));
+                let _ = thread::Builder::new().name("http".into()).spawn(move || converse(&stream, &*answer));
             }
             Ok(_) => {}
             Err(_) => thread::sleep(ACCEPT_PAUSE),
@@ -67,7 +74,16 @@ pub(crate) fn serve(listener: TcpListener, answer: impl Fn(Request) -> Response 
     }
 }
 
-fn converse(mut stream: TcpStream, answer: &impl Fn(Request) -> Response) -> io::Result<()> {
+fn make_room(open: &mut VecDeque<Weak<TcpStream>>) {
+    open.retain(|stream| stream.strong_count() > 0);
+    if open.len() >= MAX_CONNECTIONS
+        && let Some(oldest) = open.pop_front().and_then(|stream| stream.upgrade())
+    {
+        let _ = oldest.shutdown(Shutdown::Both);
+    }
+}
+
+fn converse(mut stream: &TcpStream, answer: &impl Fn(Request) -> Response) -> io::Result<()> {
     let (mut buffer, mut filled, began) = (vec![0; MAX_REQUEST_BYTES], 0, Instant::now());
     let Response { status, content_type, body } = loop {
         stream.set_read_timeout(Some(PATIENCE.checked_sub(began.elapsed()).ok_or(io::ErrorKind::TimedOut)?))?;
@@ -89,4 +105,22 @@ fn converse(mut stream: TcpStream, answer: &impl Fn(Request) -> Response) -> io:
         body.len()
     );
     stream.write_all((head + &body).as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_connections_cannot_keep_a_probe_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        thread::spawn(move || serve(listener, |_| Response::text(200, "ok")));
+
+        let _idle: Vec<_> = (0..MAX_CONNECTIONS + 10).map(|_| TcpStream::connect(address).unwrap()).collect();
+        let (mut probe, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+        probe.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
+        probe.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+    }
 }
