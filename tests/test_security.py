@@ -23,6 +23,8 @@ pytestmark = pytest.mark.usefixtures("home")
 
 SECRET = b"the password is swordfish"
 IDLE_CONNECTIONS = 1000
+# Only root can become another user.
+AS_ROOT = [] if os.geteuid() == 0 else ["sudo", "-n"]
 NO_SUCH_PROTOCOL = b"\x15\x03\x03\x00\x02\x02\x78"
 
 
@@ -183,9 +185,23 @@ def test_another_user_cannot_reach_the_sockets_the_memory_or_the_files(cluster):
     memory = [f"/proc/{process.pid}/{part}" for process in family(node) for part in ("mem", "fd", "environ")]
     files = list(Path(cluster.directory).rglob("*"))
     command = script(source, local_socket(node["pid"]), *memory, *files)
-    # Only root can become another user.
-    subprocess.run(command if os.geteuid() == 0 else ["sudo", "-n", *command], check=True, timeout=PATIENCE_S)
+    subprocess.run([*AS_ROOT, *command], check=True, timeout=PATIENCE_S)
     assert set(Path("/dev/shm").glob("*upwell*")) == shared_before
+
+
+def test_a_folder_that_another_user_has_prepared_is_neither_started_nor_used(cluster):
+    def give_to(uid):
+        subprocess.run([*AS_ROOT, "chown", str(uid), cluster.directory], check=True, timeout=PATIENCE_S)
+
+    cluster.down()
+    os.chmod(cluster.directory, 0o777)
+    give_to(65534)
+    try:
+        for verb, *rest in ["up"], ["status"], ["run", os.devnull]:
+            done = run_upwell(verb, "--dir", cluster.directory, *rest)
+            assert done.returncode == 1 and "belongs to another user" in done.stderr
+    finally:
+        give_to(os.geteuid())
 
 
 def test_garbage_oversized_frames_and_idle_connections_cost_nothing_lasting(cluster):

@@ -11,8 +11,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -59,6 +58,7 @@ pub struct FolderLock {
 impl FolderLock {
     pub fn take(dir: &Path) -> Result<Self, Error> {
         create_private_folder(dir)?;
+        check_owner(dir)?;
         let folder = File::open(dir).at(dir)?;
         folder.lock().at(dir)?;
         Ok(FolderLock { _folder: folder })
@@ -70,7 +70,7 @@ impl Cluster {
         if !is_empty(dir) {
             return Err(Error::FolderNotEmpty(dir.to_owned()));
         }
-        // The folder may be older than the cluster. This also fails if another user made it, to lie in wait.
+        // The folder may be older than the cluster.
         fs::set_permissions(dir, Permissions::from_mode(0o700)).at(dir)?;
         let cluster = Cluster { dir: dir.to_owned(), settings, key: Key::generate() };
         cluster.key.save(&dir.join(KEY_FILE))?;
@@ -79,6 +79,7 @@ impl Cluster {
     }
 
     pub fn load(dir: &Path) -> Result<Option<Self>, Error> {
+        check_owner(dir)?;
         let path = dir.join(SETTINGS_FILE);
         let Some(text) = unless_missing(fs::read(&path)).at(&path)? else { return Ok(None) };
         let settings = serde_json::from_slice(&text).at(&path)?;
@@ -210,6 +211,16 @@ impl LocalNode<'_> {
 
 fn create_private_folder(dir: &Path) -> Result<(), Error> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)
+}
+
+/// Whoever owns the folder can choose its key, and so run code as whoever starts or uses the cluster.
+fn check_owner(dir: &Path) -> Result<(), Error> {
+    match unless_missing(fs::metadata(dir)).at(dir)?.map(|folder| folder.uid()) {
+        Some(uid) if uid != rustix::process::geteuid().as_raw() => {
+            Err(Error::ForeignFolder { dir: dir.to_owned(), uid })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn is_empty(dir: &Path) -> bool {
