@@ -254,6 +254,15 @@ then learnt nothing, with no error. A checkpoint now keeps what its arrays share
 Found by reading the code. Guarded by `test_arrays_that_shared_memory_still_do_after_each_recovery`. Trying other kinds of
 sharing then showed the same of a dict's `keys()`, and of a variable that two closures share. Both are mended, and the next test guards them.
 
+## An actor that held a wrapper or an exception died at its first recovery
+
+Some objects pickle and then do not load, and by then the log has been cut. One whose `__getattr__` passes names on to an
+attribute recurs without end, and an exception's constructor is called with the wrong arguments. Checkpoints now rebuild both
+themselves. Loading each checkpoint as a test would catch every such case, but would run `__setstate__` and `__del__` on a twin
+of the living actor. A reference to a global generator, such as `self.draw = random.random`, came back as one to a copy, and is
+now kept by name. Found by reading the code. Guarded by `test_an_actor_comes_back_with_what_pickle_could_save_but_not_load` and the
+test after it.
+
 ## The future of a failed task gave `None`
 
 `concurrent.futures` asks whether an exception is true, and one whose class has a `__len__` may not be. A task's error now always

@@ -100,6 +100,56 @@ def test_closures_that_shared_a_variable_and_views_of_a_dict_still_do_after_each
         kill_process_of(tally, tmp_path)
 
 
+class Wrapper:
+    def __init__(self, inner):
+        self.inner = inner
+
+    def __getattr__(self, name):
+        return getattr(self.inner, name)
+
+
+class SlottedWrapper(Wrapper):
+    __slots__ = ("inner",)
+
+
+class RefusalError(KeyError):
+    def __init__(self, who, code):
+        super().__init__(f"{who} said {code}")
+        self.code = code
+
+
+@pytest.mark.parametrize(
+    ("make", "look"),
+    [
+        (lambda: Wrapper([1, 1]), lambda wrapper: wrapper.count(1)),
+        (lambda: SlottedWrapper([1, 1]), lambda wrapper: wrapper.count(1)),
+        (lambda: RefusalError("it", 7), lambda error: (repr(error), error.code)),
+    ],
+    ids=["wrapper", "wrapper with slots", "exception"],
+)
+def test_an_actor_comes_back_with_what_pickle_could_save_but_not_load(tmp_path, make, look):
+    counter = Counter.options(checkpoint="every_call").remote()
+    get(counter.__ray_call__.remote(lambda self: setattr(self, "kept", make())))
+    kill_process_of(counter, tmp_path)
+    assert get(counter.__ray_call__.remote(lambda self: look(self.kept))) == look(make())
+
+
+def test_a_global_generator_that_an_actor_refers_to_is_still_the_global_one(tmp_path):
+    class Gambler:
+        def __init__(self):
+            self.draw, self.generator = random.random, numpy.random.mtrand._rand
+
+        def play(self, seed):
+            random.seed(seed)
+            numpy.random.seed(seed)
+            return self.draw(), self.generator.random()
+
+    gambler = remote(checkpoint="every_call")(Gambler).remote()
+    before = get(gambler.play.remote(1))
+    kill_process_of(gambler, tmp_path)
+    assert get(gambler.play.remote(1)) == before
+
+
 @pytest.mark.parametrize("picklable", [True, False])
 def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable):
     @remote

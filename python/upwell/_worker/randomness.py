@@ -9,6 +9,8 @@ from typing import Any
 from upwell._process import thread
 from upwell._worker import pytorch
 
+_GENERATORS = {"random": "_inst", "numpy.random.mtrand": "_rand"}
+
 
 def watch_seeding() -> None:
     """A task that seeds a global generator must not share it with its children, which would draw its numbers."""
@@ -44,6 +46,15 @@ def seed(entropy: bytes) -> None:
         except ValueError:  # An earlier task has put another kind of generator in its place.
             numpy_random.seed(list(entropy))
     random.seed(entropy)
+
+
+def names() -> dict[int, Any]:
+    """By its `id`, how to pickle each generator by name. An actor may refer to one: `self.draw = random.random`."""
+    return {id(_generator(module)): (_generator, (module,)) for module in _GENERATORS if module in sys.modules}
+
+
+def _generator(module: str) -> Any:
+    return getattr(sys.modules[module], _GENERATORS[module])
 
 
 def save() -> tuple[Any, ...]:

@@ -11,6 +11,7 @@ from types import CellType, FunctionType
 from typing import Any
 
 from upwell._serialization import Pickler, custom_reducers
+from upwell._worker import randomness
 from upwell._worker.checkpoints import quirks
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.tensors import Tensors
@@ -44,12 +45,13 @@ class StatePickler(Pickler):
         self._array_type = getattr(sys.modules.get("numpy"), "ndarray", None)
         self._shared = shared
         self._cells: dict[int, CellType] = collections.defaultdict(CellType)
-        self._places = {id(cls): place for place, cls in enumerate(classes)}
+        self._elsewhere = {id(cls): (_class_at, (place,)) for place, cls in enumerate(classes)} | randomness.names()
+        """By their `id`, the objects that a restored actor finds in its process, and how."""
         self._tensors = Tensors() if "torch" in sys.modules else None
 
     def reducer_override(self, obj: Any) -> Any:
-        if id(obj) in self._places:
-            return _class_at, (self._places[id(obj)],)
+        if id(obj) in self._elsewhere:
+            return self._elsewhere[id(obj)]
         if type(obj) in custom_reducers:
             return super().reducer_override(obj)
         if self._shared and (reduced := self._shared.reduce(obj)) is not NotImplemented:
@@ -61,16 +63,12 @@ class StatePickler(Pickler):
             return _DICT_VIEWS[type(obj)], tuple(gc.get_referents(obj))
         if self._tensors and (reduced := self._tensors.reduce(obj)) is not NotImplemented:
             return reduced
-        getstate = getattr(type(obj), "__getstate__", None)
-        if getattr(getstate, "__qualname__", None) == "EzPickle.__getstate__":
-            return quirks.reduce_environment(obj)
-        reduced = super().reducer_override(obj)
-        if reduced is NotImplemented and type(getstate) is FunctionType and type(obj) not in self.dispatch_table:
-            return quirks.reduce_unharmed(obj)
-        if reduced is not NotImplemented and type(obj) is FunctionType and obj.__closure__:
-            return self._with_shared_cells(obj.__closure__, *reduced)
-        return reduced
+        if (reduced := super().reducer_override(obj)) is not NotImplemented:
+            return self._with_shared_cells(obj, *reduced) if type(obj) is FunctionType and obj.__closure__ else reduced
+        kind: type = type(obj)
+        reduce = quirks.reducer_for(kind)
+        return reduce(obj) if reduce and kind not in self.dispatch_table else NotImplemented
 
-    def _with_shared_cells(self, cells: tuple[CellType, ...], make: Any, arguments: Any, *rest: Any) -> Any:
+    def _with_shared_cells(self, closure: Any, make: Any, arguments: Any, *rest: Any) -> Any:
         """cloudpickle makes a function around new, empty cells, and fills them later. So no two would share one."""
-        return make, (*arguments[:-1], tuple(self._cells[id(cell)] for cell in cells)), *rest
+        return make, (*arguments[:-1], tuple(self._cells[id(cell)] for cell in closure.__closure__)), *rest
