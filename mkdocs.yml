@@ -30,6 +30,7 @@ nav:
       - docs/scale.md
       - docs/long-runs.md
       - ARCHITECTURE.md
+      - docs/glossary.md
       - journal/README.md
 
 markdown_extensions:
