@@ -2,6 +2,7 @@
 //!
 //! The edge is this: a fault that destroys data strikes one machine, and only when every shard has all its copies.
 
+use enum_map::Enum;
 use upwell_protocol::{Durability, Duration, NodeId, ShardId, View};
 
 use crate::audit;
@@ -21,7 +22,7 @@ const LONGEST_FAULT_MS: usize = 5_000;
 const VOTER_CATCH_UP: Duration = Duration::from_millis(1_500);
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum)]
 enum Kind {
     CrashWorkers,
     KillNode,
@@ -58,35 +59,6 @@ pub struct Nemesis {
 }
 
 impl Kind {
-    const ALL: [Kind; 23] = {
-        use Kind::*;
-        [
-            CrashWorkers,
-            KillNode,
-            KillSeveral,
-            Drain,
-            PowerOffMachine,
-            PowerOffEverything,
-            DamageDisk,
-            WipeLonePrimary,
-            DestroyMachine,
-            FailDisk,
-            FillDisk,
-            StallDisk,
-            Freeze,
-            JumpClock,
-            Isolate,
-            CutOneWay,
-            CutOneLink,
-            Flap,
-            Noise,
-            ResetConnections,
-            BreakSession,
-            CutOffDriver,
-            KillDriver,
-        ]
-    };
-
     fn is_survivable(self, setup: &Setup) -> bool {
         use Kind::*;
         let is_on_disk = setup.charter.durability == Durability::Disk;
@@ -113,7 +85,8 @@ impl Kind {
 impl Nemesis {
     pub fn draw(setup: &Setup) -> Self {
         let mut rng = Rng::new(setup.seed, "faults");
-        let possible: Vec<_> = Kind::ALL.into_iter().filter(|kind| kind.is_survivable(setup)).collect();
+        let possible: Vec<_> =
+            (0..Kind::LENGTH).map(Kind::from_usize).filter(|kind| kind.is_survivable(setup)).collect();
         let mut kinds: Vec<_> = (0..rng.pick(&[1, 2, 3, 5, 8])).map(|_| rng.pick(&possible)).collect();
         kinds.extend(Some(Kind::KillNode).filter(|kind| possible.contains(kind) && rng.percent(40)));
         Nemesis { rng, kinds, is_wounded: false }
@@ -162,8 +135,10 @@ impl Nemesis {
                     break;
                 }
             }
-            if self.rng.percent(40) {
-                latecomers.next().into_iter().for_each(|host| sim.strike(Fault::Join(host)));
+            if self.rng.percent(40)
+                && let Some(host) = latecomers.next()
+            {
+                sim.strike(Fault::Join(host));
             }
         }
         Ok(())
