@@ -178,7 +178,9 @@ impl Simulation {
             Fault::Stop { hosts, how, damage, downtime } => {
                 for id in hosts {
                     stop(&mut self.hosts[id], how, cx);
-                    damage.into_iter().for_each(|damage| self.hosts[id].damage_disk(damage, cx));
+                    if let Some(damage) = damage {
+                        self.hosts[id].damage_disk(damage, cx);
+                    }
                     let downtime = cx.rng.around(downtime);
                     cx.agenda.add(lasting(downtime), Event::Boot(id));
                 }
@@ -191,18 +193,24 @@ impl Simulation {
                 }
             }
             Fault::FailDisk(host) => {
-                self.hosts[host].process.iter_mut().for_each(|process| process.writer.is_failing = true)
+                if let Some(process) = &mut self.hosts[host].process {
+                    process.writer.is_failing = true;
+                }
             }
             Fault::FillDisk { host, room_bytes, span } => self.hosts[host].fill_disk(room_bytes, lasting(span)),
             Fault::StallDisk(host, span) => {
-                self.hosts[host].process.iter_mut().for_each(|process| process.writer.stall(lasting(span)));
+                if let Some(process) = &mut self.hosts[host].process {
+                    process.writer.stall(lasting(span));
+                }
             }
             Fault::RotBlobs(host) => self.hosts[host].rot_blobs(cx),
             Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),
             Fault::Freeze(hosts, span) => hosts.into_iter().for_each(|id| self.hosts[id].freeze(lasting(span), cx)),
             Fault::JumpClock(host, by) => {
                 self.clock_jumps += by;
-                self.hosts[host].process.iter_mut().for_each(|process| process.jump_clock(by, cx));
+                if let Some(process) = &mut self.hosts[host].process {
+                    process.jump_clock(by, cx);
+                }
             }
             Fault::Partition(cuts, span) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, lasting(span))),
             Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),

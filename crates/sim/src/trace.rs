@@ -67,7 +67,9 @@ impl Trace {
     }
 
     pub(crate) fn show(&mut self, host: HostId, passage: Passage) {
-        self.tap.iter_mut().for_each(|tap| tap(host, passage));
+        if let Some(tap) = &mut self.tap {
+            tap(host, passage);
+        }
     }
 
     pub(crate) fn tell(&mut self, detail: Detail, now: Time, what: fmt::Arguments) {

@@ -158,8 +158,10 @@ impl Cluster {
             Step::GiveUp { primary, on } => {
                 self.left.evictions -= 1;
                 self.evicting[on] |= self.copies[primary].view == self.coordinator.config;
-                if let Role::Primary(primary) = &mut self.copies[primary].role {
-                    primary.links[on].iter_mut().for_each(|link| link.evicting = true);
+                if let Role::Primary(primary) = &mut self.copies[primary].role
+                    && let Some(link) = &mut primary.links[on]
+                {
+                    link.evicting = true;
                 }
             }
             Step::Decide(request) => {

@@ -68,7 +68,9 @@ impl Process {
         match delivery.reply {
             Reply::Welcome { caller, .. } => {
                 self.caller.id = caller;
-                self.script.take().into_iter().for_each(|script| self.start(script, None));
+                if let Some(script) = self.script.take() {
+                    self.start(script, None);
+                }
             }
             Reply::Run(run) if matches!(run.spec.kind, Kind::Task(_)) => self.begin(run, &delivery.loans, cx),
             Reply::Bundle(runs) => self.begin_next(runs.into(), delivery.loans, cx),
@@ -85,7 +87,9 @@ impl Process {
             Reply::Listen => self.answering = Some(Answering { end: self.offered.take(), taken: None }),
             Reply::HangUp => {
                 let end = self.answering.as_mut().and_then(|answering| answering.end.take());
-                end.into_iter().for_each(|end| end.send(self.caller.clock, Signal::HungUp, cx));
+                if let Some(end) = end {
+                    end.send(self.caller.clock, Signal::HungUp, cx);
+                }
             }
             ref reply => {
                 if let Reply::Saved(number) = reply {

@@ -181,10 +181,14 @@ impl Thread {
     pub fn hear(&mut self, now: Time, Delivery { reply, loans }: &Delivery, cx: &mut Context) {
         match (&self.awaited, reply) {
             (Awaited::Saved(awaited), Reply::Saved(number)) if awaited <= number => {
-                self.run.iter_mut().for_each(|run| run.implied = run.spec.deterministic);
+                if let Some(run) = &mut self.run {
+                    run.implied = run.spec.deterministic;
+                }
             }
             (Awaited::Identity(awaited), Reply::Identity { number, id, replaying }) if awaited == number => {
-                self.run.iter_mut().for_each(|run| run.replaying = *replaying);
+                if let Some(run) = &mut self.run {
+                    run.replaying = *replaying;
+                }
                 let made = &mut self.port.exchange().made;
                 *made = Made { id: Some(*id), is_new: made.id == Some(*id) };
             }
@@ -199,7 +203,9 @@ impl Thread {
                 if found != expected {
                     cx.meter.wrong.push(format!("{object:?} was {found:x}, and not {expected:x}"));
                 }
-                note.into_iter().for_each(|note| cx.meter.note(now, note));
+                if let Some(note) = note {
+                    cx.meter.note(now, note);
+                }
                 if self.awaited != Awaited::Watches || !self.watches.is_empty() {
                     return;
                 }

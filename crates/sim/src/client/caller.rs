@@ -159,7 +159,9 @@ impl Caller {
                 return;
             }
         };
-        self.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
+        if let Some(pipe) = &mut self.pipe {
+            pipe.use_tray(cx);
+        }
         let number = self.send(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
         let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");
         let call = calling.call(spec, cx.now());

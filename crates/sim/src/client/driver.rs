@@ -5,8 +5,9 @@ use upwell_protocol::{Duration, SessionId, ShardId, Time};
 
 use super::caller::Caller;
 use super::memory::Memory;
+use super::pause::Pause;
 use super::pipe::{Delivery, Pipe, Upload};
-use super::thread::{Pause, Thread};
+use super::thread::Thread;
 use crate::cluster::host_at;
 use crate::context::{Context, DriverId, Event, HostId};
 use crate::oracle::{Promise, Reading};
@@ -94,7 +95,9 @@ impl Driver {
             },
             DriverEvent::Broken(_) => self.drop_session(cx),
             DriverEvent::Computed => {
-                self.running.iter_mut().for_each(|(_, thread)| thread.computed());
+                if let Some((_, thread)) = &mut self.running {
+                    thread.computed();
+                }
                 self.advance(cx);
             }
         }

@@ -5,53 +5,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Cancel, Demand, Digest, Duration, Extras, Flow, Kind, Name, ObjectId, Spec, StreamPart,
-    TaskId, UNIT, Value, Yield,
+    ActorOptions, CallerId, Cancel, Demand, Digest, Flow, Kind, Name, ObjectId, Spec, StreamPart, TaskId, UNIT, Value,
+    Yield,
 };
 use upwell_scheduler::Newborn;
 
-use super::caller::{Caller, padded, submission_digest};
+use super::caller::Caller;
 use super::demand::{ACTOR_CPU, demand};
 use super::memory::Memory;
+use super::pause::{Awaited, Pause, UNASKED};
 use super::pipe::Delivery;
 use super::reader::{Reader, answers};
+use super::submission::{Submission, Submitter};
 use crate::context::Context;
 use crate::hotline::Outlook;
 use crate::oracle::{Origin, Promise};
 use crate::rng::mix;
 use crate::workload::groups::Wish;
-use crate::workload::{Arguments, Datum, FunctionId, Instruction, Invocation, digest_of};
+use crate::workload::{Datum, FunctionId, Instruction, Invocation, digest_of};
 
 const PACE_PERCENT: usize = 30;
-/// Stands for the number of a get that waits on a hotline, and has not been put to the node.
-const UNASKED: u64 = 0;
-
-/// Why a thread has stopped running.
-pub enum Pause {
-    Blocked,
-    Computing(Duration),
-    /// Until this kept child has run.
-    Minding(Box<Run>),
-    Crashed,
-    Done,
-}
-
-#[derive(Debug)]
-enum Awaited {
-    Computation,
-    Saved(u64),
-    /// What this proposal stands for. It filled the slots from `first_slot` on.
-    Identity {
-        number: u64,
-        proposed: TaskId,
-        first_slot: usize,
-    },
-    Answer {
-        number: u64,
-        question: Op,
-        opens: bool,
-    },
-}
 
 pub struct Thread {
     pub function: FunctionId,
@@ -74,23 +47,21 @@ pub struct Thread {
 
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
-        let (step, reader, declared, implied, replaying, batch_depth, next, awaited) = Default::default();
-        let (yielded, kept, wish) = Default::default();
         Thread {
             function,
-            step,
+            step: None,
             memory,
-            reader,
-            yielded,
-            kept,
+            reader: Reader::default(),
+            yielded: Vec::new(),
+            kept: Vec::new(),
             driver,
-            declared,
-            implied,
-            replaying,
-            batch_depth,
-            wish,
-            next,
-            awaited,
+            declared: false,
+            implied: false,
+            replaying: false,
+            batch_depth: 0,
+            wish: Wish::default(),
+            next: 0,
+            awaited: None,
         }
     }
 
@@ -246,6 +217,10 @@ impl Thread {
         mix(self.memory.number, self.next as u64)
     }
 
+    fn submitter(&self) -> Submitter {
+        Submitter { driver: self.driver, step: self.step, token: self.token() }
+    }
+
     fn must_confirm(&self) -> bool {
         !self.implied && self.batch_depth == 0
     }
@@ -272,31 +247,13 @@ impl Thread {
     }
 
     fn invoke(&mut self, kind: Option<Kind>, call: &Invocation, returns: u32, caller: &mut Caller, cx: &mut Context) {
-        let extras = cx.library[call.function].extras.clone();
-        let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))) || extras.stream.is_some());
-        let (Some(kind), Some(refs)) = (kind, self.memory.all_objects(&call.refs)) else {
+        let is_stream = cx.library[call.function].extras.stream.is_some();
+        let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))) || is_stream);
+        let submission =
+            kind.and_then(|kind| self.submitter().invoke(kind, call, returns, &mut self.memory, caller, cx));
+        let Some(Submission { spec, origin, seed }) = submission else {
             return self.memory.slots.extend(std::iter::repeat_n(None, creates));
         };
-        let (function, token) = (call.function, self.token());
-        let follows = if let Kind::Call(actor) = kind { self.memory.last_calls.insert(actor, token) } else { None };
-        let arguments = Arguments { function, token, follows: follows.filter(|_| !extras.is_concurrent) };
-        let mut needs = self.memory.objects(&call.needs);
-        let seed = digest_of(&(&kind, function, &needs, &refs, &extras));
-
-        // A method's code comes with its actor.
-        if matches!(kind, Kind::Task(_) | Kind::Actor(..)) {
-            needs.insert(0, caller.code(function, cx));
-        }
-        let id = caller.name();
-        if matches!(kind, Kind::Actor(..)) && returns == 1 {
-            needs.push(id.result(0));
-        }
-        let (label, args, deterministic) =
-            (format!("f{}", function.0), padded(&arguments, cx), cx.library[function].declared);
-        let extras = (extras != Extras::default()).then(|| extras.into());
-        let origin =
-            Origin { step: self.step, digest: submission_digest(seed, &args), token, function: Some(function) };
-        let spec = Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras };
         match self.keep(&spec, seed, caller, cx) {
             Some(shared) => {
                 self.memory.slots.extend(spec.results().map(Some));
@@ -313,14 +270,8 @@ impl Thread {
         caller.nursery.keep(cx.agenda.now(), child, || Spec { args: Bytes::new(), ..spec.clone() })
     }
 
-    /// Submits something that the engine carries out by itself.
     fn order(&mut self, kind: Kind, caller: &mut Caller, cx: &mut Context) {
-        let origin =
-            Origin { step: self.step, digest: digest_of(&(&kind, self.token())), token: self.token(), function: None };
-        let (label, args, needs, refs, deterministic) = Default::default();
-        let (id, returns) = (caller.name(), u32::from(!matches!(kind, Kind::Actor(..))));
-        let spec =
-            Spec { id, driver: self.driver, kind, label, args, needs, refs, returns, deterministic, extras: None };
+        let (spec, origin) = self.submitter().order(kind, caller.name());
         self.submit(spec, origin, caller, cx);
     }
 

@@ -94,7 +94,9 @@ impl Work {
             Reply::Listen => self.answering = Some(Answering { end: delivery.hotline, taken: None }),
             Reply::HangUp => {
                 let end = self.answering.as_mut().and_then(|answering| answering.end.take());
-                end.into_iter().for_each(|mut end| end.send(Signal::HungUp, cx));
+                if let Some(mut end) = end {
+                    end.send(Signal::HungUp, cx);
+                }
             }
             reply => {
                 if let Reply::Saved(number) = reply {
@@ -109,7 +111,9 @@ impl Work {
 
     fn cancel(&mut self, id: TaskId, cx: &mut Context) {
         if let Some(answering) = self.answering.take_if(|answering| answering.taken == Some(id)) {
-            answering.end.into_iter().for_each(|mut end| end.send(Signal::HungUp, cx));
+            if let Some(mut end) = answering.end {
+                end.send(Signal::HungUp, cx);
+            }
             self.caller.send(None, false, Op::HangUp { unfinished: Some(id) }, cx);
         }
         let is_it = |order: &Delivery| matches!(&order.reply, Reply::Run(run) if run.spec.id == id);
@@ -176,7 +180,9 @@ impl Work {
         if let Some(bundle) = self.bundle.take() {
             self.caller.send(Some(bundle.current), false, Op::Decline, cx);
         }
-        self.caller.pipe.iter_mut().for_each(|pipe| pipe.flush(cx));
+        if let Some(pipe) = &mut self.caller.pipe {
+            pipe.flush(cx);
+        }
     }
 
     pub fn obey(&mut self, order: &Delivery, life: Life, cx: &mut Context) {
@@ -301,13 +307,17 @@ impl Work {
             return;
         };
         let mut response = Response::of(&finish);
-        self.caller.pipe.iter_mut().for_each(|pipe| pipe.use_tray(cx));
+        if let Some(pipe) = &mut self.caller.pipe {
+            pipe.use_tray(cx);
+        }
         self.caller.send(Some(step), false, Op::Finish(finish), cx);
         if self.caller.last_with_blobs.take().is_some() {
             response.results = None;
         }
         answering.taken = None;
-        answering.end.iter_mut().for_each(|end| end.send(Signal::Response(response.clone()), cx));
+        if let Some(end) = &mut answering.end {
+            end.send(Signal::Response(response.clone()), cx);
+        }
     }
 
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {

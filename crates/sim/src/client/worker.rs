@@ -4,8 +4,8 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{SessionId, TaskId};
 
 use super::caller::Caller;
+use super::pause::Pause;
 use super::pipe::{Delivery, Pipe, Upload};
-use super::thread::Pause;
 use super::work::{Bundle, Work};
 use crate::cluster::HostEvent;
 use crate::context::{Context, Event, Life};
@@ -27,7 +27,9 @@ impl Worker {
     }
 
     pub fn release_code(&mut self, cx: &mut Context) {
-        self.work.iter_mut().for_each(|work| work.caller.release_code(cx));
+        if let Some(work) = &mut self.work {
+            work.caller.release_code(cx);
+        }
     }
 
     pub fn describe(&self) -> impl Iterator<Item = String> {

@@ -175,7 +175,11 @@ impl Process {
                     worker.hear(delivery, cx);
                 }
             }
-            HostEvent::Alarm(session) => self.worker(session).into_iter().for_each(|worker| worker.wake(cx)),
+            HostEvent::Alarm(session) => {
+                if let Some(worker) = self.worker(session) {
+                    worker.wake(cx);
+                }
+            }
             HostEvent::Hotline(session, number, signal) => {
                 if let Some(worker) = self.worker(session) {
                     worker.hear_hotline(number, signal, cx);
@@ -234,7 +238,9 @@ impl Process {
 
     fn remove(&mut self, id: SessionId, cx: &mut Context) -> Option<Session> {
         let mut session = self.sessions.remove(&id)?;
-        session.hotline.iter_mut().for_each(|end| end.send(Signal::HungUp, cx));
+        if let Some(end) = &mut session.hotline {
+            end.send(Signal::HungUp, cx);
+        }
         Some(session)
     }
 
@@ -246,7 +252,9 @@ impl Process {
             match self.sessions.get_mut(&id) {
                 Some(session) if !cx.rng.percent(2) => session.hotline = Some(end),
                 session => {
-                    session.into_iter().for_each(|session| session.hotline = None);
+                    if let Some(session) = session {
+                        session.hotline = None;
+                    }
                     end.send(Signal::HungUp, cx);
                 }
             }
@@ -339,7 +347,11 @@ impl Process {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
             }
-            Output::Dismiss(id) => self.worker(id).into_iter().for_each(|worker| worker.die(false, cx)),
+            Output::Dismiss(id) => {
+                if let Some(worker) = self.worker(id) {
+                    worker.die(false, cx);
+                }
+            }
             Output::Hotline(workers) => self.join(workers, cx),
             Output::Exit { .. } => return Err(Exit::Drained),
             Output::Restart { legacy, .. } => return Err(Exit::Restart(legacy)),

@@ -1,0 +1,82 @@
+//! Makes the spec that an instruction calls for, and the oracle's record of where it came from.
+
+use bytes::Bytes;
+use upwell_protocol::{CallerId, Digest, Extras, Kind, Spec, TaskId};
+
+use super::caller::{Caller, padded, submission_digest};
+use super::memory::Memory;
+use crate::context::Context;
+use crate::oracle::Origin;
+use crate::workload::{Arguments, Invocation, digest_of};
+
+/// A thread, at one instruction.
+pub struct Submitter {
+    pub driver: CallerId,
+    pub step: Option<TaskId>,
+    /// Follows from all that the thread has learnt so far.
+    pub token: u64,
+}
+
+pub struct Submission {
+    pub spec: Spec,
+    pub origin: Origin,
+    /// The digest of all but its arguments.
+    pub seed: Digest,
+}
+
+impl Submitter {
+    /// `None` if a ref that it should pass on is missing.
+    pub fn invoke(
+        self,
+        kind: Kind,
+        call: &Invocation,
+        returns: u32,
+        memory: &mut Memory,
+        caller: &mut Caller,
+        cx: &mut Context,
+    ) -> Option<Submission> {
+        let Submitter { driver, step, token } = self;
+        let function = call.function;
+        let extras = cx.library[function].extras.clone();
+        let refs = memory.all_objects(&call.refs)?;
+        let follows = if let Kind::Call(actor) = kind { memory.last_calls.insert(actor, token) } else { None };
+        let arguments = Arguments { function, token, follows: follows.filter(|_| !extras.is_concurrent) };
+        let mut needs = memory.objects(&call.needs);
+        let seed = digest_of(&(&kind, function, &needs, &refs, &extras));
+
+        // A method's code comes with its actor.
+        if matches!(kind, Kind::Task(_) | Kind::Actor(..)) {
+            needs.insert(0, caller.code(function, cx));
+        }
+        let id = caller.name();
+        if matches!(kind, Kind::Actor(..)) && returns == 1 {
+            needs.push(id.result(0));
+        }
+        let label = format!("f{}", function.0);
+        let args = padded(&arguments, cx);
+        let deterministic = cx.library[function].declared;
+        let extras = (extras != Extras::default()).then(|| extras.into());
+        let origin = Origin { step, digest: submission_digest(seed, &args), token, function: Some(function) };
+        let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, extras };
+        Some(Submission { spec, origin, seed })
+    }
+
+    /// Something that the engine carries out by itself.
+    pub fn order(self, kind: Kind, id: TaskId) -> (Spec, Origin) {
+        let Submitter { driver, step, token } = self;
+        let origin = Origin { step, digest: digest_of(&(&kind, token)), token, function: None };
+        let spec = Spec {
+            id,
+            driver,
+            returns: u32::from(!matches!(kind, Kind::Actor(..))),
+            kind,
+            label: String::new(),
+            args: Bytes::new(),
+            needs: Vec::new(),
+            refs: Vec::new(),
+            deterministic: false,
+            extras: None,
+        };
+        (spec, origin)
+    }
+}
