@@ -22,7 +22,8 @@ than a timer's would. A fault that destroys data waits until the cluster is whol
   now checked when a reply is shown.
 - Of two attempts that made the same result, the later was taken to be the one that counted. In seed 316382 it ran on a node
   that had just woken and been replaced, and had read a value that held an ID of that node's. Either's readings may now count, if
-  they differ only in such an ID, and all later reads must agree on one of them.
+  they differ only in such an ID, and all later reads must agree on one of them. Seed 524813 was the same mistake
+  about an actor's past, where two attempts at a call gave the same error.
 - Ending idle workers before checking collection hid a leak of every copied blob. They now only release their code.
 - At the real log sizes no seed took a snapshot, so most seeds use segments of 2 or 8 KiB.
 

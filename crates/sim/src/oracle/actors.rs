@@ -92,7 +92,17 @@ impl Actors {
         Ok(())
     }
 
-    pub fn acknowledge(&mut self, actor: ActorId, past: &[Applied]) -> Result<(), Violation> {
+    /// Attempts with different pasts can give the same error, and any one of them may be the one that counted. So some
+    /// past must agree with what is known, and all that such pasts share becomes known. The latest comes first.
+    pub fn acknowledge_any(&mut self, actor: ActorId, pasts: &[&[Applied]]) -> Result<(), Violation> {
+        let shared = |a: &[Applied], b: &[Applied]| a.iter().zip(b).take_while(|(a, b)| a.state == b.state).count();
+        let known = self.acknowledged.entry(actor).or_default();
+        let possible = pasts.iter().copied().filter(|past| shared(known, past) == known.len().min(past.len()));
+        let certain = possible.reduce(|one, other| &one[..shared(one, other)]);
+        self.acknowledge(actor, certain.unwrap_or(pasts[0]))
+    }
+
+    fn acknowledge(&mut self, actor: ActorId, past: &[Applied]) -> Result<(), Violation> {
         let known = self.acknowledged.entry(actor).or_default();
         if let Some(index) = known.iter().zip(past).position(|(known, new)| known.state != new.state) {
             let (known, new) = (known[index], past[index]);

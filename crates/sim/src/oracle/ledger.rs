@@ -84,9 +84,14 @@ impl Ledger {
     }
 
     /// The latest attempt that made what was read.
-    pub fn product(&self, Reading { object, outcome }: &Reading) -> Option<&Product> {
-        let products = &self.get(object.task)?.products;
-        products.iter().rfind(|product| product.outcomes.get(object.index as usize) == Some(outcome))
+    pub fn product(&self, reading: &Reading) -> Option<&Product> {
+        self.products(reading).next()
+    }
+
+    /// Every attempt that did, the latest first.
+    pub fn products(&self, Reading { object, outcome }: &Reading) -> impl Iterator<Item = &Product> {
+        let products = self.get(object.task).into_iter().flat_map(|entry| entry.products.iter().rev());
+        products.filter(move |product| product.outcomes.get(object.index as usize) == Some(outcome))
     }
 
     /// What was read in making what is shown. A node that has been replaced may still run declared code, and make the

@@ -324,11 +324,11 @@ impl Oracle {
                 Ok(false) => continue,
                 Err(violation) => return self.judge(Err(violation)),
             }
-            let product = self.ledger.product(&showing.reading);
-            let verdict = match (self.ledger.kind(object.task), product, outcome) {
+            let pasts: Vec<_> = self.ledger.products(&showing.reading).map(|product| &product.applied[..]).collect();
+            let verdict = match (self.ledger.kind(object.task), &pasts[..], outcome) {
                 // The engine may have said so itself, whatever an attempt that was never saved said.
                 (_, _, Err(Failure::Cancelled { .. })) if self.is_cancelled(object.task) => Ok(()),
-                (Some(Kind::Call(actor)), Some(product), _) => self.actors.acknowledge(*actor, &product.applied),
+                (Some(Kind::Call(actor)), [_, ..], _) => self.actors.acknowledge_any(*actor, &pasts),
                 (Some(Kind::Actor(..)), _, Ok(_)) => self.actors.won_name(object.task.actor()),
                 (Some(Kind::Lookup(name)), _, Ok(datum)) => self.actors.found(object.task, name, datum.inner),
                 (Some(&Kind::Kill { actor, restart: false }), _, Ok(_)) => {
