@@ -21,16 +21,21 @@ def _node_process() -> psutil.Process:
     return next(parent for parent in psutil.Process().parents() if "upwell._worker" not in parent.cmdline())
 
 
-def costs(start_s: float, end_s: float) -> dict[str, float]:
-    """The node's own process, workers aside. Traffic and `machine_busy` are the whole machine's, loopback aside."""
-    node = _node_process()
+def _card_of(host: str) -> str:
+    """Only one, since a packet that goes through a tunnel is counted by several."""
+    cards = psutil.net_if_addrs().items()
+    return next((name for name, addresses in cards if any(it.address == host for it in addresses)), "lo")
+
+
+def costs(host: str, start_s: float, end_s: float) -> dict[str, float]:
+    """The node's own process, workers aside. Traffic, and what is named so, is the whole machine's."""
+    node, card = _node_process(), _card_of(host)
 
     def counters() -> np.ndarray:
-        cards = [card for name, card in psutil.net_io_counters(pernic=True).items() if name != "lo"]
+        sent = psutil.net_io_counters(pernic=True)[card]
         times = psutil.cpu_times()
         busy_s = (sum(times) - times.idle - times.iowait) / psutil.cpu_count()
-        traffic = [sum(card.packets_sent for card in cards), sum(card.bytes_sent for card in cards)]
-        return np.array([time.time(), sum(node.cpu_times()[:2]), busy_s, *traffic])
+        return np.array([time.time(), sum(node.cpu_times()[:2]), busy_s, sent.packets_sent, sent.bytes_sent])
 
     _sleep_until(start_s)
     before = counters()

@@ -41,6 +41,7 @@ class Run:
         self._engine, self._plan = engine, plan
         self._notes = Notes(engine.name, f"/tmp/upwell-fleet-{secrets.token_hex(8)}")
         self._nodes = list(engine.working_nodes())
+        self._hosts = {node["NodeID"]: node["NodeManagerAddress"] for node in engine.api.nodes()}
         self._tasks: dict = {}
 
     def perform(self) -> dict:
@@ -50,7 +51,7 @@ class Run:
             raise SystemExit("The run was not ready by its start. Give it a later one.")
         window = (plan.start_s, plan.start_s + plan.calm_s)
         producers = self._on_each(self._timetables() if plan.per_node else {}, rate.run_producers)
-        costs = self._on_each(dict.fromkeys(self._nodes, window), probes.costs)
+        costs = self._on_each({node: (self._hosts[node], *window) for node in self._nodes}, probes.costs)
         pings = self._start_pings(*window)
         time.sleep(max(0, window[1] + 0.5 - time.time()))
         noticed_s, heirs = self._watch(estates) if plan.expects_fault else ({}, {})
@@ -107,7 +108,7 @@ class Run:
         return {node: (self._notes, plan.declared, timetables(node, per_s)) for node, per_s in rates}
 
     def _start_pings(self, start_s: float, end_s: float) -> dict:
-        hosts = {node["NodeID"]: node["NodeManagerAddress"] for node in self._engine.api.nodes()}
+        hosts = self._hosts
         ends = list({hosts[node]: node for node in self._nodes}.values())
         ends = ends if len(ends) > 1 else self._nodes
         ends = random.Random(self._plan.seed).sample(ends, min(2 * PING_PAIRS, len(ends)))

@@ -45,7 +45,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
             state.notices.push_back(notice);
         }
         Reply::Previews(previews) => state.readiness.handle_previews(previews),
-        Reply::Brief { code, value, takes } => state.nursery.handle_brief(code, value, takes),
+        Reply::Brief { code, value, takes, allowance } => state.nursery.handle_brief(code, value, takes, allowance),
         Reply::Run(run) => state.work.push(Order::Run(run, deliveries)),
         Reply::Bundle(runs) => {
             state.work.push_bundle(runs, deliveries);

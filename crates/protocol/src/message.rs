@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobId, CallerId, Failure, GroupId, NodeId, Resources, ShardId, Terms, coordination, replication, session::Notice,
+    BlobId, CallerId, Duration, Failure, GroupId, NodeId, Resources, ShardId, Terms, coordination, replication,
+    session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,6 +118,17 @@ pub struct Want {
     pub count: u32,
     /// Otherwise they have been passed on before, and go again only to where they can start at once.
     pub may_queue: bool,
+    /// For jobs that take less time than their move.
+    pub parcel: Option<Parcel>,
+}
+
+/// Brief jobs travel together, since one would not be worth its packets and saves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// How many go to each core, at least.
+    pub jobs: u32,
+    /// About how long they are on their way, and so in nobody's report.
+    pub takes: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -261,6 +261,8 @@ pub enum Reply {
         code: ObjectId,
         value: Value,
         takes: Duration,
+        /// How much work the worker may keep waiting.
+        allowance: Duration,
     },
 
     /// A task may arrive while this worker's other tasks are blocked, and then needs a thread of its own. An actor's

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Class, Duration, GroupId, Load, NodeId, Resources, Shape, Time, UNIT, View, Want};
+use upwell_protocol::{Class, Duration, GroupId, Load, NodeId, Resources, Time, UNIT, View, Want};
 
 use crate::uplink::{Schedulers, districts};
 
@@ -37,6 +37,15 @@ struct Account {
     expected: Load,
     credit_ends_at: Option<Time>,
     granted_at: Time,
+    /// Parcels that are on their way to the node: how many jobs, and until when.
+    coming: (u32, Time),
+}
+
+impl Account {
+    /// What is queued there, or soon will be.
+    fn backlog(&self) -> u32 {
+        self.expected.queued.max(self.reported.queued + self.coming.0)
+    }
 }
 
 impl Global {
@@ -48,10 +57,10 @@ impl Global {
     }
 
     pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load) {
-        let granted_at = self.nodes.get(&node).map(|account| account.granted_at).unwrap_or_default();
-        let expected = load.clone();
-        self.nodes
-            .insert(node, Account { expected, reported: load, reported_at: now, credit_ends_at: None, granted_at });
+        let (granted_at, coming) = self.nodes.get(&node).map(|old| (old.granted_at, old.coming)).unwrap_or_default();
+        let (expected, reported) = (load.clone(), load);
+        let account = Account { expected, reported, reported_at: now, credit_ends_at: None, granted_at, coming };
+        self.nodes.insert(node, account);
     }
 
     pub fn first_stuck(&mut self, now: Time, named: Option<GroupId>) -> Option<GroupId> {
@@ -95,6 +104,9 @@ impl Global {
             if account.credit_ends_at.take_if(|at| now >= *at).is_some() {
                 account.expected.clone_from(&account.reported);
             }
+            if now >= account.coming.1 {
+                account.coming.0 = 0;
+            }
             // An actor has no reason to stay where it was made, but no reason to leave either.
             if total(*node).is_some_and(|total| is_seated || total.covers(needs))
                 && suits(*node)
@@ -111,9 +123,9 @@ impl Global {
         // Actors are dealt round the districts, or the first would be filled while others stayed empty.
         let is_dealt = want.shape.class != Class::Task && districts > 1;
         let count = if is_dealt { want.count.min(district_size) } else { want.count };
-        let left = fill(&mut candidates, &want.shape, count, is_dealt);
+        let left = fill(&mut candidates, want, count, is_dealt);
         if want.shape.class == Class::Task && want.may_queue {
-            level(&mut candidates, needs, left, districts, asker_slots);
+            level(&mut candidates, want, left, districts, asker_slots);
         }
         candidates.retain(|candidate| candidate.granted > 0);
         let life = match want.shape.class {
@@ -121,7 +133,10 @@ impl Global {
             Class::Task => LAST_MOVE_CREDIT_LIFE,
             Class::Actor | Class::DisplacedActor => CREDIT_LIFE,
         };
-        for Candidate { account, .. } in &mut candidates {
+        for Candidate { account, granted, .. } in &mut candidates {
+            if let Some(parcel) = want.parcel {
+                account.coming = (account.coming.0 + *granted, now + parcel.takes);
+            }
             account.credit_ends_at = account.credit_ends_at.max(Some(now + life));
             account.granted_at = now;
         }
@@ -137,10 +152,17 @@ struct Candidate<'a> {
 
 /// Grants room that is free now. Returns how many jobs are left. Reports lag behind a flood of actors, so when those
 /// are dealt, each node gets one before the one that looks emptiest gets more.
-fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, is_dealt: bool) -> u32 {
+fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool) -> u32 {
+    let shape = &want.shape;
     let fits = |load: &Load| match shape.class {
         Class::DisplacedActor => load.free.covers_other(&shape.resources),
         Class::Actor | Class::Task => load.free.covers(&shape.resources),
+    };
+    // A core that a parcel is about to take still looks free.
+    let is_spoken_for = |account: &Account| {
+        want.parcel.is_some_and(|it| {
+            i64::from(account.coming.0.div_ceil(it.jobs.max(1))) * UNIT >= account.reported.free.cpu.max(1)
+        })
     };
     // Tasks come and go too fast to place an actor by them.
     let crowding = |load: &Load| match shape.class {
@@ -151,8 +173,8 @@ fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, is_dealt: bool)
     let shares_a_trip = |Candidate { account, granted, .. }: &Candidate| {
         shape.class == Class::Task && *granted > 0 && 2 * account.expected.free.cpu > account.reported.free.cpu
     };
-    for placed in 0..count {
-        let roomy = candidates.iter_mut().filter(|candidate| fits(&candidate.account.expected));
+    while left > 0 {
+        let roomy = candidates.iter_mut().filter(|it| fits(&it.account.expected) && !is_spoken_for(it.account));
         // Equals take turns, or the first of them would get every small overflow.
         let Some(best) = roomy.min_by_key(|c| {
             (
@@ -163,31 +185,41 @@ fn fill(candidates: &mut [Candidate], shape: &Shape, count: u32, is_dealt: bool)
                 c.account.granted_at,
             )
         }) else {
-            return count - placed;
+            break;
         };
-        best.granted += 1;
+        let parcel = least_grant(want).min(left);
+        (best.granted, left) = (best.granted + parcel, left - parcel);
+        best.account.expected.queued += parcel - 1;
         best.account.expected.free.subtract(&shape.resources);
         best.account.expected.actors += u32::from(shape.class != Class::Task);
     }
-    0
+    left
 }
 
 /// Evens out queues, so that a node with a long one need not wait for a report to pass on each short task.
-fn level(candidates: &mut [Candidate], needs: &Resources, mut left: u32, districts: u64, asker_slots: u64) {
+fn level(candidates: &mut [Candidate], want: &Want, mut left: u32, districts: u64, asker_slots: u64) {
+    let needs = &want.shape.resources;
     let loads = || candidates.iter().map(|candidate| &candidate.account.expected);
     let all_slots = asker_slots + loads().map(|load| slots(&load.capacity, needs)).sum::<u64>();
-    let queued = loads().map(|load| u64::from(load.queued)).sum::<u64>();
+    let queued = candidates.iter().map(|candidate| u64::from(candidate.account.backlog())).sum::<u64>();
     // The other districts will be asked too. If this one took their shares, it would have to pass them on.
     let Some(even) = (u64::from(left) / districts + queued).checked_div(all_slots) else { return };
     let backlog = even.clamp(u64::from(asker_slots == 0), MAX_BACKLOG_PER_SLOT);
+    // Nor may the asker end up with less than the others, or it would be the next to be topped up.
+    left = left.saturating_sub((even * asker_slots).try_into().unwrap_or(u32::MAX));
     for Candidate { account, granted, .. } in candidates {
+        let queued = account.backlog();
         let share = (backlog * slots(&account.expected.capacity, needs)) as u32;
         // Only a queue under half its share is topped up, or nodes would trade jobs back and forth.
-        if 2 * account.expected.queued < share {
-            let more = left.min(share - account.expected.queued);
-            (*granted, account.expected.queued, left) = (*granted + more, account.expected.queued + more, left - more);
+        if 2 * queued < share && left.min(share - queued) >= least_grant(want) {
+            let more = left.min(share - queued);
+            (*granted, account.expected.queued, left) = (*granted + more, queued + more, left - more);
         }
     }
+}
+
+fn least_grant(want: &Want) -> u32 {
+    want.parcel.map_or(1, |parcel| parcel.jobs.max(1))
 }
 
 /// About how many such jobs fit at once.
@@ -199,6 +231,8 @@ fn slots(have: &Resources, needs: &Resources) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use upwell_protocol::Shape;
+
     use super::*;
 
     /// Node 1 asks; each node has four CPUs, of which `free` are free.
@@ -209,6 +243,7 @@ mod tests {
                 shape: Shape { class, terms: Default::default(), resources: Resources::cpus(1) },
                 count,
                 may_queue: true,
+                parcel: None,
             },
         );
         global

@@ -17,7 +17,7 @@ pub use bundles::RunTimes;
 pub use gang::{Room, arrange};
 pub use global::Global;
 pub use local::{Local, Mobility};
-pub use nursery::{MOST_KEPT_WORK, Newborn, News, Nursery};
+pub use nursery::{Newborn, News, Nursery};
 pub use pool::{Pool, Tenant};
 pub use recovery::{LaneLimits, RecoveryLane};
 pub use uplink::{Asker, Reach, Reporter, Schedulers};

@@ -158,7 +158,7 @@ impl Shard {
             }
             Effect::Held(actor) => self.interruptions.suspect(cx.now, actor),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
-            Effect::Posted(to, count) => ledger.after(ledger.appended(), Deferred::Post(to, count)),
+            Effect::Posted(to, count) => ledger.post(to, count),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
             Effect::Departed(driver) => self.census.begin(cx.now, driver),
             Effect::Polled(driver, poll) => Census::answer(cx, ledger, driver, poll),
@@ -233,6 +233,9 @@ impl Shard {
             if !self.follow_up(cx) {
                 break;
             }
+        }
+        if self.ledger.is_pooling() && !self.executor.staffing.local.has_brief_queue() {
+            self.ledger.stop_pooling();
         }
         self.mailer.poll(cx, &self.ledger);
         self.pairing.poll(cx.now, &mut self.ledger);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
-use self::queue::{End, PATIENCE, Queue};
+use self::queue::{BRIEF, End, PATIENCE, Queue};
 use crate::gpus::Gpus;
 
 /// A job that moves gets its result home about this many saves later than one that starts at once.
@@ -19,6 +19,8 @@ const RELUCTANCE: Duration = Duration::from_secs(1);
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
+/// A worker keeps children while they come to no more than this, which a few round trips to other workers would cost.
+pub(crate) const MOST_KEPT_WORK: Duration = Duration::from_micros(600);
 /// How far [`Mobility::Guest`]s may overcommit a node.
 const GUEST_CPU: i64 = 2 * UNIT;
 
@@ -62,6 +64,18 @@ impl Local {
     /// Those that actors do not hold, or else one.
     fn task_cores(&self) -> u32 {
         (self.load.capacity.cpu / UNIT).max(1) as u32
+    }
+
+    /// How much work a worker may keep to itself, if tasks that take this long are worth keeping at all. Where tasks have
+    /// only one core, one that is submitted can start no sooner than its parent would reach it, except by a move.
+    pub fn allowance(&self, takes: Duration) -> Option<Duration> {
+        let allowance = if self.task_cores() == 1 { self.move_time } else { MOST_KEPT_WORK };
+        (takes <= allowance.min(BRIEF)).then_some(allowance)
+    }
+
+    /// Whether jobs are waiting that take less time than a letter does.
+    pub fn has_brief_queue(&self) -> bool {
+        self.queues.values().any(|queue| queue.is_dear_to_move(self.move_time))
     }
 
     /// The devices of a job that has started.
@@ -226,6 +240,7 @@ impl Local {
             shape: key.0.clone(),
             count: queue.len,
             may_queue: self.may_queue(key, queue),
+            parcel: queue.parcel(self.move_time),
         })
     }
 
@@ -236,7 +251,7 @@ impl Local {
     /// Gives up a job of the kind that credit was asked for, if one is still waiting.
     pub fn surrender(&mut self, now: Time, want: &Want) -> Option<TaskId> {
         let is_willing = |mobility, queue: &Queue, at| {
-            at <= now || (mobility == Mobility::Free && !queue.drains_soon(self.move_time, self.task_cores()))
+            at <= now || (mobility == Mobility::Free && !queue.is_worth_keeping(self.move_time, self.task_cores()))
         };
         let mut alike = self
             .movable()

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use upwell_protocol::{Duration, TaskId, Time};
+use upwell_protocol::{Duration, Parcel, TaskId, Time};
 
 /// How long a job waits here, at least, before another node is worth a move.
 pub(super) const PATIENCE: Duration = Duration::from_micros(1000);
 /// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
-const BRIEF: Duration = Duration::from_micros(900);
+pub(super) const BRIEF: Duration = Duration::from_micros(900);
 /// The longest that a trifle waits here.
 const LONG_PATIENCE: Duration = Duration::from_millis(200);
 /// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
@@ -63,19 +63,31 @@ impl Queue {
     /// When a job that is free to leave should, if `cores` serve the queue.
     pub fn overflows_at(&self, move_time: Duration, cores: u32) -> Time {
         let since = self.shallowest_since();
+        let stalls_after = |time| (since.max(self.served_at) + time).min(since + LONG_PATIENCE);
         match self.run_time {
-            run_time if run_time < TRIFLE => {
-                (since.max(self.served_at) + STALL.max(move_time)).min(since + LONG_PATIENCE)
-            }
-            _ if self.drains_soon(move_time, cores) => since + move_time,
+            run_time if run_time < TRIFLE => stalls_after(STALL.max(move_time)),
+            _ if self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time => stalls_after(move_time),
             _ => since + PATIENCE,
         }
     }
 
-    pub fn drains_soon(&self, move_time: Duration, cores: u32) -> bool {
-        (TRIFLE..BRIEF).contains(&self.run_time)
-            && move_time > PATIENCE
-            && self.run_time * self.len / cores < move_time / 2
+    /// A queue that overflows gives up half of what set it off, or it would do so again with every job that came.
+    pub fn is_worth_keeping(&self, move_time: Duration, cores: u32) -> bool {
+        self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time / 2
+    }
+
+    /// Enough jobs to keep a core busy for half as long as their move takes.
+    pub fn parcel(&self, move_time: Duration) -> Option<Parcel> {
+        let jobs = || (move_time / 2).div_duration_f32(self.run_time).ceil() as u32;
+        self.is_dear_to_move(move_time).then(|| Parcel { jobs: jobs(), takes: move_time })
+    }
+
+    pub fn is_dear_to_move(&self, move_time: Duration) -> bool {
+        (TRIFLE..BRIEF).contains(&self.run_time) && move_time > PATIENCE
+    }
+
+    fn drains_in(&self, cores: u32) -> Duration {
+        self.run_time * self.len / cores
     }
 
     pub fn deepest(&self) -> TaskId {

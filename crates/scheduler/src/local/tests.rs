@@ -8,7 +8,7 @@ fn job(position: u64) -> TaskId {
 }
 
 fn want(shape: &Shape, may_queue: bool) -> Want {
-    Want { shape: shape.clone(), count: 1, may_queue }
+    Want { shape: shape.clone(), count: 1, may_queue, parcel: None }
 }
 
 fn one_cpu(class: Class) -> Shape {

@@ -19,7 +19,6 @@ use upwell_protocol::{
 
 pub use self::litters::Newborn;
 use self::litters::{Kept, Litter, Litters, State};
-pub use self::pace::MOST_KEPT_WORK;
 use self::pace::{Pace, TRIFLE};
 
 /// Children that nobody has asked for are submitted after this long, plus the time that it takes to make and run them.
@@ -39,6 +38,8 @@ pub struct Nursery {
     /// By the ID of each function's code.
     paces: Map<ObjectId, Pace>,
     litters: Litters,
+    /// The most work that may wait here, as the node last said.
+    allowance: Duration,
     /// When the waiting children have waited too long.
     due_at: Time,
     /// There is one at most, so children add at most one busy core to their parents'.
@@ -76,8 +77,8 @@ fn is_keepable(spec: &Spec, environment: u64) -> bool {
 
 impl Nursery {
     pub fn new(digest_of: fn(Digest, &[u8]) -> Digest) -> Self {
-        let (parents, paces, litters, due_at, running) = Default::default();
-        Nursery { parents, paces, litters, due_at, running, digest_of }
+        let (parents, paces, litters, allowance, due_at, running) = Default::default();
+        Nursery { parents, paces, litters, allowance, due_at, running, digest_of }
     }
 
     /// The worker begins a step that its node sent.
@@ -90,7 +91,8 @@ impl Nursery {
         }
     }
 
-    pub fn handle_brief(&mut self, code: ObjectId, value: Value, takes: Duration) {
+    pub fn handle_brief(&mut self, code: ObjectId, value: Value, takes: Duration, allowance: Duration) {
+        self.allowance = allowance;
         self.paces.entry(code).and_modify(|pace| pace.learn(value, takes));
     }
 
@@ -110,7 +112,7 @@ impl Nursery {
         }
         let work = self.paces.entry(child.code).or_default().offer()?;
         let backlog = self.litters.backlog();
-        let has_room = backlog.work + work <= MOST_KEPT_WORK && backlog.size_bytes <= MAX_WAITING_BYTES;
+        let has_room = backlog.work + work <= self.allowance && backlog.size_bytes <= MAX_WAITING_BYTES;
         if !has_room {
             return None;
         }

@@ -6,8 +6,6 @@ use crate::bundles::usual_after;
 
 /// Submitting a task that is briefer than this costs the parent and the node more than running it, so any number are kept.
 pub const TRIFLE: Duration = Duration::from_micros(12);
-/// Other children are kept while they come to no more than this, which a few round trips to other workers would cost.
-pub const MOST_KEPT_WORK: Duration = Duration::from_micros(600);
 /// A run counts as at most this many times the mean, since it may only have lost its core. Nor does a worker's clock
 /// tell anything finer than the tick.
 const MAX_SURPRISE: u32 = 2;

@@ -1,6 +1,7 @@
 use upwell_protocol::{CallerId, Epoch, ShardId};
 
 use super::*;
+use crate::local::MOST_KEPT_WORK;
 
 const CALLER: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 const CODE: TaskId = id(0);
@@ -28,7 +29,7 @@ fn nursery(takes: Duration) -> Nursery {
     let mut nursery = Nursery::new(|seed, _| seed);
     nursery.handle_run(&Run { unhurried: true, ..Run::implied(spec(PARENT), Vec::new()) });
     assert!(!keep(&mut nursery, 2), "nothing is known of the function yet");
-    nursery.handle_brief(CODE.result(0), Value::done(), takes);
+    nursery.handle_brief(CODE.result(0), Value::done(), takes, MOST_KEPT_WORK);
     nursery
 }
 

@@ -73,7 +73,9 @@ impl Work {
                 self.write_by = cx.agenda.now() + BUNDLE_LIFE;
                 self.begin_next(runs, delivery, life, cx);
             }
-            Reply::Brief { code, value, takes } => self.caller.nursery.handle_brief(*code, value.clone(), *takes),
+            Reply::Brief { code, value, takes, allowance } => {
+                self.caller.nursery.handle_brief(*code, value.clone(), *takes, *allowance)
+            }
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
             &Reply::Hotline { number, task, actor } => {
                 let Some(mut end) = delivery.hotline else { return };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
 use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
-use upwell_scheduler::{MOST_KEPT_WORK, Mobility, RunTimes};
+use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 
 use super::actor::Host;
@@ -70,7 +70,7 @@ impl Executor {
         let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&shape);
         let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
         let mobility = if is_guest { Mobility::Guest } else { mobility };
-        self.staffing.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.expected(code));
+        self.staffing.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.usual(code));
         if job.last_move == Some(MoveReason::Overflow) {
             self.staffing.local.note_visitor(shape_of(job));
         }
@@ -204,10 +204,12 @@ impl Executor {
     /// Lets a worker keep further tasks like this one.
     pub fn tell_if_brief(&mut self, cx: &mut Context, ledger: &Ledger, session: SessionId, task: TaskId) {
         let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) else { return };
-        let (takes, value) = (self.run_times.usual(code), ledger.tables().objects().value(code));
-        if let Some((value, _)) = value.filter(|(value, _)| takes <= MOST_KEPT_WORK && value.inline_bytes() > 0) {
+        let (takes, value) = (self.run_times.usual(Some(code)), ledger.tables().objects().value(code));
+        if let Some((value, _)) = value.filter(|(value, _)| value.inline_bytes() > 0)
+            && let Some(allowance) = self.staffing.local.allowance(takes)
+        {
             self.nurseries.insert(session);
-            cx.reply(session, Reply::Brief { code, value: value.clone(), takes });
+            cx.reply(session, Reply::Brief { code, value: value.clone(), takes, allowance });
         }
     }
 
@@ -308,6 +310,12 @@ impl Executor {
         let Some(step) = ledger.tables().step(id) else { return };
         if let Some(code) = step.spec.code() {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
+        }
+        if task.caller.shard != ledger.shard
+            && !self.hosts.contains_key(&id.job)
+            && self.staffing.local.has_brief_queue()
+        {
+            ledger.pool_letters_to(task.caller.shard);
         }
         outcome::record(cx, ledger, &attempt, self.hosts.get_mut(&id.job), finish);
         self.pump(cx, ledger, keeper, id.job);

@@ -1,6 +1,6 @@
 //! A shard's tables, how much of its log is saved, and all that waits for either.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
@@ -28,6 +28,8 @@ pub(crate) struct Ledger {
     /// Somebody is waiting for the log to be saved this far.
     awaited: Lsn,
     flush_at: Option<Time>,
+    /// The shards that letters are in no hurry to reach, and where the last such letter ends.
+    pooling: (BTreeSet<ShardId>, Lsn),
     pub snapshots: Snapshots,
     pub stopwatch: Stopwatch,
     gate: BTreeMap<(Lsn, u64), Deferred>,
@@ -105,6 +107,7 @@ impl Ledger {
             saved: None,
             awaited: end,
             flush_at: None,
+            pooling: Default::default(),
             snapshots,
             stopwatch: Stopwatch::default(),
             gate: BTreeMap::new(),
@@ -158,6 +161,29 @@ impl Ledger {
         }
         self.gated += 1;
         self.gate.insert((lsn.max(self.inherited), self.gated), deferred);
+    }
+
+    /// Lets this many letters to a shard leave, once they are saved.
+    pub fn post(&mut self, to: ShardId, count: u64) {
+        match &mut self.pooling {
+            (shards, through) if shards.contains(&to) => *through = self.appended,
+            _ => self.hasten(self.appended),
+        }
+        self.eventually_after(self.appended, Deferred::Post(to, count));
+    }
+
+    /// More results for that shard are about to follow, so letters to it can wait for the next save.
+    pub fn pool_letters_to(&mut self, shard: ShardId) {
+        self.pooling.0.insert(shard);
+    }
+
+    pub fn stop_pooling(&mut self) {
+        let (_, through) = std::mem::take(&mut self.pooling);
+        self.hasten(through);
+    }
+
+    pub fn is_pooling(&self) -> bool {
+        !self.pooling.0.is_empty()
     }
 
     pub fn handle_saved(&mut self, through: Lsn) {
@@ -254,6 +280,7 @@ impl Ledger {
         }
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
+            self.pooling.0.clear();
             cx.copies.flush(cx.now, self.shard);
             self.stopwatch.handle_flushed(cx.now, self.flushed);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);

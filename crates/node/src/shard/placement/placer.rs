@@ -297,6 +297,7 @@ impl Placer {
                 shape: shape.clone(),
                 count: jobs.len() as u32,
                 may_queue: true,
+                parcel: None,
             });
             let wants: Vec<_> = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
             self.asked.clone_from(&wants);
