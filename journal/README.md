@@ -43,7 +43,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [what every node wants at once](popular-things.md)
 
 **What users meet.** [`import ray`](ray-under-its-own-name.md) · [streams and cancellation](streams-and-cancellation.md) ·
-[when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
+[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md)
 
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·

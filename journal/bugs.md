@@ -249,8 +249,8 @@ each backup has sent it, has said that it lacks it, or is a backup no more. See 
 
 ## A restored actor's views no longer looked into their array
 
-NumPy pickles a view as a copy. A policy whose layers were views of one vector of parameters came back with the right numbers, and
-then learnt nothing, with no error. A checkpoint now keeps what its arrays share: see [actor-checkpoints](actor-checkpoints.md).
+NumPy pickles a view as a copy. A policy whose layers were views of one vector of parameters came back with the right numbers, but
+its layers no longer followed them, and nothing said so. A checkpoint now keeps what its arrays share: see [actor-checkpoints](actor-checkpoints.md).
 Found by reading the code. Guarded by `test_arrays_that_shared_memory_still_do_after_each_recovery`. Trying other kinds of
 sharing then showed the same of a dict's `keys()`, and of a variable that two closures share. Both are mended, and the next test guards them.
 
