@@ -13,7 +13,13 @@ import upwell
 from support import Counter, attempt, crash, echo, kill_process_of, once_exists, until
 from upwell import get, method, remote
 from upwell.actor import exit_actor
-from upwell.exceptions import ActorDiedError, PendingCallsLimitExceeded, RayTaskError
+from upwell.exceptions import (
+    ActorDiedError,
+    ActorUnavailableError,
+    PendingCallsLimitExceeded,
+    RayTaskError,
+    TaskCancelledError,
+)
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -197,6 +203,37 @@ def test_calls_that_were_waiting_go_on_waiting_in_the_restored_actor(tmp_path):
     kill_process_of(gate, tmp_path)
     gate.open.remote()
     assert get(waits) == [5] * 5
+
+
+def test_an_error_in_the_workers_own_code_fails_the_call_and_does_not_hang_it():
+    @remote
+    class Saboteur:
+        async def sabotage(self):
+            upwell._errors.payload_of = None
+            raise ValueError
+
+    with pytest.raises(ActorUnavailableError):
+        get(Saboteur.options(max_task_retries=0).remote().sabotage.remote(), timeout=30)
+
+
+def test_a_call_that_its_actor_cancels_before_it_has_begun_is_answered(tmp_path):
+    @remote
+    class Sweeper:
+        async def sweep(self):
+            (tmp_path / "sweeping").touch()
+            while not (others := asyncio.all_tasks() - {asyncio.current_task()}):
+                await asyncio.sleep(0)
+            for task in others:
+                task.cancel()
+
+        async def hang(self):
+            await asyncio.Event().wait()
+
+    sweeper = Sweeper.remote()
+    sweeper.sweep.remote()
+    until((tmp_path / "sweeping").exists)
+    with pytest.raises(TaskCancelledError):
+        get(sweeper.hang.remote(), timeout=30)
 
 
 def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tmp_path):

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from upwell._extras import Concurrency
     from upwell._native import PastTurns, Run, Session
     from upwell._worker.overlap.turns import Key, Turns
-    from upwell._worker.performance import Performance
+    from upwell._worker.performance import Outcome, Performance
 
 
 class Loops(Overlap):
@@ -98,12 +98,28 @@ class Loops(Overlap):
                 outcome = performance.cancelled()
             except ActorExit:
                 return self.leave(call.id)
+            end(outcome)
+
+        def end(outcome: Outcome) -> None:
             del self._tasks[call.id]
             self._cancelling.discard(call.id)
             self._end(call, outcome)
 
+        def check(task: asyncio.Task[None]) -> None:
+            """Nobody awaits the task, so whatever escaped from it would leave its call unanswered."""
+            try:
+                if not task.cancelled():
+                    return task.result()
+                # The actor's own code has cancelled it before its first line.
+                call.enter(self._performer)
+                end(performance.cancelled())
+                call.leave(self._performer)
+            except BaseException as error:
+                self._stage.die_of(error)
+
         def begin() -> None:
             self._tasks[call.id] = loop.begin(serve(), call, (call.id,))
+            self._tasks[call.id].add_done_callback(check)
             if (call.id, "cancel") in self.turns.scripted:
                 self._begin_cancelling(loop, call.id)
 
