@@ -25,4 +25,10 @@ A first design had the node judge whether a replay was exact, from whether any c
 made every reply after one poisonous call a matter of life and death. The worker knows whether the skipped call had
 taken any turn, so it decides.
 
-Not solved: an actor that always has a call running is never checkpointed.
+**An actor that always has a call running** was at first never checkpointed: new calls were held back only while the running ones
+kept finishing within 20 ms. Holding them until all have finished would deadlock a queue, and a fixed limit is too short for some
+actors and a needless stall for others. So the limit is twice the slowest recent call, once the last checkpoint is ten times as old
+as that. Each wait in vain makes the next four times as distant, and the node's own rule keeps all such pauses to a fiftieth of the time.
+
+Not solved: a call or a background task that never ends. To run it again from its first line beside a checkpoint would repeat what
+it has done to the state.

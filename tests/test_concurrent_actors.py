@@ -6,6 +6,7 @@ import contextlib
 import os
 import random
 import threading
+import time
 
 import pytest
 
@@ -234,6 +235,46 @@ def test_a_call_that_its_actor_cancels_before_it_has_begun_is_answered(tmp_path)
     until((tmp_path / "sweeping").exists)
     with pytest.raises(TaskCancelledError):
         get(sweeper.hang.remote(), timeout=30)
+
+
+class Busy:
+    def __init__(self, folder):
+        self.folder, self.served = folder, []
+
+    def __getstate__(self):
+        if self.served:
+            (self.folder / "saved").touch()
+        return vars(self)
+
+    def serve(self, number):
+        attempt(self.folder / str(number))
+        time.sleep(0.07)
+        self.served.append(number)
+
+    def read(self):
+        return sorted(self.served)
+
+
+class AsyncBusy(Busy):
+    async def serve(self, number):
+        attempt(self.folder / str(number))
+        await asyncio.sleep(0.07)
+        self.served.append(number)
+
+
+@pytest.mark.parametrize("kind", [Busy, AsyncBusy])
+def test_an_actor_that_always_has_a_call_running_is_checkpointed(tmp_path, kind):
+    def call_again():
+        calls.append(busy.serve.remote(len(calls)))
+        time.sleep(0.025)
+        return (tmp_path / "saved").exists()
+
+    busy, calls = remote(max_concurrency=8)(kind).remote(tmp_path), []
+    until(call_again)
+    get(calls)
+    kill_process_of(busy, tmp_path)
+    assert get(busy.read.remote()) == list(range(len(calls)))
+    assert (tmp_path / "0").read_text() == ".", "the first call was replayed"
 
 
 def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tmp_path):

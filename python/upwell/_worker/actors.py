@@ -116,7 +116,7 @@ class HostedActor:
                 self._loaded.attachment.session.notify(self._driver, "warning", name, warning)
             return None
         if self.overlap:
-            self.overlap.turns.start_afresh()
+            self.overlap.start_afresh()
         return checkpoint
 
     def restore(self, checkpoint: Incoming) -> None:

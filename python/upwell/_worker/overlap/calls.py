@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
+from upwell._worker.overlap.lulls import Lulls
 from upwell._worker.overlap.turns import Turns
 from upwell._worker.performance import Performance
 
@@ -19,8 +20,6 @@ if TYPE_CHECKING:
     from upwell._native import PastTurns, Run, Session
     from upwell._worker.performance import Outcome
 
-# A checkpoint that is due holds new calls back for as long as the running ones keep finishing this soon.
-_LULL_S = 0.02
 # How long an actor that ends itself gives its other calls to finish.
 _EXIT_GRACE_S = 10.0
 
@@ -64,6 +63,7 @@ class Overlap(abc.ABC):
         self._open: dict[bytes, Performance] = {}
         self._leaving: set[bytes | None] = set()
         """The calls that have asked to end the actor. Its death is their answer."""
+        self._lulls = Lulls()
         self._changed = threading.Condition()
 
     def start(self, run: Run, find_method: Callable[[str], Callable[..., Any]]) -> None:
@@ -73,7 +73,9 @@ class Overlap(abc.ABC):
         if self._performer.is_cancelled(run.id) and (run.id,) not in self.turns.scripted:
             return self._performer.withdraw()
         self._performer.act_for(None)
-        self._open[run.id] = performance
+        with self._changed:
+            self._open[run.id] = performance
+            self._lulls.begin_call(run.id)
         self._begin(Call(run, performance.label), performance, lambda: find_method(performance.label))
         if self._performer.is_cancelled(run.id):
             self.cancel(run.id)
@@ -100,14 +102,21 @@ class Overlap(abc.ABC):
         call.is_over = True
         with self._changed:
             del self._open[call.id]
+            self._lulls.end_call(call.id)
             self._changed.notify_all()
 
     def await_lull(self) -> bool:
         """Whether nothing is running. Only then is the instance all of the actor's state."""
         with self._changed:
-            while self._open and self._changed.wait(_LULL_S):
+            self._lulls.begin_wait()
+            while self._open and self._changed.wait(self._lulls.wait_s()):
                 pass
         return not self._open and not self._leaving and not self._has_background_work()
+
+    def start_afresh(self) -> None:
+        """A checkpoint has been taken."""
+        self.turns.start_afresh()
+        self._lulls.start_afresh()
 
     @abc.abstractmethod
     def run_alone(self, run: Run | None, function: Callable[[], Any]) -> Any:
