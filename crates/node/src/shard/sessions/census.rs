@@ -45,11 +45,12 @@ fn shards(cx: &Context) -> Vec<ShardId> {
 
 impl Census {
     pub fn recover(now: Time, ledger: &Ledger) -> Self {
-        Census { inquiries: estates::open(ledger.tables()).map(|driver| (driver, Inquiry::new(now, true))).collect() }
+        let resume = |driver| (driver, Inquiry { has_asked: true, ..Inquiry::new(now) });
+        Census { inquiries: estates::open(ledger.tables()).map(resume).collect() }
     }
 
     pub fn begin(&mut self, now: Time, driver: CallerId) {
-        self.inquiries.insert(driver, Inquiry::new(now, false));
+        self.inquiries.insert(driver, Inquiry::new(now));
     }
 
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) {
@@ -85,8 +86,8 @@ impl Census {
 }
 
 impl Inquiry {
-    fn new(now: Time, has_asked: bool) -> Self {
-        Inquiry { next_at: now + MIN_PAUSE, pause: MIN_PAUSE, has_asked, current: None, completed: None }
+    fn new(now: Time) -> Self {
+        Inquiry { next_at: now + MIN_PAUSE, pause: MIN_PAUSE, has_asked: false, current: None, completed: None }
     }
 
     /// Returns whether there is more to do.
