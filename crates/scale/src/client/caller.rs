@@ -62,7 +62,16 @@ impl Caller {
     }
 
     /// Returns the request's number.
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
+    pub fn send(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
+        self.request(within, false, op, cx)
+    }
+
+    /// The same, and the node will say when it is saved.
+    pub fn confirm(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
+        self.request(within, true, op, cx)
+    }
+
+    pub fn request(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         self.spend(cx.shape.costs.python_us);
         cx.meter.add(Count::Submissions, matches!(op, Op::Submit { .. } | Op::Direct { .. }).into());
         self.number += 1;
@@ -74,10 +83,10 @@ impl Caller {
         self.number
     }
 
-    /// As [`Caller::send`], but the node is not woken for it.
+    /// As [`Caller::request`], but the node is not woken for it.
     pub fn leave(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         self.write(cx);
-        let number = self.send(within, confirm, op, cx);
+        let number = self.request(within, confirm, op, cx);
         cx.agenda.add(self.clock, Event::InTray(self.session, std::mem::take(&mut self.unsent)));
         number
     }
@@ -108,7 +117,7 @@ impl Caller {
             return *object;
         }
         let (id, value) = (self.name(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
-        self.send(None, false, Op::Put { id, value, digest: Digest::default() }, cx);
+        self.send(None, Op::Put { id, value, digest: Digest::default() }, cx);
         self.code.insert(function.label(), id.result(0));
         id.result(0)
     }

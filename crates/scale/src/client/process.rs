@@ -115,10 +115,10 @@ impl Process {
             }
         }
         if self.answering.take_if(|answering| answering.is_over()).is_some() {
-            self.caller.send(None, false, Op::HangUp { unfinished: None }, cx);
+            self.caller.send(None, Op::HangUp { unfinished: None }, cx);
         }
         if let Some(bundle) = self.bundle.take() {
-            self.caller.send(Some(bundle.current), false, Op::Decline, cx);
+            self.caller.send(Some(bundle.current), Op::Decline, cx);
         }
         self.caller.write(cx);
     }
@@ -130,12 +130,12 @@ impl Process {
                 let checkpoint = unpack(&checkpoint, &loans, &mut cx.meter.wrong);
                 self.caller.spend(cx.shape.costs.handling_us(checkpoint.size_bytes));
                 self.state = checkpoint.word;
-                self.caller.send(None, false, Op::Restored, cx);
+                self.caller.send(None, Op::Restored, cx);
             }
             _ => {
                 let (began, state) = (self.caller.clock, self.checkpoint(cx));
                 let took_us = (self.caller.clock - began).as_micros() as u32;
-                self.caller.send(None, false, Op::Checkpoint { state, took_us }, cx);
+                self.caller.send(None, Op::Checkpoint { state, took_us }, cx);
             }
         }
     }
@@ -181,7 +181,7 @@ impl Process {
 
     fn report(&mut self, step: TaskId, finish: Finish, cx: &mut Context) {
         let Some(answering) = self.answering.as_mut().filter(|answering| answering.taken == Some(step)) else {
-            self.caller.send(Some(step), false, Op::Finish(finish), cx);
+            self.caller.send(Some(step), Op::Finish(finish), cx);
             return;
         };
         let mut response = Response::of(&finish);

@@ -89,22 +89,22 @@ impl Thread {
                 return self.propose(id, Op::Put { id, value, digest }, caller, cx);
             }
             Want::Get(objects) if objects.len() == 1 => return self.get(objects[0], caller, cx),
-            Want::Get(objects) => return Awaited::Answer(caller.send(step, false, Op::Get(objects), cx)),
+            Want::Get(objects) => return Awaited::Answer(caller.send(step, Op::Get(objects), cx)),
             Want::Wait(object) => {
                 let wait = Op::Wait { objects: vec![object], count: 1, timeout: None, until_error: false };
-                return Awaited::Answer(caller.send(step, false, wait, cx));
+                return Awaited::Answer(caller.send(step, wait, cx));
             }
             Want::Watch(watch) => {
-                self.watches.insert(caller.send(None, false, Op::Get(vec![watch.object]), cx), watch);
+                self.watches.insert(caller.send(None, Op::Get(vec![watch.object]), cx), watch);
             }
             Want::Join if self.watches.is_empty() => {}
             Want::Join => return Awaited::Watches,
-            Want::Tell(op) => _ = caller.send(step, false, op, cx),
+            Want::Tell(op) => _ = caller.send(step, op, cx),
             Want::BeginBatch => self.is_batching = true,
             Want::EndBatch => {
                 self.is_batching = false;
                 if self.must_confirm() {
-                    return Awaited::Saved(caller.send(step, true, Op::Flush, cx));
+                    return Awaited::Saved(caller.confirm(step, Op::Flush, cx));
                 }
             }
             Want::SleepUntil(time) if time <= caller.clock + MOMENT => caller.clock = caller.clock.max(time),
@@ -134,7 +134,7 @@ impl Thread {
         let call = calling.call(spec, caller.clock);
         calling.end.send(caller.clock, call, cx);
         if calling.leash.note_call(number).is_some_and(|overdue| overdue > caller.saved) {
-            caller.send(None, true, Op::Flush, cx);
+            caller.confirm(None, Op::Flush, cx);
             caller.write(cx);
         }
         self.port.exchange().made = Made { id: Some(id), is_new: true };
@@ -144,7 +144,7 @@ impl Thread {
     fn get(&mut self, object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Awaited {
         match caller.calling.as_mut().map_or(Outlook::AskNode, |it| it.read(self.step(), &[object], caller.saved)) {
             Outlook::Wait => Awaited::Hotline(object),
-            Outlook::AskNode => Awaited::Answer(caller.send(self.step(), false, Op::Get(vec![object]), cx)),
+            Outlook::AskNode => Awaited::Answer(caller.send(self.step(), Op::Get(vec![object]), cx)),
             Outlook::Show(values) => {
                 self.port.exchange().values = vec![unpack(&values[0], &[], &mut cx.meter.wrong)];
                 Awaited::Nothing
@@ -165,7 +165,7 @@ impl Thread {
     fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller, cx: &mut Context) -> Awaited {
         let is_replaying = self.run.as_ref().is_some_and(|run| run.replaying);
         let confirm = !is_replaying && self.must_confirm();
-        let number = caller.send(self.step(), confirm, op, cx);
+        let number = caller.request(self.step(), confirm, op, cx);
         self.port.exchange().made = Made { id: Some(id), is_new: true };
         match (is_replaying, confirm) {
             (true, _) => Awaited::Identity(number),

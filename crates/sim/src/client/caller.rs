@@ -93,7 +93,7 @@ impl Caller {
         let (id, datum) = (self.name(), Datum { number: function.0 as u64, inner: None });
         let value = Value::inline(codec::encode(&datum));
         cx.oracle.put(id, None, Digest::default(), datum);
-        self.send(None, false, Op::Put { id, value, digest: Digest::default() }, cx);
+        self.send(None, Op::Put { id, value, digest: Digest::default() }, cx);
         self.code.insert(function.0, id.result(0));
         id.result(0)
     }
@@ -101,18 +101,28 @@ impl Caller {
     pub fn release_receipts(&mut self, step: TaskId, cx: &mut Context) {
         let objects: Vec<_> = self.receipts.extract_if(.., |receipt| receipt.task == step).collect();
         if !objects.is_empty() {
-            self.send(None, false, Op::Release(objects), cx);
+            self.send(None, Op::Release(objects), cx);
         }
     }
 
     pub fn release_code(&mut self, cx: &mut Context) {
         let objects: Vec<_> = self.code.drain().map(|(_, object)| object).collect();
         if !objects.is_empty() {
-            self.send(None, false, Op::Release(objects), cx);
+            self.send(None, Op::Release(objects), cx);
         }
     }
 
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, cx: &mut Context) -> u64 {
+    /// Returns the request's number.
+    pub fn send(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
+        self.request(within, false, op, cx)
+    }
+
+    /// The same, and the node will say when it is saved.
+    pub fn confirm(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
+        self.request(within, true, op, cx)
+    }
+
+    pub fn request(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, cx: &mut Context) -> u64 {
         let (news, attachments) = (self.nursery.precede(within, &mut op), std::mem::take(&mut self.attachments));
         self.tell(news, cx);
         self.write(within, confirm, op, attachments, cx)
@@ -155,19 +165,19 @@ impl Caller {
                 (calling.leash.must_confirm_next(), spec, digest)
             }
             (_, op) => {
-                self.send(within, false, op, cx);
+                self.send(within, op, cx);
                 return;
             }
         };
         if let Some(pipe) = &mut self.pipe {
             pipe.use_tray(cx);
         }
-        let number = self.send(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
+        let number = self.request(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
         let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");
         let call = calling.call(spec, cx.now());
         calling.end.send(call, cx);
         if calling.leash.note_call(number).is_some_and(|overdue| overdue > self.saved_through) {
-            self.send(None, true, Op::Flush, cx);
+            self.confirm(None, Op::Flush, cx);
         }
     }
 
@@ -217,6 +227,6 @@ impl Caller {
             uploads.for_each(|upload| pipe.send(upload, cx));
         }
         self.pipe = Some(pipe);
-        self.send(None, true, Op::Flush, cx);
+        self.confirm(None, Op::Flush, cx);
     }
 }

@@ -108,12 +108,12 @@ impl Reader {
             let (task, next) = (wrapper.task, inner.map(|_| wrapper.task.link(index + 1)));
             memory.slots.push(next);
             if let Some(next) = next.filter(|_| self.step.is_none()) {
-                caller.send(None, false, Op::Hold(vec![next]), cx);
+                caller.send(None, Op::Hold(vec![next]), cx);
             }
-            caller.send(None, false, Op::Consume { task, count: index + 1 }, cx);
+            caller.send(None, Op::Consume { task, count: index + 1 }, cx);
         }
         if let Some(inner) = inner.filter(|_| self.step.is_none() || cx.oracle.is_answered_by_engine(wrapper)) {
-            caller.send(self.step, false, Op::Hold(vec![inner]), cx);
+            caller.send(self.step, Op::Hold(vec![inner]), cx);
         }
     }
 }

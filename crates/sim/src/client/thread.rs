@@ -139,7 +139,7 @@ impl Thread {
             &Instruction::Cancel { slot, force, recursive } => {
                 let cancel = Cancel { task: memory.slots[slot]?.task, force, recursive };
                 cx.oracle.cancelled(cancel);
-                caller.send(None, false, Op::Cancel(cancel), cx);
+                caller.send(None, Op::Cancel(cancel), cx);
             }
 
             Instruction::Get(slots) => {
@@ -166,28 +166,28 @@ impl Thread {
             Instruction::Pace => {}
             Instruction::AwaitRoom(below) => self.ask(Op::AwaitRoom { below: *below }, false, caller, cx),
             Instruction::Glance(slot) => {
-                let number = caller.send(self.step, false, Op::Get(vec![memory.slots[*slot]?]), cx);
-                caller.send(self.step, false, Op::Abandon(number), cx);
+                let number = caller.send(self.step, Op::Get(vec![memory.slots[*slot]?]), cx);
+                caller.send(self.step, Op::Abandon(number), cx);
             }
 
             Instruction::Recall(object) => {
                 memory.slots.push(Some(*object));
-                caller.send(self.step, false, Op::Hold(vec![*object]), cx);
+                caller.send(self.step, Op::Hold(vec![*object]), cx);
             }
             Instruction::Pin(slot) => {
                 let object = memory.slots[*slot]?;
-                self.awaited = Some(Awaited::Saved(caller.send(self.step, true, Op::Pin(object), cx)));
+                self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Pin(object), cx)));
             }
             Instruction::Release(slot) => {
                 let object = memory.slots[*slot].take().filter(|object| !memory.slots.contains(&Some(*object)))?;
-                caller.send(None, false, Op::Release(vec![object]), cx);
+                caller.send(None, Op::Release(vec![object]), cx);
             }
             Instruction::Keep(slot) => memory.kept = memory.slots[*slot],
             Instruction::BeginBatch => self.batch_depth += 1,
             Instruction::EndBatch => {
                 self.batch_depth -= 1;
                 if self.must_confirm() {
-                    self.awaited = Some(Awaited::Saved(caller.send(self.step, true, Op::Flush, cx)));
+                    self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Flush, cx)));
                 }
             }
         }
@@ -238,9 +238,9 @@ impl Thread {
         let item = Some(caller.pack(&datum, Vec::from_iter(inner), large, cx));
         self.yielded.push(datum);
         cx.oracle.yielded(step, &self.yielded);
-        caller.send(self.step, false, Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), cx);
+        caller.send(self.step, Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), cx);
         if cx.library[self.function].extras.stream == Some(Flow::Paced) {
-            caller.send(None, false, Op::Hold(vec![step.receipt(index)]), cx);
+            caller.send(None, Op::Hold(vec![step.receipt(index)]), cx);
             caller.receipts.push(step.receipt(index));
             self.ask(Op::Get(vec![step.receipt(index)]), false, caller, cx);
         }
@@ -289,7 +289,7 @@ impl Thread {
         if !confirm && !self.replaying {
             return caller.propose(self.step, op, cx);
         }
-        let number = caller.send(self.step, confirm, op, cx);
+        let number = caller.request(self.step, confirm, op, cx);
         if self.replaying {
             self.awaited = Some(Awaited::Identity { number, proposed, first_slot });
         } else {
@@ -330,7 +330,7 @@ impl Thread {
 
     pub fn ask_again(&mut self, caller: &mut Caller, cx: &mut Context) {
         if let Some(Awaited::Answer { number, question, .. }) = &mut self.awaited {
-            *number = caller.send(self.step, false, question.clone(), cx);
+            *number = caller.send(self.step, question.clone(), cx);
         }
     }
 

@@ -90,7 +90,7 @@ impl Work {
             Reply::Turns { pieces, skipped } => {
                 self.turns.load(pieces, skipped);
                 // A reply that differed would now end the actor, for which the oracle knows no excuse.
-                self.caller.send(None, false, Op::Unsure, cx);
+                self.caller.send(None, Op::Unsure, cx);
             }
             &Reply::Cancel(id) => self.cancel(id, cx),
             Reply::Listen => self.answering = Some(Answering { end: delivery.hotline, taken: None }),
@@ -116,12 +116,12 @@ impl Work {
             if let Some(mut end) = answering.end {
                 end.send(Signal::HungUp, cx);
             }
-            self.caller.send(None, false, Op::HangUp { unfinished: Some(id) }, cx);
+            self.caller.send(None, Op::HangUp { unfinished: Some(id) }, cx);
         }
         let is_it = |order: &Delivery| matches!(&order.reply, Reply::Run(run) if run.spec.id == id);
         let queued = self.orders.iter().position(is_it).filter(|_| !self.steps.is_empty() && !self.is_concurrent(cx));
         if queued.and_then(|place| self.orders.remove(place)).is_some() {
-            self.caller.send(Some(id), false, Op::Withdraw, cx);
+            self.caller.send(Some(id), Op::Withdraw, cx);
         } else if let Some(step) =
             self.steps.iter_mut().find(|step| step.run.spec.id == id && step.run.spec.code().is_some())
         {
@@ -152,7 +152,7 @@ impl Work {
     /// Tells the node of an actor's hanging up, and each thread of what it awaits from its hotline.
     pub fn settle_hotlines(&mut self, cx: &mut Context) {
         if self.answering.take_if(|answering| answering.is_over()).is_some() {
-            self.caller.send(None, false, Op::HangUp { unfinished: None }, cx);
+            self.caller.send(None, Op::HangUp { unfinished: None }, cx);
         }
         for step in &mut self.steps {
             step.is_runnable |= step.thread.hear_hotline(&mut self.caller, cx);
@@ -180,7 +180,7 @@ impl Work {
     /// Declines the rest of the bundle, and writes all that has been held back.
     pub fn hurry(&mut self, cx: &mut Context) {
         if let Some(bundle) = self.bundle.take() {
-            self.caller.send(Some(bundle.current), false, Op::Decline, cx);
+            self.caller.send(Some(bundle.current), Op::Decline, cx);
         }
         if let Some(pipe) = &mut self.caller.pipe {
             pipe.flush(cx);
@@ -192,7 +192,7 @@ impl Work {
             Reply::Run(Run { spec, .. })
                 if spec.is_void() || (self.cancelled.contains(&spec.id) && !spec.is_concurrent()) =>
             {
-                self.caller.send(Some(spec.id), false, Op::Withdraw, cx);
+                self.caller.send(Some(spec.id), Op::Withdraw, cx);
             }
             Reply::Run(run) => self.begin(run, None, order, life, cx),
             Reply::Restore { spec, checkpoint, .. } => {
@@ -201,11 +201,11 @@ impl Work {
                 if self.actor.is_none() {
                     cx.oracle.flag(Promise::ActorCalls, format!("{:?} is to be restored from {checkpoint:?}", spec.id));
                 }
-                self.caller.send(None, false, Op::Restored, cx);
+                self.caller.send(None, Op::Restored, cx);
             }
             _ => {
                 let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
-                self.caller.send(None, false, Op::Checkpoint { state, took_us: 0 }, cx);
+                self.caller.send(None, Op::Checkpoint { state, took_us: 0 }, cx);
             }
         }
     }
@@ -219,7 +219,7 @@ impl Work {
             codec::decode_first(&spec.args).expect("arguments are intact");
         cx.oracle.started(run, life.host);
         if cx.library[function].retires {
-            self.caller.send(None, false, Op::Retire, cx);
+            self.caller.send(None, Op::Retire, cx);
         }
         let memory = match (&spec.kind, &self.actor) {
             (Kind::Call(_), Some(actor)) => {
@@ -259,7 +259,7 @@ impl Work {
         let inner = function.export.and_then(|slot| *memory.slots.get(slot)?);
         if let Some(actor) = self.actor.as_ref().filter(|_| spec.is_concurrent()) {
             memory.learn(actor.memory.number);
-            self.turns.take(spec.id).into_iter().for_each(|op| _ = self.caller.send(None, false, op, cx));
+            self.turns.take(spec.id).into_iter().for_each(|op| _ = self.caller.send(None, op, cx));
         }
         let number = memory.number;
         let mut returns = spec.returns;
@@ -267,7 +267,7 @@ impl Work {
         match (&spec.kind, &doom, &mut self.actor) {
             (Kind::Actor(..), Some(failure), _) => {
                 cx.oracle.doom(spec.id.actor());
-                self.caller.send(Some(spec.id), false, Op::Exit { reason: failure.to_string() }, cx);
+                self.caller.send(Some(spec.id), Op::Exit { reason: failure.to_string() }, cx);
                 return;
             }
             (Kind::Actor(..), None, _) => {
@@ -305,14 +305,14 @@ impl Work {
 
     fn send_finish(&mut self, step: TaskId, finish: Finish, cx: &mut Context) {
         let Some(answering) = self.answering.as_mut().filter(|answering| answering.taken == Some(step)) else {
-            self.caller.send(Some(step), false, Op::Finish(finish), cx);
+            self.caller.send(Some(step), Op::Finish(finish), cx);
             return;
         };
         let mut response = Response::of(&finish);
         if let Some(pipe) = &mut self.caller.pipe {
             pipe.use_tray(cx);
         }
-        self.caller.send(Some(step), false, Op::Finish(finish), cx);
+        self.caller.send(Some(step), Op::Finish(finish), cx);
         if self.caller.last_with_blobs.take().is_some() {
             response.results = None;
         }
