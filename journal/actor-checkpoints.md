@@ -19,6 +19,11 @@
   base that has several (`timeit`, on a busy machine). Tables of pandas are copied: they share memory only until one is
   written to, and a restored one would not know that.
 
+**An unpicklable actor's own handle.** Its log is never cut, so `actor.run.remote(actor)` kept it alive for ever. Never counting such a
+handle would end an actor that has kept it, say for a thread. So the worker counts its refs to itself, and says when a checkpoint fails
+that it has none; only then do the finished calls let go. A handle behind a ref is held by that value, perhaps in another shard, and
+only a collector of cycles could tell that nothing else needs it.
+
 **Not held.** Module globals, class attributes, and the generators of libraries other than PyTorch. Nothing detects this:
 after a recovery, changes to them made before the last checkpoint are silently gone. Nor is any other sharing that pickle
 parts, as of an array that looks into MuJoCo's data. An actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.

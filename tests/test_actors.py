@@ -2,11 +2,12 @@
 
 import os
 import sys
+import threading
 
 import pytest
 
 import upwell
-from support import CPUS, Counter, Doubler, echo, is_running, once_exists, until
+from support import CPUS, Counter, Doubler, echo, is_running, kill_process_of, once_exists, until
 from upwell import get, get_actor, kill, put, remote
 from upwell.actor import ActorHandle, exit_actor
 from upwell.exceptions import ActorDiedError, RayActorError
@@ -119,6 +120,30 @@ def test_an_actor_ends_after_its_last_handle_and_its_queued_calls(tmp_path):
     assert get(last) == 3
     del last
     until(lambda: not is_running(pid))
+
+
+def test_an_unpicklable_actor_that_was_given_its_own_handle_ends_unless_it_kept_it(tmp_path):
+    @remote
+    class Locked:
+        def __init__(self):
+            self.lock = threading.Lock()
+
+        def meet(self, me, keep):
+            self.me = me if keep else None
+
+        def pid(self, path):
+            path.write_text(str(os.getpid()))
+
+    keeper, forgetter = Locked.options(name="keeper").remote(), Locked.remote()
+    get(keeper.meet.remote(keeper, True))
+    get(forgetter.meet.remote(forgetter, False))
+    kill_process_of(forgetter, tmp_path)
+    get(forgetter.pid.remote(tmp_path / "pid"))
+    del keeper, forgetter
+    until(lambda: not is_running(int((tmp_path / "pid").read_text())))
+    keeper = upwell.get_actor("keeper")
+    get(keeper.meet.remote(None, False))
+    upwell.kill(keeper)
 
 
 def test_a_method_of_a_temporary_handle_works():

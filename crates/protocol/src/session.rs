@@ -118,6 +118,8 @@ pub enum Op {
         state: Option<Value>,
         took_us: u32,
     },
+    /// The actor cannot be saved, but its process has no handle to it. So those in its finished calls need not keep it alive.
+    Disown,
     /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished those
     /// that it took, unless it has been told to cancel one. That one's results go to the node alone.
     HangUp {
@@ -176,6 +178,7 @@ impl Op {
             | Op::Describe
             | Op::Remark(_)
             | Op::Restored
+            | Op::Disown
             | Op::Decline
             | Op::HangUp { .. }
             | Op::Checkpoint { state: None, .. }

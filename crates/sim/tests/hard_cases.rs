@@ -237,6 +237,18 @@ fn an_actor_that_cannot_be_pickled_comes_back_exactly() {
     });
 }
 
+#[test]
+fn such_an_actor_ends_although_its_calls_were_given_its_own_handle() {
+    stage(
+        |library| scenes::given_itself(library, 3, PAUSE / 2, GO_AWAY),
+        |sim, method| {
+            run_until_started(sim, method, 2)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)
+        },
+    );
+}
+
 /// Has one task read a result, destroys the machine that made it, and has the driver read it too.
 fn reread_after_loss(maker: Function, expect: impl Fn(&[Failure]) -> bool) {
     stage(

@@ -1,6 +1,8 @@
 //! Counts a process's refs, so that its lease holds each object once and lets go with the last of them.
 
 use std::collections::hash_map::Entry;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
@@ -12,6 +14,9 @@ use crate::threads::fork::Birthplace;
 /// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
 pub struct Lease {
     holds: Mutex<Holds>,
+    /// The actor that this process is, and how many refs to that it has, held or not.
+    own_actor: OnceLock<ObjectId>,
+    own_refs: AtomicUsize,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
 }
@@ -28,13 +33,31 @@ pub struct Ref {
     id: ObjectId,
     lease: Arc<Lease>,
     counted: bool,
+    is_own_actor: bool,
     /// A kept child's result lasts while any ref shares its spec.
     kept: Option<Arc<Spec>>,
 }
 
 impl Lease {
     pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace) -> Arc<Self> {
-        Arc::new(Lease { holds: Mutex::default(), alarm, birthplace })
+        let (holds, own_actor, own_refs) = Default::default();
+        Arc::new(Lease { holds, own_actor, own_refs, alarm, birthplace })
+    }
+
+    pub fn become_actor(&self, actor: ObjectId) {
+        self.own_actor.get_or_init(|| actor);
+    }
+
+    pub fn refers_to_own_actor(&self) -> bool {
+        self.own_refs.load(SeqCst) > 0
+    }
+
+    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool, kept: Option<Arc<Spec>>) -> Ref {
+        let is_own_actor = self.own_actor.get() == Some(&id);
+        if is_own_actor {
+            self.own_refs.fetch_add(1, SeqCst);
+        }
+        Ref { id, lease: self.clone(), counted, is_own_actor, kept }
     }
 
     /// A counted ref, and whether the hold is a new one.
@@ -43,17 +66,17 @@ impl Lease {
         let entry = holds.counts.entry(id);
         let is_new = matches!(entry, Entry::Vacant(_));
         *entry.or_default() += 1;
-        (Ref { id, lease: self.clone(), counted: true, kept: None }, is_new)
+        (self.new_ref(id, true, None), is_new)
     }
 
     /// A ref that shares the hold on its object if there is one, and takes none.
     pub fn share(self: &Arc<Self>, id: ObjectId) -> Ref {
         let counted = self.birthplace.is_here() && self.holds.lock().counts.get_mut(&id).map(|n| *n += 1).is_some();
-        Ref { id, lease: self.clone(), counted, kept: None }
+        self.new_ref(id, counted, None)
     }
 
     pub fn of_kept(self: &Arc<Self>, id: ObjectId, spec: Arc<Spec>) -> Ref {
-        Ref { id, lease: self.clone(), counted: false, kept: Some(spec) }
+        self.new_ref(id, false, Some(spec))
     }
 
     /// Forgets the objects that have no refs left. Their release must be sent before any later hold.
@@ -83,6 +106,9 @@ impl Clone for Ref {
 
 impl Drop for Ref {
     fn drop(&mut self) {
+        if self.is_own_actor {
+            self.lease.own_refs.fetch_sub(1, SeqCst);
+        }
         if !self.counted || !self.lease.birthplace.is_here() {
             return;
         }

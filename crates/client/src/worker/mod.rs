@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use upwell_protocol::session::{Finish, Op};
+use upwell_protocol::session::{Finish, Op, Run};
 use upwell_protocol::{Digest, Failure, Kind, Spec, codec};
 
 use crate::hotline::answering;
@@ -83,6 +83,11 @@ impl Worker<'_> {
         }
         state.work.end_idling();
         let order = state.work.take(me);
+        if let Some(Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. }) = &order
+            && matches!(spec.kind, Kind::Actor(..))
+        {
+            self.0.lease.become_actor(spec.id.actor());
+        }
         if let Some(Order::Run(run, _)) = &order {
             if state.work.is_unwanted(run) {
                 state.withdraw(run.spec.id);
@@ -160,6 +165,9 @@ impl Worker<'_> {
         let mut state = author.exchange.open()?;
         let took = state.work.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
         let took_us = took.as_micros().try_into().unwrap_or(u32::MAX);
+        if value.is_none() && !self.0.lease.refers_to_own_actor() {
+            state.queue(None, Op::Disown);
+        }
         state.send(None, false, Op::Checkpoint { state: value, took_us }, blobs);
         state.write();
         Ok(())

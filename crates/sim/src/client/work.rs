@@ -205,6 +205,10 @@ impl Work {
             }
             _ => {
                 let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
+                let has_handles = self.actor.iter().flat_map(|actor| actor.memory.refs()).any(|id| id.is_actor());
+                if state.is_none() && self.steps.is_empty() && !has_handles {
+                    self.caller.send(None, Op::Disown, cx);
+                }
                 self.caller.send(None, Op::Checkpoint { state, took_us: 0 }, cx);
             }
         }

@@ -119,6 +119,11 @@ impl Workload {
         if rng.percent(25) {
             scripts.push(scenes::orphan(&mut generator.library, rng.within(0..=30), rng.span_ms(1..=400)).script);
         }
+        let mut rng = Rng::new(seed, "own handles");
+        if rng.percent(15) {
+            let (calls, pause) = (rng.within(1..=5), rng.span_ms(1..=2_000));
+            scripts.push(scenes::given_itself(&mut generator.library, calls, pause, Placement::Spread).script);
+        }
         let mut rng = Rng::new(seed, "extras");
         for _ in 0..rng.pick(&[0, 0, 1, 3]) {
             let placement = generator.soft_placement();

@@ -184,3 +184,13 @@ pub fn orphan(library: &mut Library, links: usize, pause: Duration) -> Scene {
     ];
     Scene { script: library.add(Function::of(body)), star }
 }
+
+/// A task makes an actor that cannot be saved, and passes it its own handle now and then. The star is the method.
+pub fn given_itself(library: &mut Library, calls: usize, pause: Duration, placement: Placement) -> Scene {
+    let keeps_log = Function { checkpoints: Checkpoints::Never, ..Function::default() };
+    let (class, star) = (library.add(keeps_log.clone()), library.add(keeps_log));
+    let turns = (1..=calls).flat_map(|reply| [Call(0, star.with(&[], &[0])), Get(vec![reply]), Compute(pause)]);
+    let maker = library.add(Function::of([Actor(class.with(&[], &[]), placement, None)].into_iter().chain(turns)));
+    let body = [Task(maker.with(&[], &[]), Placement::Anywhere), Get(vec![0])];
+    Scene { script: library.add(Function::of(body)), star }
+}

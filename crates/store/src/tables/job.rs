@@ -1,6 +1,7 @@
 //! A task or an actor, with all that is needed to run it again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,8 @@ pub struct Step {
     pub children: BTreeMap<usize, Event>,
     /// What the step made or borrowed, on every branch of its history.
     pub(super) held: Vec<ObjectId>,
+    /// The call's arguments hold its own actor no longer.
+    is_disowned: bool,
     /// Once the log is saved this far, the step is sure to be run, and at this place in its actor's order.
     #[serde(skip)]
     pub rests_on: Lsn,
@@ -109,7 +112,7 @@ impl Job {
     }
 
     /// The indices of the steps that a fresh worker must run.
-    pub fn indices(&self) -> std::ops::Range<u64> {
+    pub fn indices(&self) -> Range<u64> {
         self.cut..self.cut + self.steps.len() as u64
     }
 
@@ -161,9 +164,11 @@ impl Job {
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
         let living = self.actor.iter().filter(|actor| actor.death.is_none());
-        self.specs()
-            .flat_map(Spec::holds)
-            .chain(self.steps.iter().flat_map(|step| step.held.iter().copied()))
+        let unlogged = self.actor.iter().flat_map(|actor| actor.unlogged());
+        self.steps
+            .iter()
+            .flat_map(Step::holds)
+            .chain(unlogged.flat_map(|spec| spec.holds()))
             .chain(self.barriers.values().copied())
             .chain(living.flat_map(|actor| actor.holds()))
     }
@@ -194,11 +199,22 @@ impl Job {
         let mut freed: Vec<_> = actor.checkpoint.replace(state).iter().flat_map(Value::holds).collect();
         for step in self.steps.drain(..(index - self.cut) as usize) {
             assert_ne!(step.progress, Progress::Open, "a checkpoint follows the results that it covers");
-            freed.extend(step.spec.holds().chain(step.held.iter().copied()));
+            freed.extend(step.holds());
         }
         self.cut = index;
         if let Some(annex) = &mut self.annex {
             annex.cut(index);
+        }
+        freed
+    }
+
+    /// Lets go of the handles to this actor in the arguments of these steps. Returns the holds that are no longer needed.
+    pub(super) fn disown(&mut self, indices: Range<u64>) -> Vec<ObjectId> {
+        let mut freed = Vec::new();
+        for index in indices {
+            let step = self.step_mut(index);
+            freed.extend(step.holds_on_callee());
+            step.is_disowned = true;
         }
         freed
     }
@@ -241,8 +257,19 @@ impl Step {
             history: Vec::new(),
             children: BTreeMap::new(),
             held: Vec::new(),
+            is_disowned: false,
             rests_on,
         }
+    }
+
+    fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        let disowned = self.spec.callee().filter(|_| self.is_disowned);
+        self.spec.holds().filter(move |id| Some(*id) != disowned).chain(self.held.iter().copied())
+    }
+
+    /// The holds that a call's arguments have on its own actor.
+    pub fn holds_on_callee(&self) -> impl Iterator<Item = ObjectId> {
+        self.spec.holds().filter(|id| !self.is_disowned && Some(*id) == self.spec.callee())
     }
 
     /// Whether an earlier attempt left anything that the next must repeat.

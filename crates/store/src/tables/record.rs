@@ -1,5 +1,6 @@
 //! What a shard's log says, and what a shard says to another.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -90,6 +91,11 @@ pub enum Record {
     Checkpoint {
         step: StepId,
         state: Value,
+    },
+    /// The actor cannot be saved, and has kept no handle to itself from these calls, which are over.
+    Disown {
+        job: TaskId,
+        steps: Range<u64>,
     },
     /// The job's worker died, while running the step with this index if it was running any.
     Crash {

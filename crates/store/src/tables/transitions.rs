@@ -52,6 +52,10 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             tables.jobs.named(step.job).annex.get_or_insert_default().turns.push((step.index, piece))
         }
         Record::Checkpoint { step, state } => progress::checkpoint(tables, step, state),
+        Record::Disown { job, steps } => {
+            let freed = d.tables.jobs.named(job).disown(steps);
+            d.tables.objects.release_all(freed);
+        }
         Record::Crash { job, during } => crashes::crash(d, job, during),
         Record::Suspect(job) => tables.jobs.named(job).is_suspect = true,
         Record::Fail { job, failure } => progress::fail_job(d, job, failure),

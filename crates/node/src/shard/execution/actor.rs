@@ -47,6 +47,8 @@ pub(crate) struct Host {
     checkpoint: Checkpoint,
     /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
     covered: u64,
+    /// The steps before this have been searched for handles to the actor itself.
+    disowned: u64,
     /// Overlapping calls were still running when a checkpoint of the steps before this was tried. Unless others follow,
     /// it is tried again once they have finished.
     interrupted: Option<u64>,
@@ -103,6 +105,7 @@ impl Host {
             stalled: false,
             checkpoint: Checkpoint::None,
             covered: 0,
+            disowned: 0,
             interrupted: None,
             window: (now, now),
             max_uncovered: MAX_STEPS_BETWEEN_CHECKPOINTS,
@@ -264,6 +267,17 @@ impl Host {
         }
         self.plan_checkpoint(now, took + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
+    }
+
+    /// The log of an actor that cannot be saved is never cut, so a call that was given the actor's own handle would keep it
+    /// alive for ever. But its worker has said that it has no such handle left.
+    pub fn disown(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        let Some((job, next)) = ledger.tables().job(self.job).zip(self.next) else { return };
+        let end = self.in_flight.front().map_or(next, |running| running.index);
+        let steps = std::mem::replace(&mut self.disowned, end).max(job.indices().start)..end;
+        if steps.clone().filter_map(|index| job.step(index)).any(|step| step.holds_on_callee().next().is_some()) {
+            ledger.commit(cx, Record::Disown { job: self.job, steps });
+        }
     }
 
     /// Cuts the log once the checkpoint is copied. The actor goes on serving calls meanwhile.

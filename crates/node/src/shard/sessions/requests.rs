@@ -172,6 +172,11 @@ impl Desk<'_> {
             Op::HangUp { unfinished } => {
                 hotline::handle_hang_up(cx, self.ledger, self.executor, id.session, unfinished)
             }
+            Op::Disown => {
+                if let Some(host) = self.executor.host_on(id.session) {
+                    host.disown(cx, self.ledger)
+                }
+            }
             Op::Restored => self.executor.host_on(id.session).into_iter().for_each(|host| host.is_restoring = false),
             Op::Exit { reason } => {
                 let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));
