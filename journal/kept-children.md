@@ -44,5 +44,11 @@ leaves 2.3 to 3.2 µs, half of it in the interpreter.
 **The simulator at first tested almost none of this.** Only a task that may be retried keeps children, and most seeds allow no
 retries. Two planted bugs went unnoticed, which is how we knew.
 
+**A false claim goes unchecked.** A running digest of kept results could ride on the parent's next submission. It was weighed on paper,
+and not built. Whatever such a value has done to a saved submission is checked already, by that submission's own digest, and the
+parent's result comes from one attempt. So the digest would catch only values that had left no trace, and only those read before a
+saved submission, of which a parent that just maps and sums has none. Since which children are kept depends on timing, it would have to
+cover every value that the parent reads, by meaning and not by its pickle, and a parent that reads on several threads has no fixed order.
+
 **Not done.** A child with a ref among its arguments is never kept, and a kept child keeps none of its own, so chains and
 recursion gain nothing.
