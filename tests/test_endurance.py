@@ -1,6 +1,8 @@
 """Small forms of what a long run depends on. They assert counts; docs/long-runs.md has the times."""
 
 import json
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -10,7 +12,7 @@ import pytest
 
 import upwell
 from benchmarks.endurance import actors
-from support import run_script
+from support import PATIENCE_S, attempt, on_node, run_script
 
 
 def measure(what, **flags):
@@ -62,6 +64,23 @@ def test_a_task_with_a_long_history_is_named_once():
         upwell.get(endless.remote())
     """)
     assert done.stderr.count("endless has made 100000 calls") == 1
+
+
+def test_a_task_that_dies_with_a_long_history_finds_all_that_it_had_made(own_cluster, tmp_path):
+    own_cluster.up(4, 1)
+    upwell.init(own_cluster.address)
+    victim = own_cluster.other_node()
+
+    @upwell.remote(**on_node(victim["id"], soft=True))
+    def hoarder():
+        with upwell.batch():
+            refs = [upwell.put(number) for number in range(12_000)]
+        if attempt(tmp_path / "hoarded") == 1:
+            os.kill(victim["pid"], signal.SIGKILL)
+            time.sleep(PATIENCE_S)
+        return upwell.get(refs)
+
+    assert upwell.get(hoarder.remote()) == list(range(12_000))
 
 
 def test_a_queue_too_long_to_replay_on_the_loop_outlives_its_node():

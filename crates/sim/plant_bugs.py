@@ -28,6 +28,8 @@ BUGS = {
         "annex.turns().take(0))",
     ),
     "forget-the-void-call-s-holds": ("store/src/tables/cancel.rs", "objects.release_all(spec.holds());", ""),
+    "leave-luggage-unclaimed": ("store/src/tables/delivery.rs", "tables.luggage.claim(from, &mut job);", ""),
+    "forget-the-holds-that-were-put-off": ("store/src/tables/objects.rs", "self.put_off.extend(ids);", ""),
     "confirm-before-saving": (
         "node/src/shard/log/ledger.rs",
         "self.saved >= Some(lsn.max(self.inherited))",

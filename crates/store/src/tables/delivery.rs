@@ -26,6 +26,12 @@ impl Delivery<'_> {
         if self.tables.post.is_closed(to) {
             return loss::bounce(self, letter);
         }
+        let holds = self.post(to, letter);
+        self.tables.objects.hold_all(holds);
+    }
+
+    /// Writes to another shard, which is not lost. Returns the objects that this one must now hold for it.
+    pub fn post(&mut self, to: ShardId, letter: Letter) -> Vec<ObjectId> {
         let mut needs = letter.needs();
         needs.sort_unstable();
         needs.dedup();
@@ -35,9 +41,9 @@ impl Delivery<'_> {
         let holds = envelope.holds();
         envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
         envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
-        self.tables.objects.hold_all(holds);
         let written = self.tables.post.write(to, codec::encode(&envelope));
         self.effects.push(Effect::Posted(to, written));
+        holds
     }
 
     pub fn receive(&mut self, from: ShardId, part: &Bytes) {
@@ -70,9 +76,11 @@ impl Delivery<'_> {
     fn open(&mut self, from: ShardId, letter: Letter) {
         let tables = &mut *self.tables;
         match letter {
-            Letter::Job(job) => {
+            Letter::Luggage(bag) => tables.luggage.store(from, bag, &mut tables.objects),
+            Letter::Job(mut job) => {
                 let (id, is_actor, hops) = (job.spec().id, job.actor.is_some(), job.hops);
                 tables.objects.hold_all(job.holds());
+                tables.luggage.claim(from, &mut job);
                 self.effects.extend(cancel::marked_steps(&job).map(Effect::Cancelled));
                 tables.jobs.insert(id, *job);
                 self.effects.push(Effect::Ready(id));
@@ -102,7 +110,7 @@ impl Delivery<'_> {
             Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
             Letter::Borrow(id) => self.lend(id, from),
             Letter::Lent(id) => tables.objects.debts.confirm_borrow(id),
-            Letter::Release(ids) => tables.objects.release_all(ids),
+            Letter::Release(ids) => tables.objects.release_gradually(ids, tables.release_ration()),
             Letter::Want(id) => {
                 if !tables.objects.want(id, Some(Waiter::Shard(from))) {
                     self.send(from, Letter::Value(id));

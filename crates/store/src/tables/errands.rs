@@ -90,7 +90,7 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
     let held = job.actor.as_mut().map(|actor| std::mem::take(&mut actor.held)).unwrap_or_default();
     job.bury(death.clone()).iter().for_each(|call| d.fail(call, &death));
     d.tables.lacking.remove(&id);
-    d.tables.objects.release_all(holds);
+    d.tables.objects.release_gradually(holds, d.tables.release_ration());
     d.effects.push(Effect::Stopped(id));
     groups::disband(d, id.actor());
     match key {

@@ -70,6 +70,7 @@ pub(super) fn accept_results(tables: &mut Tables, task: TaskId) -> bool {
 
 pub(super) fn record(d: &mut Delivery, lost: ShardId) {
     let unacknowledged = d.tables.post.close(lost);
+    d.tables.luggage.abandon(lost, &mut d.tables.objects);
     d.tables.objects.lent_by(lost).into_iter().for_each(|id| replace_lender(d, id));
     for envelope in unacknowledged {
         bounce(d, codec::decode::<Envelope>(&envelope).expect("this shard wrote the letter").letter);
@@ -130,6 +131,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         Letter::ToActor {
             errand: Errand::End | Errand::Orphan | Errand::Unbook { .. } | Errand::Cancel(_), ..
         }
+        | Letter::Luggage(_)
         | Letter::Yielded { .. }
         | Letter::Consumed { .. }
         | Letter::Cancel(_)

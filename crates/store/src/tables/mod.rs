@@ -22,6 +22,7 @@ mod jobs;
 mod lanes;
 mod leases;
 mod loss;
+mod luggage;
 mod names;
 mod objects;
 mod post;
@@ -49,6 +50,9 @@ use serde::{Deserialize, Serialize};
 pub use streams::is_news;
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
 
+/// As many holds as fill this many parts of a letter take some milliseconds to give up.
+const PARTS_PER_RELEASE: usize = 8;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tables {
     shard: ShardId,
@@ -67,6 +71,7 @@ pub struct Tables {
     groups: Groups,
     estates: estates::Estates,
     post: Post,
+    luggage: luggage::Luggage,
     expectations: loss::Expectations,
     streams: BTreeMap<TaskId, streams::Stream>,
 }
@@ -124,6 +129,7 @@ impl Tables {
             groups: Groups::default(),
             estates: estates::Estates::default(),
             post: Post::default(),
+            luggage: luggage::Luggage::default(),
             expectations: loss::Expectations::default(),
             streams: BTreeMap::new(),
         }
@@ -257,6 +263,11 @@ impl Tables {
     pub fn host(&self, actor: ActorId) -> ShardId {
         let heard = self.objects.host(actor).filter(|host| *host != self.shard);
         if self.jobs.contains_key(&actor.task) { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
+    }
+
+    /// How many holds one record may give up. Later [`Record::Settle`]s see to the rest.
+    fn release_ration(&self) -> usize {
+        self.post.ids_per_part().saturating_mul(PARTS_PER_RELEASE)
     }
 
     /// Following these hops from any shard ends at the actor or, if it has ended, at its owner.

@@ -18,6 +18,8 @@ pub struct Objects {
     shard: ShardId,
     entries: Map<ObjectId, Entry>,
     pub(super) debts: Debts,
+    /// Holds that nothing needs, but that were too many to give up in one record.
+    put_off: Vec<ObjectId>,
     last_series: u64,
     errors_sealed: u64,
     /// Empty between records.
@@ -117,6 +119,7 @@ impl Objects {
             shard,
             entries: Map::default(),
             debts: Debts::default(),
+            put_off: Vec::new(),
             last_series: 0,
             errors_sealed: 0,
             chores: VecDeque::new(),
@@ -192,7 +195,7 @@ impl Objects {
     }
 
     pub fn owes(&self) -> bool {
-        self.debts.owes()
+        self.debts.owes() || !self.put_off.is_empty()
     }
 
     pub(super) fn tidy(&mut self) {
@@ -274,6 +277,12 @@ impl Objects {
         }
     }
 
+    pub(super) fn release_gradually(&mut self, ids: impl IntoIterator<Item = ObjectId>, ration: usize) {
+        let mut ids = ids.into_iter();
+        self.release_all(ids.by_ref().take(ration));
+        self.put_off.extend(ids);
+    }
+
     fn release_one(&mut self, id: ObjectId, inner: &mut Vec<ObjectId>) {
         let hash_map::Entry::Occupied(mut entry) = self.entries.entry(id) else { panic!("{id:?} is not held") };
         entry.get_mut().holds -= 1;
@@ -297,7 +306,12 @@ impl Objects {
         }
     }
 
-    pub(super) fn settle(&mut self) {
+    pub(super) fn settle(&mut self, ration: usize) {
+        let due = match self.put_off.len().saturating_sub(ration) {
+            0 => std::mem::take(&mut self.put_off),
+            later => self.put_off.split_off(later),
+        };
+        self.release_all(due);
         let owed = self.debts.take_owed().into_iter();
         self.chores.extend(owed.map(|(lender, ids)| Chore::Release(ids, lender)));
     }

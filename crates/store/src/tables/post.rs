@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::ShardId;
+use upwell_protocol::{ObjectId, ShardId};
 
 const LAST_PART: u8 = 0;
 const MORE_FOLLOWS: u8 = 1;
@@ -73,6 +73,10 @@ impl Post {
 
     pub fn is_closed(&self, other: ShardId) -> bool {
         self.closed.contains(&other)
+    }
+
+    pub(super) fn ids_per_part(&self) -> usize {
+        self.max_part_bytes.map_or(usize::MAX, |part_bytes| part_bytes.div_ceil(ObjectId::BYTES))
     }
 
     pub(super) fn has_losses(&self) -> bool {

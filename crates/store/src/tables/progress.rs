@@ -10,7 +10,7 @@ use super::loss::Leg;
 use super::objects::{Custody, Marks};
 use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
-use super::{Tables, booking, cancel, errands, streams};
+use super::{Tables, booking, cancel, errands, luggage, streams};
 
 pub(super) fn finish_step(
     d: &mut Delivery,
@@ -78,7 +78,7 @@ pub(super) fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
     let blob = admit_copied(tables, &state);
     tables.objects.hold_all(state.holds());
     let freed = tables.jobs.named(step.job).checkpoint(step.index, state);
-    tables.objects.release_all(freed.into_iter().chain(blob));
+    tables.objects.release_gradually(freed.into_iter().chain(blob), tables.release_ration());
 }
 
 pub(super) fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
@@ -93,15 +93,16 @@ fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
     booking::end(d, id);
     let tables = &mut *d.tables;
     let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
-    tables.objects.release_all(job.holds());
+    tables.objects.release_gradually(job.holds(), tables.release_ration());
     streams::stop_pacing_for_task(d, &job);
     job
 }
 
 pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
+    assert!(to != d.tables.shard && !d.tables.lacking.contains_key(&id), "only a ready job moves, and only away");
+    let mut job = d.tables.jobs.remove(&id).expect("a record names only jobs that are here");
+    luggage::send_ahead(d, &mut job, to);
     let tables = &mut *d.tables;
-    assert!(to != tables.shard && !tables.lacking.contains_key(&id), "only a ready job moves, and only away");
-    let mut job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
     let mut holds: Vec<_> = job.holds().collect();
     job.barriers.retain(|_, barrier| tables.objects.is_pending(*barrier));
     for (actor, call) in tables.lanes.last_calls(id) {

@@ -14,6 +14,7 @@ use super::actor::Call;
 use super::estates::{Ruling, Word};
 use super::groups::{Decision, Note};
 use super::job::{Job, StepId};
+use super::luggage::Bag;
 use super::names::Hearsay;
 use super::streams::Piece;
 
@@ -146,7 +147,7 @@ pub enum Record {
     HangUp(ActorId),
     /// The booked actor seems to hang, so kills and cancellations wait for it no longer.
     Hung(ActorId),
-    /// Gives other shards back the holds that are owed to them.
+    /// Gives up some of the holds that were put off, and gives other shards back those that are owed to them.
     Settle,
     /// One more tick of the retention period has passed.
     Age,
@@ -200,6 +201,8 @@ pub struct Envelope {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Letter {
     Job(Box<Job>),
+    /// Holds of the job that comes next.
+    Luggage(Bag),
     Results {
         task: TaskId,
         values: Vec<Value>,
@@ -315,6 +318,7 @@ impl Envelope {
     pub fn holds(&self) -> Vec<ObjectId> {
         let mut holds: Vec<_> = match &self.letter {
             Letter::Job(job) => job.holds().collect(),
+            Letter::Luggage(bag) => bag.holds.clone(),
             Letter::Estate(_, Word::Keep(group)) => vec![*group],
             Letter::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
             Letter::Yielded { piece, .. } => piece.holds().collect(),

@@ -85,7 +85,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::HangUp(actor) => booking::hang_up(d, actor),
         Record::Hung(actor) => booking::force_held(d, actor),
         Record::Unbook(task) => booking::end(d, task),
-        Record::Settle => tables.objects.settle(),
+        Record::Settle => tables.objects.settle(tables.release_ration()),
         Record::Age => tables.leases.age(&mut tables.objects),
     }
     d.finish_chores();
