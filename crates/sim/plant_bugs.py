@@ -41,9 +41,9 @@ BUGS = {
         "Sight::Undeclared => Lsn(0)",
     ),
     "post-an-unsaved-letter": (
-        "node/src/shard/mod.rs",
-        "ledger.after(ledger.appended(), Deferred::Post(to, count))",
-        "ledger.after(Lsn(0), Deferred::Post(to, count))",
+        "node/src/shard/log/ledger.rs",
+        "self.eventually_after(self.appended, Deferred::Post(to, count))",
+        "self.eventually_after(Lsn(0), Deferred::Post(to, count))",
     ),
     "acknowledge-an-unsaved-letter": (
         "node/src/shard/log/mailer.rs",
