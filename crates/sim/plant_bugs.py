@@ -149,8 +149,9 @@ BUGS = {
 
 
 def copy_workspace(to: Path) -> None:
-    for name in ["Cargo.toml", "Cargo.lock"]:
-        shutil.copy(ROOT / name, to)
+    shutil.copy(ROOT / "Cargo.lock", to)
+    manifest = (ROOT / "Cargo.toml").read_text()
+    (to / "Cargo.toml").write_text(re.sub(r"(?m)^members = .*", 'members = ["crates/*"]', manifest))
     for crate in CRATES:
         shutil.copytree(ROOT / "crates" / crate, to / "crates" / crate)
 
