@@ -32,23 +32,24 @@ def test_an_old_actor_replays_all_of_its_calls_only_if_it_has_no_checkpoint(chec
     assert (revival["most_replayed"] == calls) == (not checkpoints)
 
 
-def test_a_checkpoint_does_not_wait_behind_a_long_queue_of_slow_calls(disconnected):
+def test_a_checkpoint_does_not_wait_behind_a_long_queue_of_slow_calls(disconnected, tmp_path):
+    saved_again = tmp_path / "saved again"
+
     @upwell.remote
     class Plodder:
-        saves = 0
-
         def __getstate__(self):
-            self.saves += 1
+            if attempt(tmp_path / "saves") > 1:  # the constructor's is the first
+                saved_again.touch()
             return vars(self)
 
         def step(self):
-            if self.saves < 2:  # the constructor's is the first
-                time.sleep(0.1)
-            return self.saves
+            is_slow = not saved_again.exists()
+            time.sleep(0.1 * is_slow)
+            return is_slow
 
     upwell.init(num_cpus=1)
     plodder = Plodder.remote()
-    assert upwell.get([plodder.step.remote() for _ in range(200)]).count(1) < 40
+    assert 0 < sum(upwell.get([plodder.step.remote() for _ in range(200)])) < 40
 
 
 def test_a_task_with_a_long_history_is_named_once():
