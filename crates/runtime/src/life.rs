@@ -343,7 +343,7 @@ impl<C: Core> Life<C> {
             }
             Output::RemoveBlob(blob) => self.blobs.remove(blob),
             Output::StartWorker => self.sessions.template.fork(now),
-            Output::Reply { session, reply } => self.sessions.reply(session, reply, &self.blobs, inbox),
+            Output::Reply { session, reply } => self.sessions.reply(now, session, reply, &self.blobs, inbox),
             Output::Close(session) => {
                 self.sessions.close(session);
                 inbox.forget(session);

@@ -1,9 +1,11 @@
 //! A handle on a process that stays true to it, even once its number is used again.
 
-use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::{fs, io};
 
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
+};
 
 use super::threads;
 
@@ -19,6 +21,18 @@ impl Process {
     /// See [`threads::set_slice`].
     pub fn set_slice(&self, slice_ns: u64) {
         threads::set_slice(self.1, slice_ns);
+    }
+
+    pub fn niceness(&self) -> Option<i32> {
+        getpriority_process(Some(self.1)).ok()
+    }
+
+    /// Of every thread, as far as this user may.
+    pub fn set_niceness(&self, niceness: i32) {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.1.as_raw_nonzero())).into_iter().flatten().flatten();
+        for thread in threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
+            let _ = setpriority_process(Some(thread), niceness);
+        }
     }
 
     /// Has a worker read its socket, even while it computes. Any other process ignores this signal.

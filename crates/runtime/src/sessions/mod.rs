@@ -1,5 +1,6 @@
 //! The node's side of its drivers' and workers' connections.
 
+mod favours;
 mod holdings;
 mod outbox;
 mod session;
@@ -10,6 +11,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::{io, mem, sync::Arc};
 
+use favours::Favours;
 use holdings::{Fault, Holdings};
 use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
@@ -50,6 +52,7 @@ pub struct Sessions {
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
     trays: Trays,
+    favours: Favours,
     pub template: Template,
     complaints: Throttle,
     worker_cpu_us: u64,
@@ -59,7 +62,7 @@ impl Sessions {
     pub fn new(listener: UnixListener, template: Template, registry: &Registry) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?;
-        let (draining, stranded, departed, trays, complaints) = Default::default();
+        let (draining, stranded, departed, trays, favours, complaints) = Default::default();
         Ok(Sessions {
             listener,
             accept_at: None,
@@ -68,6 +71,7 @@ impl Sessions {
             stranded,
             departed,
             trays,
+            favours,
             template,
             complaints,
             worker_cpu_us: 0,
@@ -187,7 +191,7 @@ impl Sessions {
         self.send(id, NodeFrame::Allocated { blob, offset }, blobs);
     }
 
-    pub fn reply(&mut self, id: SessionId, reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
+    pub fn reply(&mut self, now: Time, id: SessionId, reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
         let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
         let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
             || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
@@ -196,6 +200,9 @@ impl Sessions {
         }
         if let Some((process, slice_ns)) = line.state.process.as_ref().zip(slice_ns(line.state.role, &reply)) {
             process.set_slice(slice_ns);
+        }
+        if let Some(worker) = line.state.process.as_ref().filter(|_| line.state.role == Role::Worker) {
+            self.favours.handle_reply(now, id, &reply, worker);
         }
         if let (Reply::Cancel(_), Some(process)) = (&reply, &line.state.process) {
             process.nudge();
@@ -308,6 +315,11 @@ impl Sessions {
                 }
             }
         }
+        for (id, niceness) in self.favours.poll(now) {
+            if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
+                worker.set_niceness(niceness);
+            }
+        }
         self.template.poll(now);
         if self.accept_at.is_some_and(|due| due <= now) {
             self.accept(now, blobs);
@@ -346,6 +358,7 @@ impl Sessions {
             self.accept_at,
             self.template.deadline(),
             self.trays.deadline(),
+            self.favours.deadline(),
             self.stranded.values().min().copied(),
         ])
     }

@@ -173,6 +173,11 @@ impl Job {
             .chain(living.flat_map(|actor| actor.holds()))
     }
 
+    /// What its steps have made or been shown, and a replay may read again.
+    pub fn held_by_steps(&self) -> impl Iterator<Item = ObjectId> {
+        self.steps.iter().flat_map(|step| step.held.iter().copied())
+    }
+
     /// Adds the call to the actor's log once its turn has come. Its order there rests on `lsn`.
     pub(super) fn accept(&mut self, call: Call, lsn: Lsn) {
         let actor = self.actor.as_mut().expect("calls go to actors");

@@ -153,6 +153,9 @@ impl Executor {
 
     /// Returns false if the job must go on waiting for a worker.
     fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
+        // What a job read before it moved stayed behind. Asked for one by one, each would cost a replay two letters.
+        let left_behind: Vec<_> = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps).collect();
+        ledger.ask_for(cx, left_behind);
         let Some(job) = ledger.tables().job(id) else {
             self.staffing.release(id);
             return true;

@@ -145,6 +145,14 @@ impl Ledger {
         self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
     }
 
+    /// Sees to it that the values of these objects come here.
+    pub fn ask_for(&mut self, cx: &mut Context, objects: impl IntoIterator<Item = ObjectId>) {
+        let unasked: Vec<_> = objects.into_iter().filter(|id| self.tables.objects().is_unasked(*id)).collect();
+        if !unasked.is_empty() {
+            self.commit(cx, Record::Want(unasked));
+        }
+    }
+
     /// Starts saving the log this far without delay.
     pub fn hasten(&mut self, lsn: Lsn) {
         self.awaited = self.awaited.max(lsn);

@@ -87,7 +87,7 @@ impl Reads {
         reader: Reader,
         objects: Vec<ObjectId>,
     ) {
-        ask_for(cx, ledger, &objects);
+        ledger.ask_for(cx, objects.iter().copied());
         self.open.insert(id, Read { objects, reader, blocked: false, kind: Kind::Get { sealed: 0 } });
         self.advance(cx, ledger, executor, id);
     }
@@ -116,7 +116,7 @@ impl Reads {
             objects = indices.iter().map(|index| objects[*index as usize]).collect();
             (count, timeout, outcome) = (objects.len(), None, Outcome::Replayed(indices));
         }
-        ask_for(cx, ledger, &objects);
+        ledger.ask_for(cx, objects.iter().copied());
         let pending: Vec<_> = objects.iter().copied().filter(|id| ledger.tables().objects().is_pending(*id)).collect();
         // Such a wait follows a get that has met an error, and has had its grace.
         let has_failed = matches!(outcome, Outcome::AllOrError { .. })
@@ -279,13 +279,6 @@ pub(crate) struct Wait {
     pub count: usize,
     pub timeout: Option<Duration>,
     pub until_error: bool,
-}
-
-fn ask_for(cx: &mut Context, ledger: &mut Ledger, objects: &[ObjectId]) {
-    let unasked: Vec<_> = objects.iter().copied().filter(|id| ledger.tables().objects().is_unasked(*id)).collect();
-    if !unasked.is_empty() {
-        ledger.commit(cx, Record::Want(unasked));
-    }
 }
 
 fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(ObjectId, Value)> {

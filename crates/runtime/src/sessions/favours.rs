@@ -1,0 +1,49 @@
+//! Workers that are catching up go ahead of the others on their machine.
+//!
+//! A replay that shares a core with twenty busy workers takes twenty times as long, and all that it holds up waits.
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{Duration, Map, SessionId, Time};
+
+use super::template::WORKER_NICENESS;
+use crate::os::process::Process;
+
+/// How long a favour outlasts the last sign of a replay.
+const AFTERGLOW: Duration = Duration::from_secs(1);
+
+/// Until when each worker is favoured, and how nice it was before.
+#[derive(Default)]
+pub struct Favours(Map<SessionId, (Time, i32)>);
+
+fn is_of_a_replay(reply: &Reply) -> bool {
+    match reply {
+        Reply::Run(run) => run.replaying || run.finished,
+        Reply::Identity { replaying, .. } => *replaying,
+        Reply::Restore { .. } => true,
+        _ => false,
+    }
+}
+
+impl Favours {
+    /// Only a privileged node can grant one.
+    pub fn handle_reply(&mut self, now: Time, id: SessionId, reply: &Reply, worker: &Process) {
+        if !is_of_a_replay(reply) {
+            return;
+        }
+        if let Some((until, _)) = self.0.get_mut(&id) {
+            *until = now + AFTERGLOW;
+        } else if let Some(usual) = worker.niceness() {
+            worker.set_niceness(usual - WORKER_NICENESS);
+            self.0.insert(id, (now + AFTERGLOW, usual));
+        }
+    }
+
+    /// The favours that are over, and the niceness to go back to.
+    pub fn poll(&mut self, now: Time) -> impl Iterator<Item = (SessionId, i32)> {
+        self.0.extract_if(move |_, (until, _)| *until <= now).map(|(id, (_, usual))| (id, usual))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.0.values().map(|(until, _)| *until).min()
+    }
+}
