@@ -23,5 +23,17 @@ and went on from a state that contradicted its earlier reply. A replay that meet
 driver whose read stays open for two looks, 2 s apart, is told. A driver's own shard is judged by whether it saves, not by the
 view, which cannot change without a majority.
 
+**The registry of names** has an heir, the most senior shard that is left. Before, losing the founder's shard ended the use of names.
+
+- *Starting empty* was rejected: a second actor could take a living one's name, with no error.
+- *Asking hosts* for their named actors misses one that moves from a shard that has yet to answer to one that has.
+- *Owners* do not move, and an actor ends with its owner. So each keeps the names that its actors have won, and sends the heir that
+  roll. For the roll never to name a killed actor, a name is now freed through its owner, which costs a kill one more letter.
+
+After a succession lookups no longer climb the tree, since a shard that has not heard of the loss may still remember a name. So in a
+large cluster they all reach the heir. `cargo test -p upwell-sim --test lost_registry` loses one or two registries under the oracle's full
+rules for names. Seeds 500 to 6,499 passed once. Four bugs were planted by hand, and each was caught within eight seeds: answering
+before all rolls are in, keeping a freed name on the roll, keeping the tree, and enrolling an actor that was killed at birth.
+
 **Known limit.** `declare-lost` trusts the operator. If the copies are in fact alive and can still reach a shard that has not
 heard of the loss, they can acknowledge a call that is then never answered.

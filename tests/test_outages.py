@@ -116,6 +116,24 @@ def test_a_driver_is_told_when_its_own_shard_is_out_of_reach_and_when_it_is_lost
     assert get(echo.remote(7)) == 7
 
 
+def test_names_outlive_the_shard_that_kept_them(cluster):
+    founder, spared = here(), cluster.nodes()[3]["id"]
+    named = Counter.options(name="counter", namespace="kept", lifetime="detached", num_cpus=0, **on_node(spared))
+    assert get(remote(lambda: get(named.remote().add.remote())).options(**on_node(spared)).remote()) == 1
+    upwell.shutdown()
+    kill_copies(cluster, founder)
+    until(lambda: "has no copy in reach" in cluster.command("status"))
+    cluster.command("declare-lost", founder)
+
+    upwell.init(cluster.address, namespace="kept")
+    counter = upwell.get_actor("counter")
+    assert get(counter.add.remote()) == 2
+    with pytest.raises(ValueError, match="counter"):
+        named.remote()
+    upwell.kill(counter)
+    assert get(named.remote(5).add.remote()) == 6
+
+
 def test_a_driver_that_leaves_a_frozen_node_is_not_taken_for_dead_when_that_wakes(cluster, tmp_path, capfd):
     copies = copies_of(cluster, here())
     others = [node for node in cluster.nodes() if node["id"] not in {copy["id"] for copy in copies}]

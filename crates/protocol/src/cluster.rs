@@ -152,7 +152,7 @@ pub struct View {
     /// Rises with every change.
     pub version: u64,
     pub charter: Charter,
-    /// The founder's shard, which keeps actors' names.
+    /// The founder's shard, which keeps actors' names until it is lost.
     pub registry: ShardId,
     #[serde(deserialize_with = "decode_map")]
     pub members: OrdMap<NodeId, Arc<Member>>,

@@ -87,10 +87,16 @@ impl Simulation {
 
     /// Ends the drivers whose shards are lost, as their clients would, and has the oracle allow for the loss.
     pub fn accept_loss(&mut self, lost: &[ShardId]) {
-        self.cx.oracle.accept_loss(lost);
+        self.accept_loss_sparing_actors();
+        self.cx.oracle.doom_all();
         let orphans =
             self.drivers.iter_mut().filter(|driver| driver.shard().is_some_and(|shard| lost.contains(&shard)));
         orphans.for_each(|driver| driver.leave(false, &mut self.cx));
+    }
+
+    /// Has the oracle allow anything to fail as lost, but still judge actors and their names as if none could be.
+    pub fn accept_loss_sparing_actors(&mut self) {
+        self.cx.oracle.accept_loss();
     }
 
     pub fn living_drivers(&self) -> Vec<DriverId> {

@@ -468,8 +468,7 @@ fn lose_the_last_good_copies(stop: impl Fn(Vec<HostId>) -> Fault, expected: &[Fa
         sim.run_for(PAUSE / 4)?;
         sim.strike(stop(backups_of_home(sim)));
         sim.strike(Fault::RotBlobs(HOME));
-        // No such shard exists. This leaves it to the test, rather than the oracle, to judge a loss.
-        sim.accept_loss(&[ShardId(MACHINES as u32)]);
+        sim.accept_loss_sparing_actors();
         sim.require(Promise::Completion, 6 * PATIENCE, |sim| sim.living_drivers().is_empty())?;
         assert_eq!(sim.oracle().failures_shown(), expected);
         sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)

@@ -17,8 +17,8 @@ use std::rc::Rc;
 
 use upwell_protocol::session::Run;
 use upwell_protocol::{
-    ActorId, CallerId, Cancel, Digest, Failure, Flow, Kind, Map, ObjectId, Placement, Set, ShardId, Spec, Strategy,
-    StreamPart, TaskId, Time,
+    ActorId, CallerId, Cancel, Digest, Failure, Flow, Kind, Map, ObjectId, Placement, Set, Spec, Strategy, StreamPart,
+    TaskId, Time,
 };
 
 pub use actors::Applied;
@@ -50,8 +50,8 @@ pub struct Oracle {
     may_expire: Set<ObjectId>,
     /// A function has been caught making a false claim to be deterministic.
     has_liar: bool,
-    /// Shards whose copies are all gone. Anything may depend on one, so from then on anything may fail as lost.
-    lost: Vec<ShardId>,
+    /// Every copy of something is gone. Anything may depend on it, so from then on anything may fail as lost.
+    has_loss: bool,
     /// The host of each start of each function.
     starts: Map<usize, Vec<HostId>>,
     failures_shown: Vec<Failure>,
@@ -75,7 +75,7 @@ impl Oracle {
             written_down,
             may_expire,
             has_liar,
-            lost: Vec::new(),
+            has_loss: false,
             starts,
             failures_shown,
             violation,
@@ -111,8 +111,11 @@ impl Oracle {
         self.violation = self.violation.take().or(verdict.err());
     }
 
-    pub(crate) fn accept_loss(&mut self, lost: &[ShardId]) {
-        self.lost.extend(lost);
+    pub(crate) fn accept_loss(&mut self) {
+        self.has_loss = true;
+    }
+
+    pub(crate) fn doom_all(&mut self) {
         self.actors.doom_all();
     }
 
@@ -231,7 +234,7 @@ impl Oracle {
     fn judge_stream(&mut self, task: TaskId, part: StreamPart, datum: &Datum) -> Result<(), Violation> {
         match part {
             StreamPart::Item(index) => self.streams.read(task, index, datum),
-            StreamPart::Link(index) if datum.inner.is_none() && !self.is_cancelled(task) && self.lost.is_empty() => {
+            StreamPart::Link(index) if datum.inner.is_none() && !self.is_cancelled(task) && !self.has_loss => {
                 let length = self.function_of(task).map(Function::yields);
                 if length == Some(index) {
                     Ok(())
@@ -286,9 +289,9 @@ impl Oracle {
     fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
         match (failure, self.ledger.kind(object.task)) {
             (Failure::Expired, _) => self.may_expire.contains(&object),
-            (Failure::Lost, _) => !self.lost.is_empty(),
+            (Failure::Lost, _) => self.has_loss,
             // Declared code that reads a loss in place of a value goes on differently.
-            (Failure::Diverged { .. }, _) => self.has_liar || !self.lost.is_empty(),
+            (Failure::Diverged { .. }, _) => self.has_liar || self.has_loss,
             (Failure::WorkerCrashed { .. } | Failure::CallCrashed { .. }, _) => self.crashes(object.task),
             (Failure::StreamDiverged { .. }, _) => self.may_diverge(object.task),
             // The engine itself cancels a generator whose stream it has had to end.
@@ -315,6 +318,9 @@ impl Oracle {
         while let Some(showing) = showings.pop() {
             let Reading { object, outcome } = &showing.reading;
             self.failures_shown.extend(outcome.clone().err());
+            if matches!((self.ledger.kind(object.task), outcome), (Some(Kind::Actor(..)), Err(Failure::Lost))) {
+                self.actors.doom(object.task.actor());
+            }
             // None of these stands in for a value, and each was judged when it was glimpsed.
             if matches!(outcome, Err(Failure::Expired | Failure::Diverged { .. } | Failure::Lost)) {
                 continue;

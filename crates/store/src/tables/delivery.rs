@@ -8,7 +8,7 @@ use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
-use super::{Effect, Tables, cancel, errands, estates, groups, loss, names, streams};
+use super::{Effect, Tables, cancel, errands, estates, groups, loss, names, streams, succession};
 
 /// The tables, while the record at `lsn` is being applied.
 pub(super) struct Delivery<'a> {
@@ -119,6 +119,17 @@ impl Delivery<'_> {
             Letter::Value(_) => {}
             Letter::Estate(driver, word) => estates::read(self, from, driver, word),
             Letter::Group(group, note) => groups::read(self, from, group, note),
+            Letter::Won(actor) => {
+                succession::note_win(tables, actor);
+                self.open(from, Letter::Results { task: actor.task, values: vec![Value::done()] });
+            }
+            Letter::Ended { actor, key, killer } => succession::give_back(self, actor, key, killer),
+            Letter::Roll(roll) => succession::take_roll(self, from, roll),
+            Letter::Claim { .. } | Letter::Lookup { .. } | Letter::ListNames { .. } | Letter::Unname { .. }
+                if !succession::may_answer(tables) =>
+            {
+                tables.succession.defer(letter)
+            }
             Letter::Claim { actor, name } => names::claim(self, actor, name),
             Letter::Lookup { task, key } => names::look_up(self, &key, vec![Asker::Task(task)], Vec::new()),
             Letter::ListNames { task, prefix } => names::list(self, task, prefix),

@@ -94,7 +94,7 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
     d.effects.push(Effect::Stopped(id));
     groups::disband(d, id.actor());
     match key {
-        Some(key) => d.send(d.tables.registry, Letter::Unname { actor: id.actor(), key, killer }),
+        Some(key) => d.send(id.owner(), Letter::Ended { actor: id.actor(), key, killer }),
         None if let Some(killer) = killer => d.answer(killer, Value::done()),
         None => {}
     }

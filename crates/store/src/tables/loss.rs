@@ -14,7 +14,7 @@ use super::groups::Note;
 use super::job::Job;
 use super::objects::Marks;
 use super::record::{Envelope, Errand, Letter};
-use super::{Tables, cancel, errands, groups, names, streams};
+use super::{Tables, cancel, errands, groups, names, streams, succession};
 
 /// Where the results of this shard's submissions must come from. Calls are not here, since their lanes tell.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -85,7 +85,8 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
     sorted(stranded.chain(unanswerable)).into_iter().for_each(|task| give_up(d, task));
 
     names::mourn_shard(d, lost);
-    let named = d.tables.names.holders(d.tables.shard);
+    succession::mourn_shard(d, lost);
+    let named = d.tables.succession.named_actors();
     let actors: BTreeSet<_> = unanswered(d.tables).map(|(_, actor)| actor).chain(named).collect();
     actors.into_iter().for_each(|actor| errands::send(d, actor, Errand::Probe { asker: d.tables.shard, lost }));
 }
@@ -115,7 +116,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         Letter::Job(mut job) => match job.actor.as_ref().map(|actor| actor.spec.id.actor()) {
             Some(actor) => {
                 job.bury(Failure::Lost).into_iter().for_each(|call| fail(d, call.id));
-                d.send(d.tables.registry, Letter::ActorLost(actor));
+                d.send(actor.owner(), Letter::ActorLost(actor));
             }
             None => fail(d, job.spec().id),
         },
@@ -125,6 +126,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         Letter::ToActor { errand: Errand::Kill { task, .. }, .. }
         | Letter::Lookup { task, .. }
         | Letter::ListNames { task, .. }
+        | Letter::Ended { killer: Some(task), .. }
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
@@ -136,7 +138,10 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Consumed { .. }
         | Letter::Cancel(_)
         | Letter::Chase { .. }
+        | Letter::Ended { killer: None, .. }
         | Letter::Unname { killer: None, .. }
+        | Letter::Won(_)
+        | Letter::Roll(_)
         | Letter::Results { .. }
         | Letter::Moved { .. }
         | Letter::GiveUp(_)
@@ -189,7 +194,7 @@ pub(super) fn give_up(d: &mut Delivery, task: TaskId) {
 
 /// Fails the calls and kills that were sent to an actor that is lost, and frees its name.
 pub(super) fn mourn(d: &mut Delivery, actor: ActorId) {
-    names::mourn_actor(d, actor);
+    succession::mourn_actor(d, actor);
     let doomed = sorted(unanswered(d.tables).filter(|(_, target)| *target == actor).map(|(task, _)| task));
     doomed.into_iter().for_each(|task| give_up(d, task));
 }

@@ -31,6 +31,7 @@ mod record;
 mod streams;
 mod submissions;
 
+mod succession;
 mod transitions;
 
 use std::hash::Hash;
@@ -68,6 +69,7 @@ pub struct Tables {
     forwards: Map<ActorId, ShardId>,
     leases: Leases,
     names: names::Names,
+    succession: succession::Succession,
     groups: Groups,
     estates: estates::Estates,
     post: Post,
@@ -126,6 +128,7 @@ impl Tables {
             forwards: Map::default(),
             leases: Leases::default(),
             names: names::Names::default(),
+            succession: succession::Succession::default(),
             groups: Groups::default(),
             estates: estates::Estates::default(),
             post: Post::default(),
@@ -207,6 +210,10 @@ impl Tables {
     /// Whether this is an unfinished call that was made here.
     pub fn is_call(&self, task: TaskId) -> bool {
         self.lanes.find(task).is_some()
+    }
+
+    pub fn registry(&self) -> ShardId {
+        self.registry
     }
 
     pub fn name_route(&self) -> &[ShardId] {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Failure, Name, ShardId, TaskId, Value, codec};
 
+use super::Tables;
 use super::delivery::Delivery;
 use super::record::Letter;
 
@@ -79,24 +80,27 @@ pub(super) enum Hearsay {
 }
 
 impl Names {
-    /// The actors whose names this shard decides on.
-    pub fn holders(&self, me: ShardId) -> impl Iterator<Item = ActorId> {
-        self.listings.values().filter(move |listing| listing.source == me).map(|listing| listing.holder.actor)
-    }
-
     fn keys(&self, wanted: impl Fn(&Listing) -> bool) -> Vec<String> {
         self.listings.iter().filter(|(_, listing)| wanted(listing)).map(|(key, _)| key.clone()).collect()
     }
 }
 
 pub(super) fn claim(d: &mut Delivery, actor: ActorId, name: Name) {
-    let (source, names) = (d.tables.shard, &mut d.tables.names);
-    if let Some(recall) = names.recalls.get_mut(&name.key) {
+    if let Some(recall) = d.tables.names.recalls.get_mut(&name.key) {
         return recall.sequels.push(Sequel::Claim(actor, name));
     }
-    let listing = Listing { holder: Holder { actor, handle: name.handle }, source, told: BTreeSet::new() };
-    let is_won = names.listings.entry(name.key.clone()).or_insert(listing).holder.actor == actor;
-    d.answer(actor.task, if is_won { Value::done() } else { Failure::NameTaken(name.key).into() });
+    let key = name.key.clone();
+    if enter(d.tables, actor, name) {
+        d.send(actor.owner(), Letter::Won(actor));
+    } else {
+        d.answer(actor.task, Failure::NameTaken(key).into());
+    }
+}
+
+/// Returns whether the actor has the name now. One whose owner is lost could never give it back, so it gets none.
+pub(super) fn enter(tables: &mut Tables, actor: ActorId, Name { key, handle }: Name) -> bool {
+    let listing = Listing { holder: Holder { actor, handle }, source: tables.shard, told: BTreeSet::new() };
+    !tables.post.is_closed(actor.owner()) && tables.names.listings.entry(key).or_insert(listing).holder.actor == actor
 }
 
 pub(super) fn list(d: &mut Delivery, task: TaskId, prefix: String) {
@@ -138,6 +142,8 @@ pub(super) fn look_up(d: &mut Delivery, key: &str, askers: Vec<Asker>, mut route
 pub(super) fn hear(d: &mut Delivery, from: ShardId, key: &str, hearsay: Hearsay) {
     let names = &mut d.tables.names;
     match hearsay {
+        // The asker's registry is lost, and it will fail its lookups when it hears.
+        Hearsay::Ask(_) if d.tables.succession.has_happened() => {}
         Hearsay::Ask(route) => look_up(d, key, vec![Asker::Shard(from)], route),
         Hearsay::Tell(holder) => {
             let Some(Inquiry { route, askers, latecomers }) = names.inquiries.remove(key) else { return };
@@ -157,20 +163,12 @@ pub(super) fn hear(d: &mut Delivery, from: ShardId, key: &str, hearsay: Hearsay)
     }
 }
 
-/// Frees the name of an actor that is lost.
-pub(super) fn mourn_actor(d: &mut Delivery, actor: ActorId) {
-    let me = d.tables.shard;
-    for key in d.tables.names.keys(|listing| listing.source == me && listing.holder.actor == actor) {
-        forget(d, &key, None);
-    }
-}
-
-/// A lost shard answers nothing more, and takes back nothing that it has told.
+/// A lost shard answers nothing more, takes back nothing that it has told, and gives back none of its actors' names.
 pub(super) fn mourn_shard(d: &mut Delivery, lost: ShardId) {
-    let (names, is_registry) = (&mut d.tables.names, lost == d.tables.registry);
+    let (names, me, is_registry) = (&mut d.tables.names, d.tables.shard, lost == d.tables.registry);
     names.recalls.values_mut().for_each(|recall| recall.awaited.retain(|shard| *shard != lost));
     let recalled: Vec<_> = names.recalls.keys().cloned().collect();
-    let orphaned = names.keys(|listing| listing.source == lost);
+    let orphaned = names.keys(|it| it.source == lost || (it.source == me && it.holder.actor.owner() == lost));
     let unanswered: Vec<_> = names.inquiries.extract_if(.., |_, it| is_registry || it.route[0] == lost).collect();
     recalled.iter().for_each(|key| end_recall_if_done(d, key));
     orphaned.iter().for_each(|key| forget(d, key, None));
@@ -225,7 +223,6 @@ fn follow_up(d: &mut Delivery, key: &str, sequel: Sequel) {
     match sequel {
         Sequel::Confirm(shard) => say(d, shard, key, Hearsay::Forgotten),
         Sequel::AnswerKiller(task) => d.answer(task, Value::done()),
-        Sequel::Claim(actor, _) if d.tables.post.is_closed(actor.owner()) => {}
         Sequel::Claim(actor, name) => claim(d, actor, name),
         Sequel::Unname(actor, killer) => unname(d, actor, key, killer),
     }

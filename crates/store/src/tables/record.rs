@@ -17,6 +17,7 @@ use super::job::{Job, StepId};
 use super::luggage::Bag;
 use super::names::Hearsay;
 use super::streams::Piece;
+use super::succession::Roll;
 
 /// One input to the tables. Their whole state follows from these, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +69,11 @@ pub enum Record {
     Leave(CallerId),
     /// The shards that later lookups ask in turn. The last is the registry.
     NameRoute(Vec<ShardId>),
+    /// The registry is lost, and `heir` takes its place. In the heir's own log, `owners` is every shard.
+    Succession {
+        heir: ShardId,
+        owners: Vec<ShardId>,
+    },
 
     Finish {
         step: StepId,
@@ -260,6 +266,8 @@ pub(super) enum Letter {
         actor: ActorId,
         name: Name,
     },
+    /// Answers a claim that has succeeded.
+    Won(ActorId),
     Lookup {
         task: TaskId,
         key: String,
@@ -269,6 +277,14 @@ pub(super) enum Letter {
         prefix: String,
     },
     Hearsay(String, Hearsay),
+    /// To a named actor's owner, which passes it on to the registry as [`Letter::Unname`].
+    Ended {
+        actor: ActorId,
+        key: String,
+        killer: Option<TaskId>,
+    },
+    /// To a new registry: the names that the sender's actors have.
+    Roll(Roll),
     /// `killer` is answered once the name is free.
     Unname {
         actor: ActorId,

@@ -33,10 +33,12 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             if !options.detached {
                 estates::note_making(d, by, &spec, options.group.is_some());
             }
-            if let Some(name) = options.name.clone() {
-                ask_registry(d, id, Letter::Claim { actor: id.actor(), name });
-            }
+            let claim = options.name.clone().map(|name| Letter::Claim { actor: id.actor(), name });
+            // First, since the registry may be this shard, and answer at once.
             add_job(d, spec, depth, rests_on);
+            if let Some(claim) = claim {
+                ask_registry(d, id, claim);
+            }
             d.tables.objects.release_all([id.actor()]);
         }
         &Kind::Call(actor) => {

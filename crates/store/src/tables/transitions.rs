@@ -6,7 +6,7 @@ use super::delivery::Delivery;
 use super::job::Answer;
 use super::objects::Custody;
 use super::record::{By, Letter, Record};
-use super::{Effect, booking, cancel, crashes, estates, groups, loss, progress, streams, submissions};
+use super::{Effect, booking, cancel, crashes, estates, groups, loss, progress, streams, submissions, succession};
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
@@ -36,6 +36,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Choose { by, ready } => submissions::hold(tables, by, [], Some(Answer::Ready(ready))),
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,
+        Record::Succession { heir, owners } => succession::appoint(d, heir, owners),
         Record::Leave(caller) => {
             let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
             tables.leases.end(caller, &mut tables.objects);

@@ -6,7 +6,7 @@ use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::{Cause, Duration, Lsn, Outage, SessionId, Time, View};
 use upwell_store::tables::Record;
 
-use super::ledger::Ledger;
+use super::{ledger::Ledger, name_route};
 use crate::context::Context;
 use crate::shard::sessions::{Callers, ReadId, Reads};
 
@@ -44,6 +44,7 @@ impl Lookout {
                     ledger.commit(cx, Record::Lost(shard));
                 }
             }
+            name_route::replace_lost_registry(cx, ledger);
         }
         if self.look_at.take_if(|at| *at <= cx.now).is_some() {
             self.look(cx, ledger, callers, reads);

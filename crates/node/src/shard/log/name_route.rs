@@ -1,4 +1,5 @@
 //! Chooses the shards through which this one looks names up. They form a tree by seniority, under the registry.
+//! Once the first registry is lost there is no tree, and all lookups go to its heir.
 
 use std::iter;
 
@@ -12,11 +13,22 @@ use crate::context::Context;
 pub(crate) fn review(cx: &mut Context, ledger: &mut Ledger) {
     let (view, fan_out, current) = (cx.view, cx.copies.limits().name_fan_out, ledger.tables().name_route());
     let is_sound = !current.is_empty() && current.iter().all(|shard| Outage::of(view, *shard).is_none());
-    if !is_sound && view.members.len() > fan_out * fan_out {
+    if !is_sound && !view.is_lost(view.registry) && view.members.len() > fan_out * fan_out {
         let route = route(view, ledger.shard, fan_out);
         if route != current {
             ledger.commit(cx, Record::NameRoute(route));
         }
+    }
+}
+
+/// Call once losses are recorded. Shards hear of them at different times, but all come to the same heir in the end.
+pub(crate) fn replace_lost_registry(cx: &mut Context, ledger: &mut Ledger) {
+    if ledger.tables().post().is_closed(ledger.tables().registry()) {
+        let view = cx.view;
+        let left = || view.shards.keys().copied().filter(|shard| !view.is_lost(*shard));
+        let heir = left().min_by_key(|shard| view.seniority(shard.home())).expect("this shard is left");
+        let owners = if heir == ledger.shard { left().collect() } else { Vec::new() };
+        ledger.commit(cx, Record::Succession { heir, owners });
     }
 }
 
