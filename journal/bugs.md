@@ -274,6 +274,13 @@ The copy that was promoted found its file damaged, and the good ones were on nod
 without the blob and told readers that it was lost. A lone primary now waits for its last backups: see
 [damaged-blobs.md](damaged-blobs.md). Found by the simulator.
 
+## One machine had a majority, and took its decisions with it
+
+Three machines, one of them with two nodes. While another was down, all three living nodes were seated, so the two that shared a
+machine could decide alone. Their disks were then wiped in a power cut. A voter that had missed those decisions recovered the council
+with them, and a shard went on from an old copy, without saved submissions. A machine now gets no second seat because others are
+down. Found by the simulator, in one of 40,000 seeds whose faults had been changed by hand to be denser and to damage more disks.
+
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).

@@ -18,6 +18,7 @@ configuration change is a protobuf inside a log entry, which would put network b
   joined and killing the founder stops them all.
 - When most seats have ended, all of the council's nodes run one round of Paxos for the next version. One good disk
   among those that accepted a delta is enough to keep it.
+- A cluster of one or two machines seats every node. A larger one seats one for each machine, even while only two are up.
 - Four nodes have four voters, not three. That tolerates no more deaths, but each commit is on three disks.
 
 **Old disks that remember old councils.** Former voters keep writing the state, so one of them always answers with

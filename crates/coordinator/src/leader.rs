@@ -163,8 +163,8 @@ impl Leader {
             // A node that is leaving keeps its seat, rather than leave a council of one.
             present = view.living_nodes().filter(|info| is_present(info.peer)).collect();
         }
-        let seats = plan::choose_voters(present, self.me, seated, is_present);
-        self.candidates = plan::choose_voters(staying, self.me, &seats, is_present);
+        let seats = plan::choose_voters(view, present, self.me, seated, is_present);
+        self.candidates = plan::choose_voters(view, staying, self.me, &seats, is_present);
         self.candidates.retain(|peer| !is_present(*peer));
         self.candidates.iter().for_each(|peer| self.inquest.open(now, *peer));
         seats

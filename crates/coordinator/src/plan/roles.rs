@@ -1,11 +1,12 @@
 //! Which nodes vote, and which act as global schedulers.
 
-use upwell_protocol::{NodeId, NodeInfo, Peer, Set, View};
+use upwell_protocol::{Duty, NodeId, NodeInfo, Peer, Set, View};
 
 use crate::{random::scatter, topology};
 
 const MOST_VOTERS: usize = 5;
 /// From this many machines up, one voter on each survives the loss of any of them, and a second could spoil that.
+/// Those that are down count too: a machine that had a majority meanwhile could be the only one to know what it decided.
 const MACHINES_FOR_ONE_VOTER_EACH: usize = 3;
 const FEWEST_SCHEDULERS: usize = 2;
 /// Each node reports to two, so each hears twice this many.
@@ -13,13 +14,16 @@ const NODES_PER_SCHEDULER: usize = 8;
 
 /// Spreads seats over machines, then over racks, and otherwise leaves them where they are. The answer is in order.
 pub(crate) fn choose_voters(
+    view: &View,
     mut nodes: Vec<&NodeInfo>,
     leader: Peer,
     seated: &[Peer],
     is_present: impl Fn(Peer) -> bool,
 ) -> Vec<Peer> {
     let machines = nodes.iter().map(|info| &info.machine).collect::<Set<_>>().len();
-    let count = if machines >= MACHINES_FOR_ONE_VOTER_EACH { machines } else { nodes.len() };
+    let expected = view.members.values().filter(|member| member.duty != Duty::Leaving);
+    let expected = expected.map(|member| &member.info.machine).collect::<Set<_>>().len();
+    let count = if machines.max(expected) >= MACHINES_FOR_ONE_VOTER_EACH { machines.max(2) } else { nodes.len() };
     let mut chosen: Vec<&NodeInfo> = Vec::new();
     for _ in 0..count.min(MOST_VOTERS) {
         let best = (0..nodes.len()).min_by_key(|&index| {

@@ -110,6 +110,17 @@ fn lost_voters_are_replaced_until_two_nodes_are_left() {
 }
 
 #[test]
+fn a_machine_with_two_nodes_gains_no_majority_while_a_third_machine_is_down() {
+    let mut cluster = Cluster::of(3, 6);
+    cluster.add(NodeId(3), 0, None);
+    cluster.settle();
+    cluster.kill(1);
+    cluster.run_until(|cluster| !cluster.is_listed(1));
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.view().voters, [NodeId(0), NodeId(2)]);
+}
+
+#[test]
 fn two_nodes_carry_on_once_the_dead_one_returns_even_with_an_empty_disk() {
     for victim in 0..2 {
         let mut cluster = Cluster::of(2, 7);
