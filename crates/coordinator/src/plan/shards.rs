@@ -77,8 +77,7 @@ impl Reviser<'_> {
                 config.backups.extend(config.learners.extract_if(.., |other| other == learner));
             }
         }
-        let proven: BTreeMap<_, _> =
-            config.primary.iter().chain(&config.backups).map(|peer| (peer.node, peer.incarnation)).collect();
+        let proven: BTreeMap<_, _> = config.proven().map(|peer| (peer.node, peer.incarnation)).collect();
         let could_save = proven.len() >= self.placement.copies.min(2);
 
         config.primary.take_if(|primary| !is_living(self.view, *primary));

@@ -110,8 +110,7 @@ impl Copies {
         concerned.extend(self.copies.keys().copied().chain(self.offers.iter().map(|offer| offer.subject().0)));
         for (shard, config) in concerned.into_iter().filter_map(|shard| Some((shard, view.shards.get(&shard)?))) {
             // A view that lists an earlier life of this node has yet to learn that it needs this disk.
-            let holders = config.primary.iter().chain(&config.backups).chain(&config.learners);
-            let listed = holders.map(|peer| peer.node).any(|node| node == me.node);
+            let listed = config.holders().any(|peer| peer.node == me.node);
             if listed {
                 self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
             }

@@ -147,7 +147,7 @@ impl Blobs {
         if self.missing.is_empty() {
             (self.next_search, self.sought_alone) = (None, Duration::ZERO);
         } else if self.next_search.is_none_or(|due| due <= now) {
-            let source = config.backups.iter().chain(&config.learners).cycle().nth(self.searches);
+            let source = config.followers().cycle().nth(self.searches);
             self.missing.keys().for_each(|&blob| holdings.keep(blob, source.map(|peer| peer.address), events));
             self.searches += 1;
             self.sought_alone =

@@ -204,7 +204,7 @@ impl Primary {
         }
         let ShardConfig { backups, learners, .. } = &*self.config;
         self.links.retain_mut(|link| link.survives(backups.contains(&link.peer), learners.contains(&link.peer)));
-        for &peer in backups.iter().chain(learners) {
+        for &peer in self.config.followers() {
             if self.links.iter().all(|link| link.peer != peer) {
                 self.links.push(Link::new(peer, backups.contains(&peer)));
             }
