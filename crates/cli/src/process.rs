@@ -73,7 +73,8 @@ impl Process {
     }
 }
 
-/// Starts a process in a session of its own, with none of our descriptors: our caller may be waiting for a pipe to close.
+/// Starts a process in a session of its own, with none of our descriptors:
+/// our caller may be waiting for a pipe to close.
 pub fn spawn_detached(command: &mut Command, log: fs::File) -> io::Result<Child> {
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let detach = || {

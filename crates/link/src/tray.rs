@@ -1,5 +1,5 @@
-//! A ring of shared memory in which a worker leaves frames for its node. That takes no system call and wakes nobody, yet
-//! the frames outlive the worker, as those written to a socket would.
+//! A ring of shared memory in which a worker leaves frames for its node. That takes no system call and wakes nobody,
+//! yet the frames outlive the worker, as those written to a socket would.
 
 use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
@@ -65,7 +65,8 @@ impl Tray {
     }
 
     fn header(&self) -> &Header {
-        // SAFETY: the mapping begins on a page, outlives this borrow, and is longer than a header, which is all atomics.
+        // SAFETY: the mapping begins on a page, outlives this borrow, and is longer than a header,
+        // which is all atomics.
         unsafe { &*self.0.as_ptr().cast() }
     }
 

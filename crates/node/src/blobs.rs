@@ -364,7 +364,8 @@ impl Blobs {
     }
 }
 
-/// A lone primary's last backups that are alive again and have no part in the shard. They keep their blobs until it is whole.
+/// A lone primary's last backups that are alive again and have no part in the shard.
+/// They keep their blobs until it is whole.
 fn returned(config: &ShardConfig, view: &View) -> impl Iterator<Item = Peer> {
     let living = config.last_backups().filter_map(|node| Some(view.living(node)?.peer));
     living.filter(|peer| !config.learners.contains(peer))

@@ -1,8 +1,8 @@
 //! Pickles and unpickles the simplest values, for which setting up Python's own pickler is most of the cost.
 //!
-//! A simple value is `None`, a `bool`, an `int` of 64 bits with or without a sign, a `float`, a short `str` or `bytes`, or a tuple of up to
-//! three of those. The opcodes are those that `pickle` would choose, so either side can read the other's work, and
-//! digests agree.
+//! A simple value is `None`, a `bool`, an `int` of 64 bits with or without a sign, a `float`, a short `str` or `bytes`,
+//! or a tuple of up to three of those. The opcodes are those that `pickle` would choose, so either side can read the
+//! other's work, and digests agree.
 
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyList, PyString, PyTuple};

@@ -1,8 +1,8 @@
 //! Drives one node with real sockets, disk, shared memory and worker processes.
 //!
 //! One thread, in `life`, owns the node and its established connections. Whatever may take long happens on another
-//! and reports to the `mailbox`: slow writes in `disk`, spilling and persisting in `blobs`, and handshakes and transfers in
-//! `net`.
+//! and reports to the `mailbox`: slow writes in `disk`, spilling and persisting in `blobs`, and handshakes and
+//! transfers in `net`.
 //!
 //! A panic aborts the process. So nothing goes on with a poisoned lock, and `lock().unwrap()` needs no reason.
 

@@ -81,8 +81,8 @@ impl Global {
         (100 * free).checked_div(all).unwrap_or(0).min(100) as u8
     }
 
-    /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not working,
-    /// and `suits` says whether one has the right labels.
+    /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not
+    /// working, and `suits` says whether one has the right labels.
     pub fn grant<'a>(
         &mut self,
         now: Time,

@@ -1,4 +1,5 @@
-//! The lane in which one shard's lost values are recomputed: narrow while the cluster is busy, and wide while it is not.
+//! The lane in which one shard's lost values are recomputed: narrow while the cluster is busy,
+//! and wide while it is not.
 //!
 //! It rations time rather than slots. A re-run may have to wait for other re-runs, so slots could all be held by those
 //! that wait.

@@ -148,7 +148,8 @@ pub fn fetch(
     Ok(deliveries)
 }
 
-/// Leaves the node's socket to other threads, whose answers then wake nobody else. If the node dies, so does this process.
+/// Leaves the node's socket to other threads, whose answers then wake nobody else. If the node dies,
+/// so does this process.
 fn await_response(host: &impl Host, end: &End) -> Result<Result<Response, HungUp>, Error> {
     let tick = Timespec::try_from(INTERRUPT_TICK).ok().filter(|_| host.is_interruptible());
     loop {

@@ -125,7 +125,8 @@ impl Connection {
         Ok(())
     }
 
-    /// Moves the request that was just queued to the tray, if it can, where the node will find it a few milliseconds later.
+    /// Moves the request that was just queued to the tray, if it can,
+    /// where the node will find it a few milliseconds later.
     pub fn leave_in_tray(&mut self) {
         let Some(tray) = &mut self.tray else { return };
         if self.outbox.divert(|frame| tray.leave(frame)) && !tray.is_watched() {

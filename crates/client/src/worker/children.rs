@@ -68,8 +68,8 @@ impl Children<'_> {
         Ok(Some(Order::Run(run, values)))
     }
 
-    /// If it can, ends the thread's step with this result, and makes `next` its step. Returns that child's arguments, which
-    /// are all that its order would differ in.
+    /// If it can, ends the thread's step with this result, and makes `next` its step. Returns that child's arguments,
+    /// which are all that its order would differ in.
     pub fn go_on(self, result: &Outgoing, next: TaskId) -> Result<Option<Incoming>, Error> {
         let (author, context) = (&self.0.author, self.0.author.contexts.get());
         let Some(step) = context.step.filter(|_| result.size_bytes() <= INLINE_LIMIT_BYTES) else { return Ok(None) };

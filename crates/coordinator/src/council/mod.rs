@@ -18,7 +18,8 @@ use upwell_protocol::{Duration, Peer, Time, codec};
 
 use crate::{ledger::Ledger, outbox::Outbox, random::Random};
 
-/// Half as often as beats on the ring, so that leading four voters costs an idle node no more than its two neighbours do.
+/// Half as often as beats on the ring, so that leading four voters costs an idle node no more than its two neighbours
+/// do.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Heartbeats also repair lost appends, so they quicken while something is uncommitted.
 const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);

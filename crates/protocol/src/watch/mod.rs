@@ -72,8 +72,8 @@ pub struct Totals {
     pub kept: u64,
     pub errors: u64,
     pub crashes: u64,
-    /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed by
-    /// the node or, on a hotline, by the caller. Waiting for a core, and saves that precede a read, are not in it.
+    /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed
+    /// by the node or, on a hotline, by the caller. Waiting for a core, and saves that precede a read, are not in it.
     pub overhead: Histogram,
     /// A sample of the time from sending a batch of the log until every copy has it.
     pub saves: Histogram,

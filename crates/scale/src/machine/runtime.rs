@@ -1,7 +1,8 @@
 //! A real [`Node`] on one thread, which can be kept busy.
 //!
-//! As in the real runtime, a turn takes all the inputs that are waiting, and writes once to each connection. It lasts as
-//! long as its costs add up to, and its outputs take effect at its end. So a busy node answers later, in larger batches.
+//! As in the real runtime, a turn takes all the inputs that are waiting, and writes once to each connection. It lasts
+//! as long as its costs add up to, and its outputs take effect at its end. So a busy node answers later,
+//! in larger batches.
 
 use std::time::Instant;
 

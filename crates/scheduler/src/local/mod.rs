@@ -13,7 +13,8 @@ use crate::gpus::Gpus;
 
 /// A job that moves gets its result home about this many saves later than one that starts at once.
 const SAVES_PER_MOVE: u32 = 3;
-/// Jobs that have been passed on twice stay, unless none has started for this long. They must not starve beside idle cores.
+/// Jobs that have been passed on twice stay, unless none has started for this long.
+/// They must not starve beside idle cores.
 const RELUCTANCE: Duration = Duration::from_secs(1);
 /// Deep jobs go first, so the shallowest would starve on a busy node without a turn of its own after this long...
 const STARVATION: Duration = Duration::from_millis(100);
@@ -66,8 +67,8 @@ impl Local {
         (self.load.capacity.cpu / UNIT).max(1) as u32
     }
 
-    /// How much work a worker may keep to itself, if tasks that take this long are worth keeping at all. Where tasks have
-    /// only one core, one that is submitted can start no sooner than its parent would reach it, except by a move.
+    /// How much work a worker may keep to itself, if tasks that take this long are worth keeping at all. Where tasks
+    /// have only one core, one that is submitted can start no sooner than its parent would reach it, except by a move.
     pub fn allowance(&self, takes: Duration) -> Option<Duration> {
         let allowance = if self.task_cores() == 1 { self.move_time } else { MOST_KEPT_WORK };
         (takes <= allowance.min(BRIEF)).then_some(allowance)

@@ -2,7 +2,8 @@
 //!
 //! A declared child of a declared task follows from its parent's lineage, and so does its result. Until some request
 //! names it, nobody outside the worker can know of it. So it waits here, runs in whichever thread asks for its value,
-//! and costs the node nothing. The first request that names it makes it an ordinary task, at whatever stage it has reached.
+//! and costs the node nothing. The first request that names it makes it an ordinary task,
+//! at whatever stage it has reached.
 
 mod litters;
 mod pace;
@@ -23,8 +24,9 @@ use self::pace::{Pace, TRIFLE};
 
 /// Children that nobody has asked for are submitted after this long, plus the time that it takes to make and run them.
 const PATIENCE: Duration = Duration::from_millis(50);
-/// Each time that a child has run for this long, more of those behind it are submitted: this many, and then four times as
-/// many as before. It may only have lost its core for a moment, and submitting thousands would take far longer than that.
+/// Each time that a child has run for this long, more of those behind it are submitted: this many, and then four times
+/// as many as before. It may only have lost its core for a moment,
+/// and submitting thousands would take far longer than that.
 const STALL: Duration = Duration::from_millis(2);
 const FIRST_RESCUE: usize = 16;
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -101,8 +103,8 @@ impl Nursery {
         self.parents.entry(parent).and_modify(|parent| parent.may_keep = false);
     }
 
-    /// Keeps the child, unless it is better submitted, and returns what each ref to its result must share. The parent must
-    /// be implied, and not replaying. `spec` makes the child's, without its arguments.
+    /// Keeps the child, unless it is better submitted, and returns what each ref to its result must share. The parent
+    /// must be implied, and not replaying. `spec` makes the child's, without its arguments.
     pub fn keep(&mut self, now: Time, child: Newborn, spec: impl FnOnce() -> Spec) -> Option<Arc<Spec>> {
         let parent = self.parents.get_mut(&child.parent).filter(|parent| parent.may_keep)?;
         let open = self.litters.open_to(&child);

@@ -4,7 +4,8 @@ use upwell_protocol::{Duration, Value};
 
 use crate::bundles::usual_after;
 
-/// Submitting a task that is briefer than this costs the parent and the node more than running it, so any number are kept.
+/// Submitting a task that is briefer than this costs the parent and the node more than running it,
+/// so any number are kept.
 pub const TRIFLE: Duration = Duration::from_micros(12);
 /// A run counts as at most this many times the mean, since it may only have lost its core. Nor does a worker's clock
 /// tell anything finer than the tick.

@@ -29,7 +29,8 @@ impl Reader {
         Reader { step: Some(spec.id), declared: spec.deterministic, ..Reader::default() }
     }
 
-    /// The wait that decides what the open get raises, if this answers its request `asked` and shows that it will raise.
+    /// The wait that decides what the open get raises, if this answers its request `asked` and shows that it will
+    /// raise.
     pub fn heed_errors(&mut self, asked: u64, reply: &Reply) -> Option<Op> {
         let objects: Vec<_> = self.getting.iter().map(|(object, _)| *object).collect();
         let must_wait = match reply {

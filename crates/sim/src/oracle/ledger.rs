@@ -95,7 +95,8 @@ impl Ledger {
     }
 
     /// What was read in making what is shown. A node that has been replaced may still run declared code, and make the
-    /// same result from values that hold IDs of its own. Which of two such attempts counted cannot be seen from outside.
+    /// same result from values that hold IDs of its own.
+    /// Which of two such attempts counted cannot be seen from outside.
     pub fn sources(&self, showing: &Showing) -> Vec<Showing> {
         let object = showing.reading.object;
         let (Some(entry), Some(latest)) = (self.get(object.task), self.product(&showing.reading)) else {

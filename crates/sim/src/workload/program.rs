@@ -64,7 +64,8 @@ pub enum Instruction {
     Crash,
     /// Waits, for a while, until fewer submissions than this are unfinished.
     AwaitRoom(u64),
-    /// Asks for room now and then, as a client does by what its whole process has submitted. So attempts differ in where.
+    /// Asks for room now and then, as a client does by what its whole process has submitted.
+    /// So attempts differ in where.
     Pace,
 
     /// Adds a slot.

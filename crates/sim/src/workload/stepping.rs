@@ -22,8 +22,8 @@ pub fn interrupted_once(library: &mut Library, placement: Placement, pause: Dura
     Scene { script: library.add(Function::of(body)), star }
 }
 
-/// A rollout makes fewer calls than a booking reaches, of which the last takes `last_step`. After a pause the driver kills
-/// the simulator, which has no checkpoints and takes `start` to construct. The star is the quick step.
+/// A rollout makes fewer calls than a booking reaches, of which the last takes `last_step`. After a pause the driver
+/// kills the simulator, which has no checkpoints and takes `start` to construct. The star is the quick step.
 pub fn killed_late(
     library: &mut Library,
     placement: Placement,
@@ -47,8 +47,8 @@ pub fn killed_late(
     Scene { script: library.add(Function::of(body)), star }
 }
 
-/// A rollout's one call is queued behind one of the driver's, which is the star. The simulator has no checkpoints and takes
-/// `start` to construct. The driver cancels its call this long after that.
+/// A rollout's one call is queued behind one of the driver's, which is the star. The simulator has no checkpoints and
+/// takes `start` to construct. The driver cancels its call this long after that.
 pub fn cancelled_ahead(library: &mut Library, placement: Placement, start: Duration, after: Duration) -> Scene {
     let declared =
         |body: Vec<Instruction>| Function { declared: true, checkpoints: Checkpoints::Never, ..Function::of(body) };
@@ -83,8 +83,9 @@ pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
     Scene { script: library.add(Function::of(body)), star }
 }
 
-/// A rollout makes fewer calls than a booking reaches, and the one in the middle takes `slow_step`. After a pause the driver
-/// calls the simulator and restarts it, and leaves once it has those replies. The star is the rollout's quick step.
+/// A rollout makes fewer calls than a booking reaches, and the one in the middle takes `slow_step`. After a pause the
+/// driver calls the simulator and restarts it, and leaves once it has those replies.
+/// The star is the rollout's quick step.
 pub fn restarted_late(library: &mut Library, placement: Placement, slow_step: Duration, pause: Duration) -> Scene {
     library.max_retries = 1;
     let [simulator, other, star, slow] = [Duration::ZERO, Duration::ZERO, pause / 400, slow_step]
@@ -102,7 +103,8 @@ pub fn restarted_late(library: &mut Library, placement: Placement, slow_step: Du
     Scene { script: library.add(Function::of(body)), star }
 }
 
-/// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile. The star is the plain step.
+/// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile.
+/// The star is the plain step.
 pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {
     let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
     let declared =

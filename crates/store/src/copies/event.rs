@@ -15,7 +15,8 @@ pub enum Event {
     },
     Disk(DiskOp),
     Propose(ShardChange),
-    /// This node is now primary. Nothing counts as saved until [`Event::Saved`] says so, as it will even of an empty log.
+    /// This node is now primary. Nothing counts as saved until [`Event::Saved`] says so,
+    /// as it will even of an empty log.
     Promoted {
         shard: ShardId,
         epoch: Epoch,

@@ -1,14 +1,14 @@
 //! Lets a declared task step a declared actor without waiting for the log.
 //!
-//! The order in which an actor serves its callers is a choice, so a reply normally waits until that choice is saved. But
-//! once the log says that the actor is serving this task, the task's further calls follow from its own lineage, provided
-//! that nobody else gets in first after a crash. So a new primary *books* the actor for the task, and other callers wait
-//! until the task's re-run has made every call that the lost end of the log could have held.
+//! The order in which an actor serves its callers is a choice, so a reply normally waits until that choice is saved.
+//! But once the log says that the actor is serving this task, the task's further calls follow from its own lineage,
+//! provided that nobody else gets in first after a crash. So a new primary *books* the actor for the task, and other
+//! callers wait until the task's re-run has made every call that the lost end of the log could have held.
 //!
 //! A streak may go on by a [`upwell_protocol::hotline`]. The actor then runs ahead of the log, so others wait too.
 //!
-//! In both cases kills and cancellations are *held*. They might otherwise fail a call whose reply the task has seen, and
-//! acted on.
+//! In both cases kills and cancellations are *held*. They might otherwise fail a call whose reply the task has seen,
+//! and acted on.
 
 use std::sync::Arc;
 
@@ -143,8 +143,8 @@ pub(super) fn queue(actor: &Actor) -> Option<Queue> {
     })
 }
 
-/// A step has ended in a way that a re-run might not repeat: it was cancelled or skipped, or was slow enough to be taken
-/// for one that hangs. So no later reply is shown until this record is saved, and a streak counts from here.
+/// A step has ended in a way that a re-run might not repeat: it was cancelled or skipped, or was slow enough to be
+/// taken for one that hangs. So no later reply is shown until this record is saved, and a streak counts from here.
 pub(super) fn upset(job: &mut Job, lsn: Lsn) {
     let Some(actor) = &mut job.actor else { return };
     actor.upset_at = lsn;

@@ -1,8 +1,8 @@
 //! Placement groups: what their owners have asked for, and what this shard's node has promised.
 //!
-//! A group never leaves its owner, which reserves its vacant bundles in *rounds* of two phases. It asks each chosen node,
-//! and opens the bundles to jobs once all have agreed. If one refuses, the others let go, so two groups cannot each hold
-//! half of what both need. A promise lasts for one primary of the node's shard, as its workers do.
+//! A group never leaves its owner, which reserves its vacant bundles in *rounds* of two phases. It asks each chosen
+//! node, and opens the bundles to jobs once all have agreed. If one refuses, the others let go, so two groups cannot
+//! each hold half of what both need. A promise lasts for one primary of the node's shard, as its workers do.
 
 use std::collections::{BTreeMap, BTreeSet};
 

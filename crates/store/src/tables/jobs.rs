@@ -112,7 +112,8 @@ impl Jobs {
         self.open.remove(id).or_else(|| self.take_down(*id))
     }
 
-    /// Every actor, and every task that has left a trace or is in a placement group, among others. In no particular order.
+    /// Every actor, and every task that has left a trace or is in a placement group, among others.
+    /// In no particular order.
     pub fn open(&self) -> impl Iterator<Item = (&TaskId, &Job)> {
         self.open.iter()
     }

@@ -1,8 +1,8 @@
 //! Sends a long history's holds ahead of its job, a letter at a time.
 //!
-//! A step holds all that it has made, which may be millions of objects. Taking them over in one record would silence the
-//! receiver's node for long enough to be taken for dead. Letters arrive in order, so by the time the job comes all of its
-//! *luggage* is there, and nothing else need know that they travelled apart.
+//! A step holds all that it has made, which may be millions of objects. Taking them over in one record would silence
+//! the receiver's node for long enough to be taken for dead. Letters arrive in order, so by the time the job comes all
+//! of its *luggage* is there, and nothing else need know that they travelled apart.
 
 use std::collections::BTreeMap;
 

@@ -250,7 +250,8 @@ impl Objects {
 
     /// Takes one hold on an object that `from` is holding for this shard. Returns whether it is new here.
     ///
-    /// Unless that hold `is_sure`, this shard borrows for itself. It would otherwise give sure holds back, trusting in it.
+    /// Unless that hold `is_sure`, this shard borrows for itself. It would otherwise give sure holds back,
+    /// trusting in it.
     pub(super) fn receive(&mut self, id: ObjectId, from: ShardId, is_sure: bool) -> bool {
         if !is_sure && !self.contains(id) && id.owner() != self.shard {
             self.hold(id);

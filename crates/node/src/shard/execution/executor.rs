@@ -216,7 +216,8 @@ impl Executor {
         }
     }
 
-    /// Takes note of a kept child that its worker has begun. It runs in its parent's stead, so it need not wait for a core.
+    /// Takes note of a kept child that its worker has begun. It runs in its parent's stead,
+    /// so it need not wait for a core.
     pub fn adopt(&mut self, now: Time, ledger: &Ledger, session: SessionId, parent: Option<TaskId>, id: TaskId) {
         let Some(shape) = ledger.tables().job(id).map(shape_of) else { return };
         if let Some(parent) = parent {

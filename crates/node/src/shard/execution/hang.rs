@@ -1,9 +1,9 @@
-//! Tells whether a booked actor hangs in a call. A kill or a cancellation may be meant for that very call, and the booking
-//! that it waits for would then never end.
+//! Tells whether a booked actor hangs in a call. A kill or a cancellation may be meant for that very call, and the
+//! booking that it waits for would then never end.
 //!
-//! Only a call that was not [slow](upwell_protocol::hotline::is_slow) can have been answered unsaved, so one that now runs
-//! on and on was not. All that a failure may prolong is left out of account: the wait for a worker, the replay, and any
-//! wait for the engine.
+//! Only a call that was not [slow](upwell_protocol::hotline::is_slow) can have been answered unsaved, so one that now
+//! runs on and on was not. All that a failure may prolong is left out of account: the wait for a worker, the replay,
+//! and any wait for the engine.
 
 use upwell_protocol::hotline::MAX_PAUSE;
 use upwell_protocol::{ActorId, Duration, Lsn, SessionId, Time};

@@ -14,8 +14,8 @@ use crate::shard::log::Ledger;
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 /// ...to this.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// Groups that have each lost a bundle may hold the room that the others need. So of those that have lacked one for this
-/// long, all but the first give up the rest.
+/// Groups that have each lost a bundle may hold the room that the others need. So of those that have lacked one for
+/// this long, all but the first give up the rest.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]

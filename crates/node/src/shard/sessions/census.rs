@@ -69,7 +69,8 @@ impl Census {
         tally.unanswered.remove(&from);
         tally.all_quiet &= quiet_since.is_some();
         tally.all_long_quiet &= quiet_since.is_some() && quiet_since <= inquiry.completed;
-        // Answers bring their senders' views, so by now this node knows of every shard that they could have sent work to.
+        // Answers bring their senders' views, so by now this node knows of every shard that they could have sent work
+        // to.
         let Some(tally) = inquiry.current.take_if(|tally| tally.unanswered.is_empty()) else { return };
         inquiry.completed = Some(poll);
         if tally.all_long_quiet {

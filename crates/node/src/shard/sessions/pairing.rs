@@ -1,8 +1,9 @@
-//! Times saves by what a caller is about to read, so that `get(f.remote())` waits for one save and not for two in a row.
+//! Times saves by what a caller is about to read, so that `get(f.remote())` waits for one save and not for two in a
+//! row.
 //!
 //! If a caller has a habit of reading a callee's results soon, their save starts before it asks. If it asks as soon as
-//! `remote()` returns, the submission's save is also held back until the result can share it. The caller still waits for
-//! that save, so only timing is at stake: a wrong guess costs it [`HOLD_LIMIT`], once.
+//! `remote()` returns, the submission's save is also held back until the result can share it. The caller still waits
+//! for that save, so only timing is at stake: a wrong guess costs it [`HOLD_LIMIT`], once.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,5 @@
-//! Lets drivers and workers in and out, and passes each one's requests to the desk in order, as they become safe to serve.
+//! Lets drivers and workers in and out, and passes each one's requests to the desk in order,
+//! as they become safe to serve.
 
 use upwell_protocol::session::{Notice, Op, Reply, Request};
 use upwell_protocol::{BlobId, CallerId, Durability, SessionId, Value};
@@ -41,8 +42,8 @@ fn is_late_child(request: &Request) -> bool {
     matches!(request.op, Op::Submit { child: Some(_), .. })
 }
 
-/// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it by
-/// its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
+/// Whether a driver's request makes something that has been read as expired. Its driver gave up on it, and settled it
+/// by its ID while it was still on its way. That answer must stand, so nothing more of that driver's may take effect.
 fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
     let exists = match &request.op {
         Op::Submit { spec, .. } => spec.creates().any(|id| tables.objects().contains(id)),

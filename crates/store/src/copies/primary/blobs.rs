@@ -17,7 +17,8 @@ pub struct Blobs {
     /// Held at promotion, and not in the inherited tables. Until those are saved, a backup with a longer log that names
     /// these may yet be promoted. So they count as needed, and no learner is proven without them.
     leftovers: Set<BlobId>,
-    /// Blobs that this node lacks, as its disk has lost them, each with the copies that have said that they lack it too.
+    /// Blobs that this node lacks, as its disk has lost them,
+    /// each with the copies that have said that they lack it too.
     missing: Map<BlobId, Vec<Peer>>,
     searches: usize,
     /// How long the search has gone on without a backup.
@@ -54,8 +55,8 @@ impl Blobs {
     }
 
     /// Whether a backup may still have a blob that this node lacks, and so cannot have given to a learner. Time
-    /// does not settle that, since a fetch may take any time: each backup sends the blob, says that it lacks it, or goes.
-    /// If the last have all gone they are waited for, but nothing can tell whether they will be back.
+    /// does not settle that, since a fetch may take any time: each backup sends the blob, says that it lacks it, or
+    /// goes. If the last have all gone they are waited for, but nothing can tell whether they will be back.
     pub fn are_sought(&self, config: &ShardConfig) -> bool {
         let backups = config.backups.iter().map(|backup| backup.node);
         let mut keepers = backups.chain(config.last_backups().filter(|_| self.sought_alone < RETURN_PATIENCE));

@@ -1,4 +1,5 @@
-//! A primary's dealings with one follower: greeting it, bringing it up to date, and asking to have it proven or evicted.
+//! A primary's dealings with one follower: greeting it, bringing it up to date,
+//! and asking to have it proven or evicted.
 
 use upwell_protocol::replication::{Position, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, Peer, ShardChange, Time, earliest};

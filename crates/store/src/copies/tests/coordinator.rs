@@ -143,7 +143,8 @@ impl Coordinator {
         self.shards.keys().copied().collect::<Vec<_>>().into_iter().for_each(|shard| self.change(shard, &change));
     }
 
-    /// Recruits learners in a step of their own, so that an evicted copy that is taken on again is seen to have changed.
+    /// Recruits learners in a step of their own, so that an evicted copy that is taken on again is seen to have
+    /// changed.
     fn change(&mut self, id: ShardId, change: impl FnOnce(&mut Shard)) {
         self.step(id, change);
         self.step(id, |_| {});
