@@ -74,7 +74,7 @@ pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
 /// Such as the last submission of a driver that was killed before it heard of the save.
 fn runs_unconfirmed_work(sim: &Simulation) -> bool {
     let workers = sim.members().flat_map(|host| &host.process).flat_map(|process| process.observe_workers());
-    workers.flat_map(|worker| worker.computing()).any(|task| sim.oracle().may_be_saved(task))
+    workers.flat_map(|worker| worker.computing()).any(|task| sim.oracle().may_run_unconfirmed(task))
 }
 
 fn retention(sim: &Simulation) -> Duration {

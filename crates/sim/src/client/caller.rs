@@ -217,6 +217,13 @@ impl Caller {
         })
     }
 
+    /// The tasks whose cancellations may not have been saved.
+    pub fn doubtful_cancels(&self) -> impl Iterator<Item = TaskId> {
+        self.unsaved
+            .iter()
+            .filter_map(|(request, _)| if let Op::Cancel(it) = &request.op { Some(it.task) } else { None })
+    }
+
     pub fn resume(&mut self, mut pipe: Pipe, applied: u64, cx: &mut Context) {
         if applied < self.confirmed {
             let (id, confirmed) = (self.id, self.confirmed);

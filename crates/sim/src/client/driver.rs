@@ -189,6 +189,7 @@ impl Driver {
         cx.tell(Detail::Faults, format_args!("d{} is gone", self.id));
         self.hang_up(noticed, cx);
         if let Some((caller, thread)) = &self.running {
+            caller.doubtful_cancels().for_each(|task| cx.oracle.doubt_cancel(task));
             for object in thread.memory.refs().into_iter().filter(|object| !object.is_actor()) {
                 cx.oracle.write_down(object, caller.is_sure_of(object), cx.agenda.now());
             }

@@ -40,6 +40,8 @@ pub struct Oracle {
     seats: Seats,
     streams: Streams,
     cancels: Map<TaskId, Cancel>,
+    /// Their drivers went without hearing that these cancellations were saved.
+    doubtful_cancels: Set<TaskId>,
     callers: Set<CallerId>,
     shown: Shown,
     /// What each declared step's first attempt got from each of its reads.
@@ -69,6 +71,7 @@ impl Oracle {
             seats: Seats::default(),
             streams: Streams::default(),
             cancels: Map::default(),
+            doubtful_cancels: Set::default(),
             callers,
             shown,
             first_glimpses: Map::default(),
@@ -208,10 +211,18 @@ impl Oracle {
         self.cancels.entry(cancel.task).or_insert(cancel).recursive |= cancel.recursive;
     }
 
+    pub(crate) fn doubt_cancel(&mut self, task: TaskId) {
+        self.doubtful_cancels.insert(task);
+    }
+
+    /// The task's own cancellation, and those of its ancestors that reach it.
+    fn cancels_of(&self, task: TaskId) -> impl Iterator<Item = &Cancel> {
+        let line = std::iter::successors(Some(task), |task| self.ledger.get(*task)?.origin.step);
+        line.filter_map(|it| self.cancels.get(&it)).filter(move |cancel| cancel.task == task || cancel.recursive)
+    }
+
     fn is_cancelled(&self, task: TaskId) -> bool {
-        let parent = |task: &TaskId| self.ledger.get(*task)?.origin.step;
-        let mut ancestors = std::iter::successors(parent(&task), parent);
-        self.cancels.contains_key(&task) || ancestors.any(|it| self.cancels.get(&it).is_some_and(|it| it.recursive))
+        self.cancels_of(task).next().is_some()
     }
 
     pub(crate) fn yielded(&mut self, task: TaskId, so_far: &[Datum]) {
@@ -380,9 +391,11 @@ impl Oracle {
         actors.filter(|actor| self.ledger.get(actor.task).is_none_or(|entry| entry.origin.step.is_some())).collect()
     }
 
-    /// Nobody has been told that it is saved, but it may be, and then it has as much right to run as any.
-    pub(crate) fn may_be_saved(&self, task: TaskId) -> bool {
-        self.ledger.get(task).is_some_and(|entry| !entry.is_saved) && !self.is_cancelled(task)
+    /// Nobody has been told that it is saved, but it may be, and then it has as much right to run as any. So
+    /// has a task whose cancellation may have been lost with its driver.
+    pub(crate) fn may_run_unconfirmed(&self, task: TaskId) -> bool {
+        let is_in_doubt = self.is_cancelled(task) || self.ledger.get(task).is_some_and(|entry| !entry.is_saved);
+        is_in_doubt && self.cancels_of(task).all(|cancel| self.doubtful_cancels.contains(&cancel.task))
     }
 
     /// Saved tasks and calls that have not run to their end, and have no excuse.
