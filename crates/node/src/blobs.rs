@@ -177,9 +177,11 @@ impl Blobs {
         }
     }
 
-    pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
+    pub fn handle_damaged(&mut self, now: Time, blob: BlobId, out: &mut Outbox) {
         if let Some(entry) = self.entries.get_mut(&blob) {
             (entry.present, entry.persisted) = (false, false);
+            // Whoever asked for it since the last poll will ask again.
+            out.outputs.retain(|output| !matches!(output, Output::SendBlob { blob: sent, .. } if *sent == blob));
             self.obtain(now, blob);
         }
     }

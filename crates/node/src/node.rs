@@ -73,7 +73,7 @@ impl Node {
             }
             Input::BlobPersisted(blob) => self.commons.blobs.handle_persisted(blob),
             Input::BlobDamaged(blob) => {
-                self.commons.blobs.handle_damaged(now, blob);
+                self.commons.blobs.handle_damaged(now, blob, &mut self.commons.outbox);
                 self.commons.copies.handle_blob_damaged(now, blob);
             }
 
