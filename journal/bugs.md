@@ -307,3 +307,10 @@ whether a cancelled call before it had run. It now waits for that call's end to 
 
 A method that ran until `is_canceled()` then never ended. Such a cancellation is now held, like a kill. An actor on a hotline hangs
 up in the middle of the call, whose results then go to the node alone.
+
+## An async actor began calls out of order just after a replay
+
+Calls that came during the replay waited for its end, and took two rounds of the event loop to wake. A call that came in those
+rounds went first. Whatever has been held back now keeps its place. Found when
+`test_an_async_actor_comes_back_on_another_machine_with_its_calls_still_waiting` failed once. Guarded by
+`test_calls_that_come_during_a_replay_and_after_it_begin_in_order`.

@@ -197,6 +197,30 @@ def test_an_order_that_only_outgoing_calls_have_shown_is_kept_too(tmp_path):
     assert get(counter.add.remote(0)) == 1 + 2
 
 
+def test_calls_that_come_during_a_replay_and_after_it_begin_in_order(tmp_path):
+    @remote
+    class Clerk:
+        def __init__(self):
+            self.noted = []
+
+        async def dawdle(self):
+            for _ in range(300):
+                await asyncio.sleep(0)
+
+        async def note(self, number):
+            self.noted.append(number)
+
+        async def read(self):
+            return self.noted
+
+    for _ in range(3):
+        clerk = Clerk.remote()
+        get(clerk.dawdle.remote())
+        kill_process_of(clerk, tmp_path)
+        get(clerk.note.remote_many(range(2000)))
+        assert get(clerk.read.remote()) == list(range(2000))
+
+
 def test_calls_that_were_waiting_go_on_waiting_in_the_restored_actor(tmp_path):
     gate = Gate.remote()
     waits = [gate.wait.remote() for _ in range(5)]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import collections
 import contextlib
 import inspect
 import threading
@@ -136,6 +137,8 @@ class _Loop(asyncio.SelectorEventLoop):
         self.room = asyncio.Semaphore(size)
         self.strand: _Strand | None = None
         """The one whose turn it is."""
+        self.held_back: collections.OrderedDict[_Strand, None] = collections.OrderedDict()
+        """Those that have asked for a turn in vain. When a replay is over they go first, in that order."""
         self._group = group
         super().__init__()
         self.set_task_factory(_adopt)
@@ -194,10 +197,14 @@ class _Strand(Coroutine[Any, Any, Any]):
 
     def send(self, _value: None) -> Any:
         loop, call = self._loop, self.call
-        turn_at = loop.turns.now() if self.key is None else loop.turns.claim(self.key, self._wake)
+        is_next = not loop.held_back or next(iter(loop.held_back)) is self
+        turn_at = loop.turns.now() if self.key is None else loop.turns.claim(self.key, self._wake, may_be_new=is_next)
         if turn_at is None:
+            loop.held_back[self] = None
             self._gate = loop.create_future()
-            return next(iter(self._gate))
+            # With None its task tries again in the loop's next round.
+            return next(iter(self._gate)) if loop.turns.is_replaying else None
+        loop.held_back.pop(self, None)
         error, self._error = self._error, None
         loop.strand, self.turn_at = self, turn_at
         named = loop.performer.named() if call and call.is_over else None

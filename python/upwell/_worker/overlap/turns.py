@@ -70,11 +70,13 @@ class Turns:
         with self._lock:
             return self._script[0][1] if self._script else time.monotonic() + self._clock_offset_s
 
-    def claim(self, key: Key, wake: Callable[[], object]) -> float | None:
-        """The time of the turn if it may be taken now. If not, `wake` is called when it is worth asking again."""
+    def claim(self, key: Key, wake: Callable[[], object], *, may_be_new: bool = True) -> float | None:
+        """The time of the turn if it may be taken now. If a replay holds it back, `wake` says when to ask again."""
         with self._lock:
             now = self.now()
             if not self._script:
+                if not may_be_new:
+                    return None
                 self._record((key, now))
                 return now
             if self._script[0][0] != key:
