@@ -1,0 +1,195 @@
+//! Actors, and the rollouts that step them.
+
+use upwell_protocol::{Duration, Failure};
+use upwell_sim::workload::scenes::{self, Scene};
+use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library, brood, stepping};
+use upwell_sim::{Death, Fault, Simulation, finish_work};
+
+use crate::{
+    AWAY, GO_AWAY, HOME, MACHINES, PATIENCE, PAUSE, STEPS, destroy, kill_half_way, rollout, run_until_started, stage,
+};
+
+#[test]
+fn a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice() {
+    for declared in [false, true] {
+        stage(rollout(declared, true, Checkpoints::OnRequest), |sim, step| {
+            assert_eq!(kill_half_way(sim, step)?, STEPS + 1);
+            Ok(())
+        });
+    }
+}
+
+fn kill_a_shared_simulator(write: impl Fn(&mut Library) -> Scene + Copy) {
+    for killed_at in (50..100).step_by(7) {
+        stage(write, |sim, step| {
+            run_until_started(sim, step, killed_at)?;
+            sim.strike(destroy(AWAY));
+            sim.run_for(PATIENCE / 2)?;
+            finish_work(sim)
+        });
+    }
+}
+
+#[test]
+fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though_others_call_too() {
+    kill_a_shared_simulator(|library| scenes::shared_simulator(library, Function::default(), GO_AWAY));
+}
+
+#[test]
+fn a_rollout_on_a_hotline_that_is_cut_off_gets_no_further_than_its_booking_will_reach() {
+    for cut_at in (20..60).step_by(7) {
+        stage(
+            |library| stepping::interrupted_once(library, GO_AWAY, PAUSE / 10),
+            |sim, step| {
+                run_until_started(sim, step, cut_at)?;
+                let others = (0..MACHINES).filter(|host| *host != AWAY).collect();
+                sim.strike(Fault::split(vec![AWAY], others, None, PAUSE));
+                sim.run_for(PAUSE / 8)?;
+                sim.strike(destroy(AWAY));
+                finish_work(sim)
+            },
+        );
+    }
+}
+
+#[test]
+fn a_rollout_that_reads_kept_children_between_its_steps_sees_the_same_replies_after_a_crash() {
+    kill_a_shared_simulator(|library| brood::rewarded_rollout(library, GO_AWAY));
+}
+
+#[test]
+fn a_rerun_that_asks_for_room_where_the_first_run_did_not_keeps_its_booking() {
+    kill_a_shared_simulator(|library| scenes::paced_rollout(library, GO_AWAY));
+}
+
+#[test]
+fn a_booking_outlasts_an_actor_that_is_slow_to_come_back() {
+    kill_a_shared_simulator(|library| {
+        let slow_start =
+            Function { checkpoints: Checkpoints::Never, ..Function::of([Compute(Duration::from_secs(35))]) };
+        scenes::shared_simulator(library, slow_start, GO_AWAY)
+    });
+}
+
+#[test]
+fn a_kill_waits_for_a_booking_however_slow_the_actor_is_to_come_back() {
+    let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, 6 * PAUSE, Duration::ZERO, PAUSE);
+    stage(write, |sim, step| {
+        sim.run_for(2 * PAUSE)?;
+        run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
+        sim.strike(destroy(AWAY));
+        sim.run_for(PATIENCE)?;
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().failures_shown(), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_kill_ends_a_booked_actor_that_hangs_in_a_call() {
+    let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, Duration::ZERO, 100 * PATIENCE, PAUSE);
+    stage(write, |sim, step| {
+        run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
+        sim.strike(destroy(AWAY));
+        sim.run_for(3 * PAUSE)?;
+        assert_eq!(sim.oracle().failures_shown(), [], "the kill did not wait");
+        sim.run_for(PATIENCE / 2)?;
+        finish_work(sim)?;
+        assert!(matches!(sim.oracle().failures_shown(), [Failure::ActorDied { .. }]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reply_stands_although_the_call_before_it_is_cancelled_just_before_a_crash_or_after_it() {
+    for after in [Duration::ZERO, PAUSE] {
+        stage(
+            |library| stepping::cancelled_ahead(library, GO_AWAY, 2 * PAUSE, after),
+            |sim, cancelled| {
+                run_until_started(sim, cancelled, 1)?;
+                sim.run_for(Duration::from_millis(100))?;
+                let others = (0..MACHINES).filter(|host| *host != AWAY).collect();
+                sim.strike(Fault::split(vec![AWAY], others, None, PAUSE));
+                sim.run_for(PAUSE / 8)?;
+                sim.strike(destroy(AWAY));
+                finish_work(sim)
+            },
+        );
+    }
+}
+
+#[test]
+fn a_call_that_is_running_on_a_hotline_can_be_cancelled() {
+    stage(
+        |library| stepping::cancelled_step(library, GO_AWAY),
+        |sim, call| {
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(call).len(), 1);
+            assert!(matches!(sim.oracle().failures_shown(), [Failure::Cancelled { .. }]));
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_booking_outlasts_a_restart_that_has_given_up_waiting_for_it() {
+    let write = |library: &mut Library| stepping::restarted_late(library, GO_AWAY, 2 * PATIENCE, PAUSE);
+    stage(write, |sim, step| {
+        run_until_started(sim, step, stepping::FEW_STEPS / 2 - 2)?;
+        sim.strike(destroy(AWAY));
+        assert!(sim.run_until(5 * PATIENCE, |sim| sim.living_drivers().is_empty())?);
+        let steps = sim.oracle().starts_of(step).len();
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().starts_of(step).len(), steps, "the driver's call got in before the rollout's");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice() {
+    stage(rollout(false, false, Checkpoints::OnRequest), |sim, step| {
+        run_until_started(sim, step, STEPS / 2)?;
+        sim.strike(Fault::Stop { hosts: vec![HOME, AWAY], how: Death::Killed, damage: None, downtime: PAUSE });
+        finish_work(sim)?;
+        assert!(sim.oracle().acknowledged_calls() > STEPS + 1, "the rollout never forked");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_checkpoint_is_deleted_only_once_no_heir_could_need_it() {
+    let write = |library: &mut Library| {
+        let (class, star) =
+            (library.add(Function { large: true, ..Function::default() }), library.add(Function::default()));
+        let call = |reply| [Call(0, star.with(&[], &[])), Get(vec![reply]), Compute(PAUSE)];
+        let body = [Actor(class.with(&[], &[]), GO_AWAY, None)].into_iter().chain(call(1)).chain(call(2));
+        Scene { script: library.add(Function::of(body)), star }
+    };
+    stage(write, |sim, _| {
+        let most_blobs = |sim: &Simulation| sim.statuses().map(|status| status.counts.blobs).max();
+        assert!(sim.run_until(PATIENCE, |sim| most_blobs(sim) == Some(2))?, "no second checkpoint was taken");
+        assert!(sim.run_until(PATIENCE, |sim| most_blobs(sim) == Some(1))?, "the first was never deleted");
+        sim.strike(destroy(AWAY));
+        finish_work(sim)
+    });
+}
+
+#[test]
+fn an_actor_that_cannot_be_pickled_comes_back_exactly() {
+    stage(rollout(false, true, Checkpoints::Never), |sim, step| {
+        assert_eq!(kill_half_way(sim, step)?, STEPS + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn such_an_actor_ends_although_its_calls_were_given_its_own_handle() {
+    stage(
+        |library| scenes::given_itself(library, 3, PAUSE / 2, GO_AWAY),
+        |sim, method| {
+            run_until_started(sim, method, 2)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)
+        },
+    );
+}

@@ -1,0 +1,118 @@
+//! Nodes that leave with work, or with the last good copies of a value.
+
+use upwell_protocol::{Failure, ShardId};
+use upwell_sim::workload::scenes::{self, Scene};
+use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library};
+use upwell_sim::{Death, Fault, HostId, Promise, Simulation, finish_work};
+
+use crate::{
+    AWAY, GO_AWAY, HOME, MACHINES, PATIENCE, PAUSE, STEPS, late_submission, rollout, run_until_started, stage,
+    stage_unaudited,
+};
+
+#[test]
+fn a_drained_node_hands_over_its_actor_and_its_running_task_and_nothing_runs_twice() {
+    for declared in [false, true] {
+        stage(rollout(declared, true, Checkpoints::OnRequest), |sim, step| {
+            run_until_started(sim, step, STEPS / 2)?;
+            sim.strike(Fault::Drain(vec![AWAY], PAUSE));
+            finish_work(sim)?;
+            let starts = sim.oracle().starts_of(step);
+            assert_eq!(starts.len(), STEPS + 1);
+            assert_ne!(starts.last(), Some(&AWAY), "the actor never moved");
+            assert!(sim.wait_for(PATIENCE, |sim| sim.trace().story().contains("it has handed everything over"))?);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_drained_node_copies_the_results_that_had_only_lineage() {
+    const LINKS: usize = 6;
+    let link = Function { declared: true, large: true, ..Function::default() };
+    stage(
+        |library| scenes::chain(library, LINKS, link.clone(), GO_AWAY, PAUSE),
+        |sim, link| {
+            run_until_started(sim, link, LINKS)?;
+            sim.run_for(PAUSE / 4)?;
+            sim.strike(Fault::Drain(vec![AWAY], PAUSE));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(link).len(), LINKS);
+            Ok(())
+        },
+    );
+}
+
+fn backups_of_home(sim: &Simulation) -> Vec<HostId> {
+    let view = sim.view().expect("the cluster is up");
+    view.shards[&ShardId(HOME as u32)].backups.iter().map(|backup| backup.node.0 as HostId).collect()
+}
+
+#[test]
+fn nodes_that_drain_with_the_last_good_copies_of_a_value_hand_it_over_however_slowly() {
+    let write = |library: &mut Library| {
+        let script =
+            library.add(Function::of([Put { large: true, export: None }, Compute(2 * PATIENCE), Get(vec![0])]));
+        Scene { script, star: script }
+    };
+    stage(write, |sim, _| {
+        sim.run_for(PAUSE / 4)?;
+        sim.strike(Fault::StallBlobs(PATIENCE));
+        sim.strike(Fault::RotBlobs(HOME));
+        sim.strike(Fault::Drain(backups_of_home(sim), PAUSE));
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().failures_shown(), []);
+        Ok(())
+    });
+}
+
+/// Stops both backups of the driver's shard, while the primary's copy of the driver's value is damaged.
+fn lose_the_last_good_copies(stop: impl Fn(Vec<HostId>) -> Fault, expected: &[Failure]) {
+    let write = |library: &mut Library| {
+        let script = library.add(Function::of([Put { large: true, export: None }, Compute(PAUSE), Get(vec![0])]));
+        Scene { script, star: script }
+    };
+    stage_unaudited(write, |sim, _| {
+        sim.run_for(PAUSE / 4)?;
+        sim.strike(stop(backups_of_home(sim)));
+        sim.strike(Fault::RotBlobs(HOME));
+        sim.accept_loss_sparing_actors();
+        sim.require(Promise::Completion, 6 * PATIENCE, |sim| sim.living_drivers().is_empty())?;
+        assert_eq!(sim.oracle().failures_shown(), expected);
+        sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)
+    });
+}
+
+#[test]
+fn a_damaged_value_waits_for_its_last_good_copies_to_return_but_not_for_ever() {
+    lose_the_last_good_copies(|hosts| Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: PATIENCE }, &[]);
+    lose_the_last_good_copies(|hosts| Fault::Destroy { hosts, how: Death::Killed }, &[Failure::Lost]);
+}
+
+#[test]
+fn a_value_that_is_damaged_on_every_copy_holds_up_no_drain() {
+    let write = |library: &mut Library| {
+        let script = library.add(Function::of([Put { large: true, export: None }, Compute(2 * PATIENCE)]));
+        Scene { script, star: script }
+    };
+    stage_unaudited(write, |sim, _| {
+        sim.run_for(PAUSE / 4)?;
+        (0..MACHINES).for_each(|host| sim.strike(Fault::RotBlobs(host)));
+        sim.strike(Fault::Drain(backups_of_home(sim), PATIENCE));
+        let drained = |sim: &Simulation| sim.trace().story().matches("it has handed everything over").count();
+        sim.require(Promise::Recovery, PATIENCE / 2, |sim| drained(sim) == 2)
+    });
+}
+
+#[test]
+fn a_drain_waits_for_a_running_task_but_not_for_ever() {
+    for (duration, runs) in [(PAUSE, 1), (8 * PAUSE, 2)] {
+        stage(late_submission(vec![Compute(duration), Unseeded]), |sim, task| {
+            run_until_started(sim, task, 1)?;
+            sim.strike(Fault::Drain(vec![HOME], PAUSE));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(task).len(), runs);
+            Ok(())
+        });
+    }
+}
