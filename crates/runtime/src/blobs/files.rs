@@ -1,18 +1,18 @@
 //! Blobs on disk: persisted ones in a file each, and spilled ones in nameless files that die with the process.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use upwell_protocol::{BlobId, codec::FORMAT_VERSION};
+use upwell_protocol::codec::FORMAT_VERSION;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::Buffer;
-use crate::disk::{self, DRAFT_SUFFIX, direct};
+use super::{BlobFile, Buffer};
+use crate::disk::direct;
 use crate::log::log;
-use crate::os::{self, threads::Chores};
+use crate::os::threads::Chores;
 
 /// The size and then the checksum.
 const HEADER_BYTES: usize = 16;
@@ -20,6 +20,7 @@ const HEADER_BYTES: usize = 16;
 const CHECK_BYTES: u64 = 1 << 20;
 /// Spill files are only ever appended to, so a new one is begun before offsets outgrow the file system.
 const SPILL_FILE_BYTES: u64 = 64 << 30;
+const SPILL_SEED: u64 = 0;
 
 /// Where a blob can be read back from.
 pub enum OnDisk {
@@ -33,6 +34,7 @@ struct Span {
     offset: u64,
     size_bytes: u64,
     checksum: u64,
+    seed: u64,
 }
 
 impl OnDisk {
@@ -41,7 +43,7 @@ impl OnDisk {
         let span = self.open()?;
         let mut buffer = room(span.size_bytes)?;
         span.file.read_exact_at(buffer.bytes_mut(), span.offset)?;
-        span.check(checksum(buffer.bytes())).map(|()| buffer)
+        span.check(xxh3_64_with_seed(buffer.bytes(), span.seed)).map(|()| buffer)
     }
 
     /// Reads it all, and keeps none of it.
@@ -58,7 +60,7 @@ impl OnDisk {
     fn open(&self) -> io::Result<Span> {
         match self {
             &OnDisk::Spilled(Spilled { ref file, offset, size_bytes, checksum, .. }) => {
-                Ok(Span { file: file.clone(), offset, size_bytes, checksum })
+                Ok(Span { file: file.clone(), offset, size_bytes, checksum, seed: SPILL_SEED })
             }
             OnDisk::Persisted(persisted) => {
                 let file = File::open(&persisted.path)?;
@@ -68,7 +70,13 @@ impl OnDisk {
                 if size_bytes > file.metadata()?.len() {
                     return Err(io::Error::new(io::ErrorKind::InvalidData, "its file is too short"));
                 }
-                Ok(Span { file: file.into(), offset: HEADER_BYTES as u64, size_bytes, checksum })
+                Ok(Span {
+                    file: file.into(),
+                    offset: HEADER_BYTES as u64,
+                    size_bytes,
+                    checksum,
+                    seed: seed_of(&persisted.path),
+                })
             }
         }
     }
@@ -76,7 +84,7 @@ impl OnDisk {
 
 impl Span {
     fn hash(&self) -> io::Result<u64> {
-        let mut hasher = Xxh3::with_seed(FORMAT_VERSION.into());
+        let mut hasher = Xxh3::with_seed(self.seed);
         let mut room = vec![0; CHECK_BYTES.min(self.size_bytes) as usize];
         for start in (0..self.size_bytes).step_by(CHECK_BYTES as usize) {
             let piece = &mut room[..CHECK_BYTES.min(self.size_bytes - start) as usize];
@@ -100,52 +108,15 @@ pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || error.raw_os_error() == Some(libc::EIO)
 }
 
-fn checksum(bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, FORMAT_VERSION.into())
+/// What a persisted blob's bytes follow.
+pub fn header(path: &Path, bytes: &[u8]) -> Vec<u8> {
+    [bytes.len() as u64, xxh3_64_with_seed(bytes, seed_of(path))].map(u64::to_le_bytes).concat()
 }
 
-/// A persisted blob, whose file is removed when this is dropped. A reader may thus keep the file after the blob is
-/// removed, so each file has a random suffix and the same ID can be persisted again meanwhile.
-pub struct BlobFile {
-    path: PathBuf,
-    janitor: Chores,
-}
-
-impl BlobFile {
-    pub fn write(folder: &Path, blob: BlobId, bytes: &[u8], janitor: Chores) -> io::Result<Self> {
-        let name = format!("{blob}-{:016x}", os::random()?);
-        let (draft, path) = (folder.join(format!("{name}{DRAFT_SUFFIX}")), folder.join(name));
-        let header = [bytes.len() as u64, checksum(bytes)].map(u64::to_le_bytes);
-        let file = direct::open(&draft)?;
-        let end = direct::whole_blocks((HEADER_BYTES + bytes.len()) as u64);
-        direct::write(&file, 0, end, [header.as_flattened(), bytes])?;
-        file.sync_data()?;
-        fs::rename(draft, &path)?;
-        disk::sync_folder(folder)?;
-        Ok(BlobFile { path, janitor })
-    }
-
-    /// Every blob in the folder, with its file's size.
-    pub fn find(folder: &Path, janitor: &Chores) -> io::Result<Vec<(BlobId, u64, Self)>> {
-        let mut found = Vec::new();
-        for name in disk::list(folder)? {
-            if let Some(blob) = name.split_once('-').and_then(|(blob, _)| blob.parse().ok()) {
-                let path = folder.join(name);
-                found.push((blob, path.metadata()?.len(), path));
-            }
-        }
-        Ok(found
-            .into_iter()
-            .map(|(blob, size, path)| (blob, size, BlobFile { path, janitor: janitor.clone() }))
-            .collect())
-    }
-}
-
-impl Drop for BlobFile {
-    fn drop(&mut self) {
-        let path = std::mem::take(&mut self.path);
-        self.janitor.add(move || drop(fs::remove_file(path)));
-    }
+/// After a power loss, a file that was used again may have its old name and its new bytes. So a checksum holds under
+/// one name only.
+fn seed_of(path: &Path) -> u64 {
+    xxh3_64_with_seed(path.file_name().unwrap_or_default().as_encoded_bytes(), FORMAT_VERSION.into())
 }
 
 pub struct SpillFiles {
@@ -166,7 +137,8 @@ impl SpillFiles {
         };
         let size_bytes = bytes.len() as u64;
         self.current = Some((file.clone(), offset + direct::whole_blocks(size_bytes)));
-        let piece = Spilled { file, offset, size_bytes, checksum: checksum(bytes), janitor: self.janitor.clone() };
+        let checksum = xxh3_64_with_seed(bytes, SPILL_SEED);
+        let piece = Spilled { file, offset, size_bytes, checksum, janitor: self.janitor.clone() };
         piece.file.write_all_at(bytes, offset)?;
         Ok(piece)
     }

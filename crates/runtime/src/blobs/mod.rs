@@ -3,16 +3,20 @@
 mod arena;
 mod files;
 mod pages;
+mod persister;
 mod scrub;
+mod shelf;
 mod store;
 
 use std::collections::hash_map::Entry;
-use std::{env, io, path::Path, sync::Arc};
+use std::{env, io, sync::Arc};
 
 pub use arena::Buffer;
-pub use files::BlobFile;
 use files::OnDisk;
+use persister::Persister;
 use scrub::Rounds;
+pub use shelf::BlobFile;
+use shelf::Shelf;
 pub use store::{Content, Store};
 use upwell_node::Input;
 use upwell_protocol::{BlobId, Duration, Map, SessionId, Time, earliest};
@@ -23,7 +27,7 @@ use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, News};
 use crate::os::threads::{ChoreThread, Chores, Priority};
 
-/// Shared memory that has gone unused for between one and two of these is given back.
+/// Shared memory and spare files that have gone unused for between one and two of these are given back.
 const TRIM_GAP: Duration = Duration::from_secs(5);
 
 pub struct Blobs {
@@ -39,9 +43,9 @@ pub struct Blobs {
 }
 
 struct Persistence {
-    folder: Arc<Path>,
-    small: ChoreThread,
-    large: ChoreThread,
+    shelf: Arc<Shelf>,
+    small: Persister,
+    large: Persister,
     rounds: Rounds,
 }
 
@@ -65,17 +69,16 @@ impl Blobs {
         let mut blobs =
             Blobs { janitor, mover, persistence: None, table: Map::default(), store, trim_at: None, mailbox };
         if let Some(folder) = folder.map(Folder::blobs) {
-            for (blob, size_bytes, file) in BlobFile::find(&folder, &blobs.janitor.chores).at(&folder)? {
-                let disk = Arc::new(OnDisk::Persisted(file));
+            let shelf = Shelf::new(folder, blobs.janitor());
+            for (blob, file) in shelf.find().at(&shelf.folder)? {
+                let (size_bytes, disk) = (file.size_bytes, Arc::new(OnDisk::Persisted(file)));
                 let content = blobs.store.on_disk(size_bytes, disk.clone());
                 blobs.table.insert(blob, Stored { content, file: FileState::Written(disk) });
             }
-            blobs.persistence = Some(Persistence {
-                folder: folder.into(),
-                small: ChoreThread::start("persist", Priority::Urgent)?,
-                large: ChoreThread::start("persist", Priority::Normal)?,
-                rounds: Rounds::default(),
-            });
+            let start =
+                |priority| Persister::start(priority, shelf.clone(), blobs.store.clone(), blobs.mailbox.clone());
+            let (small, large) = (start(Priority::Urgent)?, start(Priority::Normal)?);
+            blobs.persistence = Some(Persistence { shelf, small, large, rounds: Rounds::default() });
         }
         Ok(blobs)
     }
@@ -142,20 +145,10 @@ impl Blobs {
             (FileState::None, Some(persistence)) => persistence,
         };
         stored.file = FileState::Writing;
-        let thread = match stored.content.priority() {
-            Priority::Urgent => &persistence.small,
-            Priority::Normal => &persistence.large,
-        };
-        let (content, folder) = (Arc::downgrade(&stored.content), persistence.folder.clone());
-        let (store, janitor, mailbox) = (self.store.clone(), self.janitor(), self.mailbox.clone());
-        thread.chores.add(move || {
-            let Some(content) = content.upgrade().filter(|_| !store.is_closed()) else { return };
-            let Some(buffer) = store.load(&content) else { return };
-            match BlobFile::write(&folder, blob, buffer.bytes(), janitor).at(&folder) {
-                Ok(file) => mailbox.tell(News::Persisted(blob, content, file)),
-                Err(error) => mailbox.post(Event::Failed(error)),
-            }
-        });
+        match stored.content.priority() {
+            Priority::Urgent => persistence.small.add(blob, &stored.content),
+            Priority::Normal => persistence.large.add(blob, &stored.content),
+        }
     }
 
     /// Whether the file is still wanted. If not, it is removed.
@@ -195,13 +188,15 @@ impl Blobs {
         });
     }
 
-    /// Has unused shared memory given back in the background, if it is time.
+    /// Has unused shared memory and spare files given back in the background, if it is time.
     pub fn trim(&mut self, now: Time) {
+        let shelf = self.persistence.as_ref().map(|persistence| &persistence.shelf).filter(|shelf| shelf.has_spares());
         if self.trim_at.take_if(|at| *at <= now).is_some() {
             let store = self.store.clone();
             self.janitor.chores.add(move || store.arena.trim(|| !store.is_closed()));
+            shelf.cloned().into_iter().for_each(|shelf| self.janitor.chores.add(move || shelf.trim()));
         }
-        if self.trim_at.is_none() && self.store.arena.has_spare_pages() {
+        if self.trim_at.is_none() && (shelf.is_some() || self.store.arena.has_spare_pages()) {
             self.trim_at = Some(now + TRIM_GAP);
         }
     }

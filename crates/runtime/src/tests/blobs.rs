@@ -1,4 +1,6 @@
-use std::{fs, io::Write, path::Path, thread, time::Instant};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io::Write, thread};
 
 use tempfile::tempdir;
 use upwell_link::{Key, frame, frame::FrameReader, tls::Tls};
@@ -81,11 +83,54 @@ fn a_persisted_blob_is_found_again_and_a_reply_outruns_its_removal() {
     let mut driver = rig.local_driver();
     rig.order([values(driver.session, &[1]), Output::RemoveBlob(blob(1))]);
     assert!(driver.read_values() == [pattern(1, 3 * MB)]);
+    await_files(dir.path(), <[_]>::is_empty);
+}
+
+fn await_files(dir: &Path, are_right: impl Fn(&[PathBuf]) -> bool) -> Vec<PathBuf> {
     let start = Instant::now();
-    while fs::read_dir(dir.path().join("blobs")).unwrap().next().is_some() {
+    loop {
+        let files: Vec<_> = fs::read_dir(dir.join("blobs")).unwrap().map(|entry| entry.unwrap().path()).collect();
+        if are_right(&files) {
+            return files;
+        }
         assert!(start.elapsed() < PATIENCE);
-        thread::yield_now();
+        thread::sleep(Duration::from_millis(1));
     }
+}
+
+#[test]
+fn a_file_that_is_used_again_never_passes_for_the_blob_that_it_held() {
+    let dir = tempdir().unwrap();
+    let (key, the_file) = (Key::generate(), || await_files(dir.path(), |files| files.len() == 1).remove(0));
+    let rig = Rig::new(dir.path(), &key);
+    persist(&rig, 1, 150_000);
+    let old_name = the_file();
+    rig.order([Output::RemoveBlob(blob(1))]);
+    await_files(dir.path(), |files| !files.contains(&old_name));
+    persist(&rig, 2, 100_000);
+    drop(rig);
+
+    // As if the power had failed before the old name was taken from the disk.
+    fs::copy(the_file(), old_name).unwrap();
+    let folder = Folder::open(dir.path()).unwrap();
+    let (mailbox, _mail) = Mailbox::new(mio::Poll::new().unwrap().registry(), mio::Token(0)).unwrap();
+    let mut blobs = Blobs::open(Some(&folder), STORE_BYTES, mailbox).unwrap();
+    blobs.verify_all().unwrap();
+    assert_eq!(blobs.ids(), [blob(2)]);
+    assert!(blobs.store.load(&blobs.get(blob(2)).unwrap()).unwrap().bytes() == pattern(2, 100_000));
+}
+
+#[test]
+fn blobs_that_are_persisted_together_are_all_found_again() {
+    let dir = tempdir().unwrap();
+    let rig = Rig::new(dir.path(), &Key::generate());
+    let (mut driver, numbers) = (rig.local_driver(), Vec::from_iter(0..50));
+    numbers.iter().for_each(|number| rig.put(&mut driver, *number, 100_000));
+    rig.order(numbers.iter().map(|number| Output::PersistBlob(blob(*number))));
+    hear!(rig, Input::BlobPersisted(last) if last == blob(49));
+    rig.restart();
+    let expected: Vec<_> = numbers.iter().map(|number| pattern(*number, 100_000)).collect();
+    assert!(rig.get(&mut rig.local_driver(), &numbers) == expected);
 }
 
 fn flip_a_bit(dir: &Path) {
