@@ -1,6 +1,6 @@
 //! Runs a shard's jobs on this node's workers. A shard that is away from home gives it nothing to do.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
 use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
@@ -9,6 +9,7 @@ use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
+use super::blame::Blame;
 use super::booking::{self, BOOKING_PATIENCE};
 use super::staffing::Staffing;
 use super::vitals::Vitals;
@@ -37,14 +38,6 @@ pub(crate) struct Executor {
     pub started_where_made: u64,
     pub started_for_others: u64,
     pub most_moves: u8,
-}
-
-/// How far an open step has got.
-pub(crate) enum Whereabouts {
-    Queued,
-    /// A worker has it, behind the task that it is running.
-    Bundled,
-    Sent(SessionId),
 }
 
 impl Executor {
@@ -90,14 +83,6 @@ impl Executor {
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
         self.hosted_by.get(&session).copied()
-    }
-
-    pub fn whereabouts(&self, task: TaskId) -> Whereabouts {
-        match self.attempts.get(&task) {
-            Some(attempt) => Whereabouts::Sent(attempt.session),
-            None if self.attempts.values().any(|attempt| attempt.followers.contains(&task)) => Whereabouts::Bundled,
-            None => Whereabouts::Queued,
-        }
     }
 
     pub fn is_busy(&self, worker: SessionId) -> bool {
@@ -372,15 +357,11 @@ impl Executor {
     ) {
         self.staffing.withhold(session);
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
-        let tasks: BTreeMap<_, _> = on_worker.map(|(task, attempt)| (*task, attempt.blocked > 0)).collect();
-        let mut bundled: Vec<TaskId> = Vec::new();
-        let is_nursery = self.nurseries.remove(&session);
-        for task in tasks.keys() {
-            let (followers, job) = (&self.attempts[task].followers, ledger.tables().job(*task));
-            let may_have_kept = is_nursery && job.is_some_and(|job| job.spec().deterministic && job.can_risk_a_crash());
-            bundled.extend((may_have_kept || !followers.is_empty()).then_some(task).into_iter().chain(followers));
-            self.take_back(cx.now, ledger, *task);
-            self.end_attempt(cx.now, ledger, *task);
+        let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
+        let blame = Blame::new(ledger, on_worker, self.nurseries.remove(&session));
+        for task in blame.running() {
+            self.take_back(cx.now, ledger, task);
+            self.end_attempt(cx.now, ledger, task);
         }
         self.staffing.forget(session);
 
@@ -396,12 +377,10 @@ impl Executor {
             return self.staffing.await_worker(actor);
         }
         if crashed {
-            // The worker may have got further than it said. Run singly, the culprit will give itself away.
-            bundled.iter().for_each(|task| ledger.commit(cx, Record::Suspect(*task)));
+            blame.record_suspects(cx, ledger);
         }
-        let all_blocked = tasks.values().all(|blocked| *blocked);
-        for (task, blocked) in tasks {
-            if crashed && (all_blocked || !blocked) && !bundled.contains(&task) {
+        for task in blame.running() {
+            if crashed && blame.falls_on(task) {
                 ledger.commit(cx, Record::Crash { job: task, during: Some(0) });
             }
             self.retry(cx, ledger, keeper, task);

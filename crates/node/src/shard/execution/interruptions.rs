@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use upwell_protocol::TaskId;
 use upwell_protocol::session::Reply;
 use upwell_protocol::{ActorId, Duration, Failure, SessionId, Time};
 use upwell_store::tables::{Record, StepId};
 
-use super::executor::{Executor, Whereabouts};
+use super::executor::Executor;
 use super::hang::HangWatch;
 use crate::context::Context;
 use crate::shard::log::Ledger;
@@ -24,6 +25,24 @@ pub(crate) struct Interruptions {
     departing: BTreeMap<SessionId, Time>,
     /// Actors for which a kill or a cancellation may still be held.
     suspects: BTreeMap<ActorId, HangWatch>,
+}
+
+/// How far an open step has got.
+enum Whereabouts {
+    Queued,
+    /// A worker has it, behind the task that it is running.
+    Bundled,
+    Sent(SessionId),
+}
+
+impl Whereabouts {
+    fn of(Executor { attempts, .. }: &Executor, task: TaskId) -> Self {
+        match attempts.get(&task) {
+            Some(attempt) => Whereabouts::Sent(attempt.session),
+            None if attempts.values().any(|attempt| attempt.followers.contains(&task)) => Whereabouts::Bundled,
+            None => Whereabouts::Queued,
+        }
+    }
 }
 
 impl Interruptions {
@@ -72,7 +91,7 @@ impl Interruptions {
             let function = || ledger.tables().step(*step).expect("a cancelled step is open").spec.label.clone();
             let may_have_overlapped =
                 ledger.tables().job(step.job).is_some_and(|job| job.spec().is_concurrent() && job.has_state());
-            let failure = match executor.whereabouts(cancel.task) {
+            let failure = match Whereabouts::of(executor, cancel.task) {
                 // Other calls may have seen the turns that it took in an earlier run, so a replay needs them.
                 Whereabouts::Queued if may_have_overlapped => return true,
                 Whereabouts::Queued => Failure::Cancelled { function: function() },

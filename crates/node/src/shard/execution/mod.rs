@@ -2,6 +2,7 @@
 
 mod actor;
 mod attempt;
+mod blame;
 mod booking;
 mod bundle;
 mod executor;
