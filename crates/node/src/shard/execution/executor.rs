@@ -20,6 +20,9 @@ use crate::shard::log::{Ledger, Sight, Waiter};
 use crate::shard::placement::{is_pinned, mobility_of, shape_of};
 use crate::shard::upkeep::Keeper;
 
+/// Asking for this many values takes some milliseconds. All of a long history's would silence the node for seconds.
+const MAX_FETCHED_AHEAD: usize = 16 << 10;
+
 pub(crate) struct Executor {
     pub staffing: Staffing,
     pub run_times: RunTimes,
@@ -139,7 +142,8 @@ impl Executor {
     /// Returns false if the job must go on waiting for a worker.
     fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
         // What a job read before it moved stayed behind. Asked for one by one, each would cost a replay two letters.
-        let left_behind: Vec<_> = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps).collect();
+        let held = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps);
+        let left_behind: Vec<_> = held.take(MAX_FETCHED_AHEAD).collect();
         ledger.ask_for(cx, left_behind);
         let Some(job) = ledger.tables().job(id) else {
             self.staffing.release(id);
