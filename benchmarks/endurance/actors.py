@@ -114,13 +114,15 @@ def measure_history(calls: int = 1_000_000) -> dict:
 class Timekeeper:
     """Counts the whole gap between two calls as a pause if it was checkpointed in that gap."""
 
+    # Of the class, since what `__getstate__` does to an instance is undone.
+    was_saved = False
+
     def __init__(self) -> None:
         self.world, self.checkpoints, self.paused_s = bytearray(STATE_BYTES), 0, 0.0
         self.first_s = self.last_s = None
-        self.was_saved = False
 
     def __getstate__(self) -> dict:
-        self.was_saved = self.last_s is not None
+        type(self).was_saved = self.last_s is not None
         return vars(self)
 
     def step(self, ms: float) -> None:
@@ -129,7 +131,7 @@ class Timekeeper:
         if self.was_saved:
             self.checkpoints += 1
             self.paused_s += now_s - self.last_s
-            self.was_saved = False
+            type(self).was_saved = False
         if ms:
             spin(ms)
         self.last_s = time.monotonic()
@@ -151,4 +153,4 @@ def measure_checkpoints(seconds: float = 15) -> dict:
                 upwell.get(earlier)
                 earlier = refs[-1:]
             points.append({"step_ms": step_ms, **upwell.get(actor.report.remote())})
-    return {"points": points, "right": True}
+    return {"points": points, "right": all(point["checkpoints"] for point in points)}
