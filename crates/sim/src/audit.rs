@@ -51,7 +51,7 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     finish_work(sim)?;
 
     sim.note("every driver is gone, and retention passes again");
-    sim.oracle_mut().retention_passed();
+    sim.oracle_mut().notebook.retention_passed();
     skip_time(sim, RETENTION_PERIODS * JUMPS_PER_PERIOD)?;
     sim.require(Promise::Collection, COLLECTION_LIMIT, is_collected)?;
 
@@ -93,7 +93,7 @@ fn skip_time(sim: &mut Simulation, jumps: u32) -> Result<(), Violation> {
 /// The IDs that were written down, and whose retention cannot have run out.
 pub fn readable(sim: &Simulation) -> Vec<ObjectId> {
     let fresh_for = retention(sim).saturating_sub(RETENTION_MARGIN + sim.clock_jumps());
-    sim.oracle().written_down_since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)))
+    sim.oracle().notebook.since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)))
 }
 
 fn start_script(sim: &mut Simulation, script: Function) {

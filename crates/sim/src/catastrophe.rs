@@ -71,7 +71,7 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
 
     let drivers_are_done = |sim: &Simulation| sim.living_drivers().is_empty();
     sim.require(Promise::Completion, WORK_LIMIT, drivers_are_done)?;
-    let written_down = sim.oracle().written_down_since(Time(0));
+    let written_down = sim.oracle().notebook.since(Time(0));
     let afterwards = [audit::read(&written_down), audit::kill(Default::default(), sim.oracle().names())];
     let afterwards = afterwards.map(|script| sim.add_script(script));
     afterwards.into_iter().chain([rng.pick(scripts)]).for_each(|script| _ = sim.start_driver(script, home));

@@ -196,7 +196,7 @@ impl Caller {
             self.confirmed = request.number;
             match request.op {
                 Op::Submit { spec, .. } => cx.oracle.saved(spec.id),
-                Op::Pin(object) => cx.oracle.write_down(object, true, cx.agenda.now()),
+                Op::Pin(object) => cx.oracle.notebook.write(object, true, cx.agenda.now()),
                 _ => {}
             }
         }

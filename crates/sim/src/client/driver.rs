@@ -191,7 +191,7 @@ impl Driver {
         if let Some((caller, thread)) = &self.running {
             caller.doubtful_cancels().for_each(|task| cx.oracle.doubt_cancel(task));
             for object in thread.memory.refs().into_iter().filter(|object| !object.is_actor()) {
-                cx.oracle.write_down(object, caller.is_sure_of(object), cx.agenda.now());
+                cx.oracle.notebook.write(object, caller.is_sure_of(object), cx.agenda.now());
             }
         }
     }

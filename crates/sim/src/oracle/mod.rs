@@ -6,12 +6,13 @@
 
 mod actors;
 mod ledger;
+mod notebook;
 mod seats;
 mod shown;
 mod streams;
 mod violation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -29,6 +30,7 @@ use crate::context::{HostId, Life};
 use crate::workload::{Checkpoints, Datum, Function, FunctionId, Library};
 use actors::Actors;
 use ledger::{Entry, Ledger};
+use notebook::Notebook;
 use seats::{Seats, Stay};
 use shown::{Showing, Shown};
 use streams::Streams;
@@ -46,10 +48,7 @@ pub struct Oracle {
     shown: Shown,
     /// What each declared step's first attempt got from each of its reads.
     first_glimpses: Map<(TaskId, usize), u64>,
-    /// IDs that another driver may read, and when each was written down.
-    written_down: BTreeMap<ObjectId, Time>,
-    /// IDs that nothing is known to hold.
-    may_expire: Set<ObjectId>,
+    pub(crate) notebook: Notebook,
     /// A function has been caught making a false claim to be deterministic.
     has_liar: bool,
     /// Every copy of something is gone. Anything may depend on it, so from then on anything may fail as lost.
@@ -62,26 +61,23 @@ pub struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(library: Rc<Library>) -> Self {
-        let (ledger, actors, callers, shown, written_down, may_expire) = Default::default();
-        let (has_liar, starts, failures_shown, violation) = Default::default();
         Oracle {
             library,
-            ledger,
-            actors,
+            ledger: Ledger::default(),
+            actors: Actors::default(),
             seats: Seats::default(),
             streams: Streams::default(),
             cancels: Map::default(),
             doubtful_cancels: Set::default(),
-            callers,
-            shown,
+            callers: Set::default(),
+            shown: Shown::default(),
             first_glimpses: Map::default(),
-            written_down,
-            may_expire,
-            has_liar,
+            notebook: Notebook::default(),
+            has_liar: false,
             has_loss: false,
-            starts,
-            failures_shown,
-            violation,
+            starts: Map::default(),
+            failures_shown: Vec::new(),
+            violation: None,
         }
     }
 
@@ -299,7 +295,7 @@ impl Oracle {
 
     fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
         match (failure, self.ledger.kind(object.task)) {
-            (Failure::Expired, _) => self.may_expire.contains(&object),
+            (Failure::Expired, _) => self.notebook.may_expire(object),
             (Failure::Lost, _) => self.has_loss,
             // Declared code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || self.has_loss,
@@ -356,22 +352,6 @@ impl Oracle {
             };
             self.judge(verdict);
         }
-    }
-
-    /// Unless it is `held`, the ID comes from a submission whose outcome its caller never learnt.
-    pub(crate) fn write_down(&mut self, object: ObjectId, held: bool, now: Time) {
-        if !held && !self.written_down.contains_key(&object) {
-            self.may_expire.insert(object);
-        }
-        self.written_down.entry(object).or_insert(now);
-    }
-
-    pub(crate) fn written_down_since(&self, time: Time) -> Vec<ObjectId> {
-        self.written_down.iter().filter(|(_, at)| **at >= time).map(|(object, _)| *object).collect()
-    }
-
-    pub(crate) fn retention_passed(&mut self) {
-        self.may_expire.extend(self.written_down.keys());
     }
 
     pub(crate) fn names(&self) -> Vec<String> {
