@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::TaskId;
 use upwell_protocol::session::Reply;
-use upwell_protocol::{ActorId, Duration, Failure, SessionId, Time};
+use upwell_protocol::{ActorId, Duration, Failure, SessionId, TaskId, Time};
 use upwell_store::tables::{Record, StepId};
 
 use super::executor::Executor;
