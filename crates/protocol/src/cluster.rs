@@ -89,7 +89,8 @@ pub struct ShardConfig {
     pub learners: Vec<Peer>,
     /// While there are no backups, the nodes that were proven when the shard was last able to save. Their disks may
     /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
-    /// new primary may start from whatever it has, or from nothing. Each comes with the life that had all that is saved.
+    /// new primary may start from whatever it has, or from nothing.
+    /// Each comes with the life that had all that is saved.
     pub last_proven: BTreeMap<NodeId, Incarnation>,
     /// All of `last_proven` came back with nothing usable, or an operator gave up on them. This is final: other shards
     /// fail what depended on this one, so it never has a primary again.

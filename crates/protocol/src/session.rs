@@ -118,10 +118,11 @@ pub enum Op {
         state: Option<Value>,
         took_us: u32,
     },
-    /// The actor cannot be saved, but its process has no handle to it. So those in its finished calls need not keep it alive.
+    /// The actor cannot be saved, but its process has no handle to it.
+    /// So those in its finished calls need not keep it alive.
     Disown,
-    /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished those
-    /// that it took, unless it has been told to cancel one. That one's results go to the node alone.
+    /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished
+    /// those that it took, unless it has been told to cancel one. That one's results go to the node alone.
     HangUp {
         unfinished: Option<TaskId>,
     },
@@ -188,7 +189,8 @@ impl Op {
     }
 }
 
-/// A declared task's declared child. Its worker may have kept it for a while, and may never submit some of its siblings.
+/// A declared task's declared child. Its worker may have kept it for a while,
+/// and may never submit some of its siblings.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Child {
     /// How many such children its parent made before it.
@@ -282,8 +284,8 @@ pub enum Reply {
         gpus: Vec<u32>,
     },
     Checkpoint,
-    /// Precedes the replay of a concurrent actor, as often as it takes: what it said in [`Op::Turns`], and which of those
-    /// calls will not be run again.
+    /// Precedes the replay of a concurrent actor, as often as it takes: what it said in [`Op::Turns`], and which of
+    /// those calls will not be run again.
     Turns {
         pieces: Vec<Bytes>,
         skipped: Vec<TaskId>,

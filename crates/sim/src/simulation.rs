@@ -257,7 +257,8 @@ impl Simulation {
             .for_each(|process| process.jump_clock(by, &mut self.cx));
     }
 
-    /// Every node is up and ready, and agrees on who is alive and that each shard has all the copies that there are machines for.
+    /// Every node is up and ready, and agrees on who is alive and that each shard has all the copies that there are
+    /// machines for.
     pub fn is_whole(&self) -> bool {
         let peers: BTreeSet<Peer> = self.members().flat_map(|host| &host.process).map(|process| process.peer).collect();
         let machines: BTreeSet<usize> = self.members().map(|host| host.machine).collect();

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
+use upwell_protocol::session::Op;
+use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{ActorId, Body, ObjectId, TaskId, Value};
-use upwell_protocol::{session::Op, wire::ClientFrame};
 
 use super::{End, HungUp, leave};
 use crate::state::State;

@@ -6,7 +6,8 @@ use crate::{random::scatter, topology};
 
 const MOST_VOTERS: usize = 5;
 /// From this many machines up, one voter on each survives the loss of any of them, and a second could spoil that.
-/// Those that are down count too: a machine that had a majority meanwhile could be the only one to know what it decided.
+/// Those that are down count too: a machine that had a majority meanwhile could be the only one to know what it
+/// decided.
 const MACHINES_FOR_ONE_VOTER_EACH: usize = 3;
 const FEWEST_SCHEDULERS: usize = 2;
 /// Each node reports to two, so each hears twice this many.

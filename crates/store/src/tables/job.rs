@@ -213,7 +213,8 @@ impl Job {
         freed
     }
 
-    /// Lets go of the handles to this actor in the arguments of these steps. Returns the holds that are no longer needed.
+    /// Lets go of the handles to this actor in the arguments of these steps.
+    /// Returns the holds that are no longer needed.
     pub(super) fn disown(&mut self, indices: Range<u64>) -> Vec<ObjectId> {
         let mut freed = Vec::new();
         for index in indices {

@@ -30,7 +30,6 @@ mod progress;
 mod record;
 mod streams;
 mod submissions;
-
 mod succession;
 mod transitions;
 

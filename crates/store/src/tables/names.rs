@@ -17,7 +17,8 @@ use super::record::Letter;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Names {
-    /// Whom this shard's own lookups ask, in turn. While it is empty they go to the registry, and nothing is remembered.
+    /// Whom this shard's own lookups ask, in turn. While it is empty they go to the registry,
+    /// and nothing is remembered.
     pub route: Vec<ShardId>,
     listings: BTreeMap<String, Listing>,
     inquiries: BTreeMap<String, Inquiry>,

@@ -26,7 +26,8 @@ const CHECKPOINT_COST_RATIO: u32 = 50;
 const COPY_COST_NS_PER_BYTE: u64 = 2;
 /// A concurrent actor has no such limit, since its calls may be waiting for one that is yet to be sent.
 const MAX_STEPS_IN_FLIGHT: usize = 256;
-/// A checkpoint waits behind the steps that are in flight, and so they add to a replay. They are kept to this much work.
+/// A checkpoint waits behind the steps that are in flight, and so they add to a replay.
+/// They are kept to this much work.
 const WORK_IN_FLIGHT: Duration = Duration::from_millis(250);
 /// The worker always has its next step.
 const MIN_STEPS_IN_FLIGHT: usize = 2;
@@ -269,8 +270,8 @@ impl Host {
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }
 
-    /// The log of an actor that cannot be saved is never cut, so a call that was given the actor's own handle would keep it
-    /// alive for ever. But its worker has said that it has no such handle left.
+    /// The log of an actor that cannot be saved is never cut, so a call that was given the actor's own handle would
+    /// keep it alive for ever. But its worker has said that it has no such handle left.
     pub fn disown(&mut self, cx: &mut Context, ledger: &mut Ledger) {
         let Some((job, next)) = ledger.tables().job(self.job).zip(self.next) else { return };
         let end = self.in_flight.front().map_or(next, |running| running.index);
