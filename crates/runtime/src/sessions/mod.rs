@@ -128,7 +128,11 @@ impl Sessions {
     }
 
     pub fn receive(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
-        for id in self.lines.take_unread().into_iter().map(SessionId) {
+        let unread = self.lines.take_unread();
+        if unread.is_empty() && !self.trays.is_nearly_due(now) {
+            return;
+        }
+        for id in unread.into_iter().map(SessionId) {
             let read = self.lines.read(id.0).map_err(Fault::from);
             if let Err(fault) = self.deliver(now, id, blobs, inbox).and(read) {
                 self.end(id, &fault, inbox);

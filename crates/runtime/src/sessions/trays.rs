@@ -11,7 +11,8 @@ use upwell_protocol::{Duration, SessionId, Time};
 
 use crate::mailbox::Inbox;
 
-/// A tray that is watched is looked at in every turn, and there is a turn at least this often.
+/// A tray that is watched is looked at in every turn in which a client has written, and at least this often. Most other
+/// turns are for a save, and several calls cost little more to log together than one does alone.
 const LOOK_GAP: Duration = Duration::from_millis(8);
 /// It is watched until it has been empty for this long.
 const WATCH: Duration = Duration::from_millis(100);
@@ -57,6 +58,11 @@ impl Trays {
         }
         inbox.push(Input::Request { session, request });
         Ok(())
+    }
+
+    /// Whether a look now would spare the node a turn of its own.
+    pub fn is_nearly_due(&self, now: Time) -> bool {
+        now >= self.looked_at + LOOK_GAP * 3 / 4
     }
 
     /// Delivers what is in the watched trays. Returns the sessions that have left something malformed.
