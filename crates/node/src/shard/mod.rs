@@ -159,6 +159,7 @@ impl Shard {
             Effect::Held(actor) => self.interruptions.suspect(cx.now, actor),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => ledger.post(to, count),
+            Effect::PostedAtLeisure(to, count) => ledger.eventually_after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
             Effect::Departed(driver) => self.census.begin(cx.now, driver),
             Effect::Polled(driver, poll) => Census::answer(cx, ledger, driver, poll),

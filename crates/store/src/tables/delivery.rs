@@ -42,7 +42,9 @@ impl Delivery<'_> {
         envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
         envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
         let written = self.tables.post.write(to, codec::encode(&envelope));
-        self.effects.push(Effect::Posted(to, written));
+        let posted =
+            if matches!(envelope.letter, Letter::Release(_)) { Effect::PostedAtLeisure } else { Effect::Posted };
+        self.effects.push(posted(to, written));
         holds
     }
 

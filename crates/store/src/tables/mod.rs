@@ -94,6 +94,8 @@ pub enum Effect {
     Held(ActorId),
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
+    /// The same, but nobody is waiting for the last of them.
+    PostedAtLeisure(ShardId, u64),
     BlobFreed(BlobId),
     /// What this shard's node is to reserve for the group has changed.
     Reserved(GroupId),
