@@ -5,6 +5,7 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{ActorId, Duration, SessionId, TaskId, Time};
 use upwell_store::tables::{Queue, Record, StepId};
 
+use super::actor::Host;
 use super::attempt::Attempt;
 use super::bundle;
 use super::executor::Executor;
@@ -151,6 +152,15 @@ pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
     }
     hotline.closing_for = if is_over { Some(queue) } else { hotline.closing_for };
     true
+}
+
+/// Asks the actor to hang up, for a caller that is yet to come.
+pub(crate) fn make_way(cx: &mut Context, executor: &mut Executor, actor: TaskId) {
+    let Some(Host { session, hotline: Some(hotline), .. }) = executor.hosts.get_mut(&actor) else { return };
+    if hotline.closing_for.is_none() {
+        hotline.closing_for = Some(Queue::Callers);
+        cx.reply(*session, Reply::HangUp);
+    }
 }
 
 /// The actor has finished all that it took from its hotline, but for `unfinished`, so any other call that counted as sent is sent now.

@@ -64,6 +64,12 @@ impl Streak {
         Some(Sight::InStreak { call: *self.recent.back()?, rests_on })
     }
 
+    /// The actor and the record of the latest call, if any of these objects is a result of that.
+    pub fn latest_among(&self, objects: &[ObjectId]) -> Option<(ActorId, Lsn)> {
+        let (actor, call) = self.last_call?;
+        objects.iter().any(|id| id.task == call).then_some((actor, self.log_end))
+    }
+
     /// The actor, if the task is calling it and reading its replies by turns.
     pub fn in_step_with(&self) -> Option<ActorId> {
         self.last_call.filter(|_| self.is_in_step).map(|(actor, _)| actor)

@@ -200,6 +200,9 @@ impl Desk<'_> {
 
     fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest, child: Option<Child>) {
         let (proposed, callee) = (spec.id, spec.callee());
+        if callee.is_none() {
+            self.prepare_for(cx, asker, &spec);
+        }
         if matches!(spec.kind, Kind::Lookup(_)) {
             name_route::review(cx, self.ledger);
         }
@@ -222,6 +225,19 @@ impl Desk<'_> {
             if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since)) {
                 self.ledger.hasten(lsn);
             }
+        }
+    }
+
+    /// A task that takes the reply to its parent's latest call cannot start until that call is saved, which need not wait
+    /// for the reply. One that takes the actor too is about to take over from its parent, whose hotline is in its way.
+    fn prepare_for(&mut self, cx: &mut Context, asker: Asker, child: &Spec) {
+        let attempt = self.executor.attempt(asker.id.session, asker.reader.task);
+        let Some((actor, call_lsn)) = attempt.and_then(|attempt| attempt.streak.latest_among(&child.needs)) else {
+            return;
+        };
+        self.ledger.hasten(call_lsn);
+        if child.refs.contains(&actor) {
+            hotline::make_way(cx, self.executor, actor.task);
         }
     }
 
