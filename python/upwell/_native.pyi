@@ -362,6 +362,7 @@ class Session:
     def get(self, refs: list[ObjectRef[Any]], timeout_s: float | None) -> list[Incoming] | None:
         """None if the time runs out. `refs` may repeat, but is not empty. `TypeError` if an item is not a ref."""
 
+    def get_one(self, ref: ObjectRef[Any]) -> Incoming: ...
     def wait(
         self, refs: list[ObjectRef[Any]], count: int, timeout_s: float | None
     ) -> tuple[list[ObjectRef[Any]], list[ObjectRef[Any]]]:

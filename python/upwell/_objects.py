@@ -41,6 +41,8 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     the rest once one has failed. A task gives up its CPU while it waits.
     """
     single = type(object_refs) is ObjectRef
+    if single and timeout is None:
+        return value_of(attached().session.get_one(object_refs))
     if not single and not isinstance(object_refs, list):
         if isinstance(object_refs, ObjectRefGenerator):
             return object_refs

@@ -158,6 +158,11 @@ impl Session {
         deliveries.map(|all| all.into_iter().map(|delivery| self.open(delivery)).collect()).transpose()
     }
 
+    /// As [`Session::get`], for the commonest case, which needs no lists.
+    pub fn get_one(&self, host: &impl Host, object: ObjectId) -> Result<Outcome, Error> {
+        self.open(getting::one(self, host, object)?)
+    }
+
     /// The indices of at most `count` objects that are ready, in ascending order.
     pub fn wait(
         &self,

@@ -12,6 +12,8 @@ pub const FRAME_LIMIT_BYTES: usize = 512 << 20;
 pub const CHUNK_BYTES: usize = 256 << 10;
 
 const HEADER_BYTES: usize = 4;
+/// Enough for a call with a few small arguments, which is then encoded without growing its buffer five times.
+const USUAL_FRAME_BYTES: usize = 128;
 /// A reader starts with this much room, so that idle connections cost little.
 const FIRST_ROOM_BYTES: usize = 4 << 10;
 /// A reader grows this far when reads fill it. It grows further only for a larger frame, and shrinks afterwards.
@@ -28,7 +30,7 @@ pub fn encode_into<T: Serialize>(value: &T, bytes: &mut Vec<u8>) {
 }
 
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(USUAL_FRAME_BYTES);
     encode_into(value, &mut bytes);
     bytes
 }

@@ -143,6 +143,14 @@ impl Session {
         outcomes.map(|all| all.into_iter().map(|outcome| payload::to_python(py, outcome)).collect()).transpose()
     }
 
+    fn get_one<'py>(&self, py: Python<'py>, object: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
+        let id = self.client.id_of(&object.0).or_raise()?;
+        if let Some(run_children) = &self.run_children {
+            children::run(run_children.bind(py), &self.client, &[id])?;
+        }
+        payload::to_python(py, self.client.get_one(&self.host(py), id).or_raise()?)
+    }
+
     fn wait<'py>(
         &self,
         refs: &Bound<'py, PyList>,

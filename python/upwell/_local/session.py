@@ -88,6 +88,9 @@ class LocalSession:
             if time.monotonic() >= deadline:
                 return None
 
+    def get_one(self, ref: ObjectRef[Any]) -> Any:
+        return (self.get([ref], None) or [])[0]
+
     def wait(self, refs: list[ObjectRef[Any]], count: int, timeout_s: float | None) -> tuple[list[Any], list[Any]]:
         futures = dict(zip(refs, self.futures_of(refs), strict=True))
         if len(futures) < len(refs):

@@ -52,7 +52,10 @@ pub fn get(
 }
 
 pub fn one(session: &Session, host: &impl Host, object: ObjectId) -> Result<Delivery, Error> {
-    let delivery = try_all(session, host, &[object])?.and_then(|mut all| all.pop());
+    if let Some(delivery) = at_hand(session, &[object])?.pop().flatten() {
+        return Ok(delivery);
+    }
+    let delivery = fetch_part(session, host, &[object], 0)?.and_then(|mut all| all.pop());
     delivery.ok_or_else(|| breach("gave up on a get of one object").into())
 }
 
