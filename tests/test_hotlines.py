@@ -137,6 +137,32 @@ def test_replies_stand_when_the_node_is_killed_and_others_call_too(own_cluster, 
     interrupt_and_check(simulator, stepping, tmp_path)
 
 
+def test_rollouts_that_hand_over_during_their_last_step_take_each_step_once_when_the_node_is_killed(
+    own_cluster, tmp_path
+):
+    own_cluster.up(CLUSTER_NODES, CPUS // 2)
+    upwell.init(own_cluster.address)
+    victim, episode_steps = own_cluster.other_node(), 10
+
+    @remote(deterministic=True)
+    def episode(simulator, done):
+        for _ in range(episode_steps - 1):
+            done = get(simulator.step.remote(done))
+        last = simulator.step.remote(done)
+        successor = episode.remote(simulator, last) if done + 1 < STEPS else None
+        if done > STEPS // 2 and attempt(tmp_path / "struck") == 1:
+            os.kill(victim["pid"], signal.SIGKILL)
+        get(last)
+        return successor
+
+    there = on_node(victim["id"], soft=True)
+    simulator = Simulator.options(**there).remote()
+    latest = episode.options(**there).remote(simulator, 0)
+    while latest:
+        latest = get(latest)
+    assert get(simulator.read.remote()) == list(range(STEPS))
+
+
 def test_a_kill_fails_no_call_whose_reply_was_shown(on_cluster, tmp_path):
     @remote(deterministic=True)
     def until_killed(simulator):

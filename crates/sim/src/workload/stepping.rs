@@ -121,11 +121,12 @@ pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, pla
     ];
     let odd_steps = odd_steps.map(|step| library.add(step));
     let simulator = library.add(Function { declared: true, ..class.clone() });
+    let successor = library.add(declared(vec![Call(0, star.with(&[], &[])), Get(vec![1])]));
 
     let (steps, rollouts) = (rng.within(20..=120), rng.pick(&[1, 1, 2]));
     let mut body = vec![Actor(simulator.with(&[], &[]), placement, None)];
     for _ in 0..rollouts {
-        let rollout = library.add(declared(rollout(rng, steps, star, &odd_steps, reward)));
+        let rollout = library.add(declared(rollout(rng, steps, star, &odd_steps, reward, successor)));
         body.push(Task(rollout.with(&[], &[0]), Placement::Anywhere));
     }
     let interruptions = rng.within(0..=6);
@@ -150,6 +151,7 @@ fn rollout(
     step: FunctionId,
     odd_steps: &[FunctionId],
     reward: FunctionId,
+    successor: FunctionId,
 ) -> Vec<Instruction> {
     let (odd_percent, reward_percent) = (rng.pick(&[0, 3, 15]), rng.pick(&[0, 20, 100]));
     let (mut body, mut reply) = (Vec::new(), 1);
@@ -162,15 +164,16 @@ fn rollout(
             slots += 1;
         }
         if rng.percent(odd_percent) {
-            let oddity = match rng.below(6) {
+            let oddity = match rng.below(7) {
                 0 => Put { large: true, export: None },
                 1 => Call(0, step.with(&[], &[])),
                 2 => Glance(reply),
                 3 => Get(vec![rng.within(1..=reply)]),
                 4 => Wait { slots: vec![reply], count: 1, timeout: Some(Duration::ZERO) },
+                5 => Task(successor.with(&[reply], &[0]), Placement::Anywhere),
                 _ => Compute(rng.span_ms(1..=700)),
             };
-            slots += usize::from(matches!(oddity, Put { .. } | Call(..)));
+            slots += usize::from(matches!(oddity, Put { .. } | Call(..) | Task(..)));
             body.push(oddity);
         }
         body.push(Get(vec![reply]));
