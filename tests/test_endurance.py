@@ -52,14 +52,18 @@ def test_a_checkpoint_does_not_wait_behind_a_long_queue_of_slow_calls(disconnect
     assert 0 < sum(upwell.get([plodder.step.remote() for _ in range(200)])) < 40
 
 
-def test_a_task_with_a_long_history_is_named_once():
-    done = run_script("""
+@pytest.mark.parametrize("waits", [range(0), range(99_990, 100_010)])
+def test_a_task_with_a_long_history_is_named_once(waits):
+    done = run_script(f"""
         import upwell
 
         @upwell.remote
         def endless():
             for number in range(210_000):
-                upwell.put(number)
+                if number in {waits}:
+                    upwell.wait([ref], timeout=0)
+                else:
+                    ref = upwell.put(number)
 
         upwell.init(num_cpus=1)
         upwell.get(endless.remote())

@@ -3,6 +3,7 @@
 mod callers;
 mod census;
 mod errors;
+mod long_history;
 mod pairing;
 mod reads;
 mod reception;

@@ -8,6 +8,7 @@ use upwell_store::tables::{Answer, Objects, Record};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::ErrorWatch;
+use super::long_history::warn_if_long;
 use crate::context::Context;
 use crate::shard::execution::{Executor, Verdict, end_if_replay_is_lost};
 use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
@@ -329,6 +330,7 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
         .zip(question)
         .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));
     if let Some(Verdict::New(by)) = verdict {
+        warn_if_long(cx, ledger.tables(), by);
         ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
         // What declared code does next is implied only if this choice is saved.
         lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };

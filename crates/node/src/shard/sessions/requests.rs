@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{Child, Notice, Op, Reply, Request, Stage};
+use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::{CallerId, Digest, Duration, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
 use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
+use super::long_history::warn_if_long;
 use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use crate::context::Context;
@@ -13,16 +14,6 @@ use crate::shard::execution::{Executor, Interruptions, Verdict, hotline};
 use crate::shard::log::{Deferred, Ledger, Sight, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
-
-/// Some tens of megabytes, and some seconds to replay.
-const LONG_HISTORY: usize = 100_000;
-
-fn long_history(function: &str) -> Notice {
-    Notice::Warning(format!(
-        "One run of {function} has made {LONG_HISTORY} calls. They and their results are kept until it returns, and would \
-         all be replayed to recover it. An endless loop belongs in a driver, or in an actor that calls itself."
-    ))
-}
 
 /// The parts of a shard that serve requests.
 pub(crate) struct Desk<'a> {
@@ -274,8 +265,8 @@ impl Desk<'_> {
             Some(place) => attempt.consult_children(step, place, question),
             None => attempt.consult(step, question),
         };
-        if matches!(verdict, Verdict::New(_)) && step.history.len() + step.children.len() == LONG_HISTORY {
-            cx.notify(step.spec.driver, long_history(&step.spec.label));
+        if let Verdict::New(by) = verdict {
+            warn_if_long(cx, self.ledger.tables(), by);
         }
         let (id, record) = match verdict {
             Verdict::Known(Answer::Made(id)) => (id, None),

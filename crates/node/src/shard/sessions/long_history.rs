@@ -1,0 +1,24 @@
+//! Tells a driver, once, that one of its tasks has a history that is growing costly.
+
+use upwell_protocol::session::Notice;
+use upwell_store::tables::{By, Tables};
+
+use crate::context::Context;
+
+/// Some tens of megabytes, and some seconds to replay.
+const LONG_HISTORY: usize = 100_000;
+
+/// Call before anything enters a history, since only the entry that passes the limit is remarked on.
+pub(super) fn warn_if_long(cx: &mut Context, tables: &Tables, by: By) {
+    if let By::Step { step, .. } = by
+        && let Some(step) = tables.step(step)
+        && step.history.len() + step.children.len() == LONG_HISTORY
+    {
+        let warning = format!(
+            "One run of {} has made {LONG_HISTORY} calls. They and their results are kept until it returns, and would all \
+             be replayed to recover it. An endless loop belongs in a driver, or in an actor that calls itself.",
+            step.spec.label
+        );
+        cx.notify(step.spec.driver, Notice::Warning(warning));
+    }
+}
