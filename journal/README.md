@@ -28,7 +28,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
 **Replay and recovery.** [What a checkpoint holds](actor-checkpoints.md) · [PyTorch in one](pytorch.md) · [old actors](old-actors.md) ·
-[overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
+[long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [When a queue spills](spilling-by-expected-wait.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·

@@ -314,3 +314,13 @@ Calls that came during the replay waited for its end, and took two rounds of the
 rounds went first. Whatever has been held back now keeps its place. Found when
 `test_an_async_actor_comes_back_on_another_machine_with_its_calls_still_waiting` failed once. Guarded by
 `test_calls_that_come_during_a_replay_and_after_it_begin_in_order`.
+
+## A task with three million calls got one node after another declared dead
+
+Moving it was one record, which silenced the sender for 1.8 s and the receiver for up to 3.1 s. On two cores its shard was not back
+after four minutes. See [long histories](long-histories.md). Guarded by `crates/store/tests/long_history.rs`.
+
+## A test and a measurement of checkpoints saw none, and passed
+
+Both counted them in `__getstate__`, whose edits to the instance had come to be undone. Found because the test took 20 s instead
+of 3. They now count elsewhere, and fail if they see none.

@@ -19,12 +19,8 @@ Three things are replayed, and each needs its own bound.
    256 at once, but only once.
 2. **The shard's log since its snapshot**: 4 MB, or twice the snapshot. See [large-tables](large-tables.md).
 3. **The history of any task in that shard.** This has no bound. When one task had made all the calls, the actor took
-   2.0, 2.3 and 5.8 s at 10,000, 100,000 and 1,000,000 calls (`history`), and 28 s at 3,000,000. Moving such a task is
-   one record, so it holds a node's loop for as long as the history is.
-
-**Spilling a history to disk was not built.** Most of its weight is the results that the task holds, and its process may
-name any of them at any time. The tables would have to wait for a disk in the middle of applying a record, on every copy
-that replays it. The driver is told once instead, at 100,000 calls.
+   2.0, 2.3 and 5.8 s at 10,000, 100,000 and 1,000,000 calls (`history`), and 28 s at 3,000,000. See
+   [long histories](long-histories.md) for what has been done since.
 
 **An actor that cannot be pickled, and whose logged argument leads back to its own handle, is still not collected.** Making
 a finished call's holds weak is unsound: the instance may have kept the handle, and may hand it out just as the last other
