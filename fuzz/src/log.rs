@@ -1,7 +1,7 @@
 //! A forged write-ahead log, whose checksums are right whatever its frames say.
 //!
 //! The input is the number of the first segment and then the bytes of all, so a real log is a seed as it stands. Each
-//! `UPWL` begins a frame, which is given its length and its checksum unless that begins with [`LEAVE_UNSOUND`].
+//! `UPWL` begins a frame, which is given its length and its checksum unless that begins with `LEAVE_UNSOUND`.
 
 use bytes::{Buf, BufMut};
 use memchr::memmem::Finder;

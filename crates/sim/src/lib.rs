@@ -2,7 +2,7 @@
 //!
 //! - `cluster` is what the runtime and the hardware would be: processes, disks, clocks and a network.
 //! - `client` has the drivers and workers, which interpret the programs of [`workload`].
-//! - `nemesis` chooses faults. `oracle` judges each thing that a client sees, and [`audit`] what is left at the end.
+//! - `nemesis` chooses faults. `oracle` judges each thing that a client sees, and [`audit()`] what is left at the end.
 
 pub mod hotline;
 pub mod workload;

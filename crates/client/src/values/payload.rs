@@ -22,7 +22,7 @@ const ALIGNMENT_BYTES: usize = 64;
 /// A payload on its way out. Whoever makes one keeps its `refs` held until the call that takes it returns.
 #[derive(Clone, Debug, Default)]
 pub struct Outgoing<'a> {
-    /// Unless it is [`ERROR_TAG`], it means something only to the caller.
+    /// Unless it is `ERROR_TAG`, it means something only to the caller.
     pub tag: u8,
     /// A pickle, in pieces.
     pub stream: Vec<&'a [u8]>,

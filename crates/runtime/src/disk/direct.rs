@@ -14,7 +14,7 @@ thread_local! {
     static STAGE: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES + BLOCK_BYTES]);
 }
 
-/// Opens or creates a file for [`write`], even on a file system that insists on its cache.
+/// Opens or creates a file for [`write()`], even on a file system that insists on its cache.
 pub fn open(path: &Path) -> io::Result<File> {
     let open = |flags| OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path);
     match open(libc::O_DIRECT) {
