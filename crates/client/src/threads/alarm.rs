@@ -1,12 +1,12 @@
 //! Ways to sleep on a socket and still be woken. Neither takes a lock, so any destructor may use them.
 
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll};
 
 use super::fork::Uninherited;
 
@@ -18,6 +18,20 @@ pub const CHORE_DELAY: Duration = Duration::from_millis(50);
 pub struct Interest {
     pub socket: Arc<Uninherited>,
     pub events: PollFlags,
+    pub relay: Option<Arc<Relay>>,
+}
+
+/// Is readable when a socket is. Linux expects a socket's writer to sleep next, and so wakes the reader on the writer's
+/// core if it finds no idle one at once. But a node goes on working, and outranks the reader. A thread that sleeps on
+/// this instead is woken without that hint.
+pub struct Relay(OwnedFd);
+
+impl Relay {
+    pub fn new(socket: impl AsFd) -> io::Result<Self> {
+        let relay = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&relay, socket, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
+        Ok(Relay(relay))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,7 +60,10 @@ impl Bell {
     /// `hotline` is watched only together with the socket.
     pub fn sleep(&self, interest: Option<&Interest>, hotline: Option<BorrowedFd>, timeout: Option<Duration>) -> Woken {
         let bell = || PollFd::new(&self.0, PollFlags::IN);
-        let socket = interest.map(|interest| PollFd::new(&*interest.socket, interest.events));
+        let socket = interest.map(|interest| match &interest.relay {
+            Some(relay) if interest.events == PollFlags::IN => PollFd::new(&relay.0, PollFlags::IN),
+            _ => PollFd::new(&*interest.socket, interest.events),
+        });
         let hotline = hotline.map(|end| PollFd::from_borrowed_fd(end, PollFlags::IN));
         let count = if socket.is_some() { 2 + usize::from(hotline.is_some()) } else { 1 };
         let mut watched = [bell(), socket.unwrap_or_else(bell), hotline.unwrap_or_else(bell)];

@@ -17,7 +17,7 @@ use upwell_protocol::{BlobId, Body, CallerId, Map, NodeId, Value};
 use super::memory::Memory;
 use super::outbox::Outbox;
 use crate::Delivery;
-use crate::threads::alarm::{Alarm, Interest};
+use crate::threads::alarm::{Alarm, Interest, Relay};
 use crate::threads::fork::Uninherited;
 
 /// How long a node that has just given its status gets to welcome a session.
@@ -39,6 +39,8 @@ pub struct Connection {
     /// Descriptors that await the frames that speak of them.
     enclosures: VecDeque<Enclosure>,
     socket: Socket<Arc<Uninherited>>,
+    /// Only to a node on this machine.
+    relay: Option<Arc<Relay>>,
     tls: Option<Box<ClientConnection>>,
     reader: FrameReader,
     partial_blobs: Map<BlobId, Vec<u8>>,
@@ -67,7 +69,8 @@ impl Connection {
         let (welcome, reader) = greet(&mut stream, hello)?;
         let socket = Arc::new(Uninherited::new(stream.into()));
         let memory = Memory::map(memory, socket.clone(), alarm.clone())?;
-        Ok(Connection { memory: Some(memory), ..Self::new(welcome, socket, reader) })
+        let relay = Relay::new(&*socket).ok().map(Arc::new);
+        Ok(Connection { memory: Some(memory), relay, ..Self::new(welcome, socket, reader) })
     }
 
     pub fn remote(endpoint: SocketAddr, tls: &Tls, hello: &Hello) -> Result<Self, Error> {
@@ -92,6 +95,7 @@ impl Connection {
             hotline: None,
             enclosures: VecDeque::new(),
             socket: Socket(socket),
+            relay: None,
             tls: None,
             reader,
             partial_blobs: Map::default(),
@@ -107,7 +111,7 @@ impl Connection {
         let mut events = PollFlags::empty();
         events.set(PollFlags::IN, in_reading);
         events.set(PollFlags::OUT, self.has_unwritten());
-        (!events.is_empty()).then(|| Interest { socket: self.socket.0.clone(), events })
+        (!events.is_empty()).then(|| Interest { socket: self.socket.0.clone(), events, relay: self.relay.clone() })
     }
 
     /// Writes what the socket will take just now.
