@@ -1,8 +1,8 @@
 //! Whether to stay awake for what a socket will bring next. Waking an idle core can take longer than a whole round trip
 //! on loopback, and a save wakes five.
 //!
-//! A thread spins only while its waits have been short and most of the machine's cores are idle. So neither an idle
-//! cluster nor a busy one does.
+//! A thread spins only while its waits have been short and most of the machine's cores are idle. So an idle cluster does
+//! not. One that is *busy*, and so has much of a core already, keeps that core as long as the machine has one to spare.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -17,29 +17,48 @@ const MAX_SCORE: u8 = 16;
 const LULL: Duration = Duration::from_millis(20);
 /// How often the machine's load is looked at.
 const LOOK_GAP: Duration = Duration::from_millis(2);
+/// The mean load is of about this many looks.
+const LOOKS_IN_MEAN: f32 = 16.0;
+/// The count includes threads that are still on their way to an idle core, so a full machine has more than one a core.
+const FULL_THREADS_PER_CORE: f32 = 1.15;
+/// A thread is busy while it waits for less than this many times as long as it works...
+const WAIT_TO_WORK_RATIO: u32 = 2;
+/// ...and has been so for long enough to have earned this much waiting. It can put by twice as much.
+const CREDIT_TO_BE_BUSY: Duration = Duration::from_millis(10);
 
 pub struct Spinner {
     /// The longest spin, and the longest wait that counts as short.
     window: Duration,
     score: u8,
+    credit: Duration,
     /// Opened when it is first needed, which for most processes is never.
     load: Option<Load>,
 }
 
 impl Spinner {
     pub fn new(window: Duration) -> Self {
-        Spinner { window, score: 0, load: None }
+        Spinner { window, score: 0, credit: Duration::ZERO, load: None }
     }
 
     /// Until when to spin, in a wait that begins now.
     pub fn until(&mut self, now: Instant) -> Option<Instant> {
-        let is_worthwhile =
-            self.score >= SCORE_TO_SPIN && self.load.get_or_insert_with(|| Load::new(now)).is_light(now);
+        if self.score < SCORE_TO_SPIN {
+            return None;
+        }
+        let load = self.load.get_or_insert_with(|| Load::new(now));
+        load.look(now);
+        let is_worthwhile = load.is_light() || (self.credit >= CREDIT_TO_BE_BUSY && load.spares_a_core());
         is_worthwhile.then_some(now + self.window)
+    }
+
+    /// A thread that never calls this is never busy.
+    pub fn handle_work(&mut self, length: Duration) {
+        self.credit = (self.credit + length * WAIT_TO_WORK_RATIO).min(2 * CREDIT_TO_BE_BUSY);
     }
 
     /// Call after every wait, spun or slept.
     pub fn handle_wait(&mut self, length: Duration) {
+        self.credit = self.credit.saturating_sub(length);
         self.score = match length {
             length if length <= self.window => MAX_SCORE.min(self.score + 1),
             length if length < LULL => self.score.saturating_sub(MISS_PENALTY),
@@ -51,27 +70,38 @@ impl Spinner {
 struct Load {
     file: Option<File>,
     /// Those that this process may use. What is runnable is counted on all, which errs towards sleeping.
-    cores: usize,
+    cores: f32,
     look_at: Instant,
-    is_light: bool,
+    /// How many threads want a core.
+    latest: f32,
+    mean: f32,
 }
 
 impl Load {
     fn new(now: Instant) -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        Load { file: File::open("/proc/loadavg").ok(), cores, look_at: now, is_light: false }
+        let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
+        let full = FULL_THREADS_PER_CORE * cores;
+        Load { file: File::open("/proc/loadavg").ok(), cores, look_at: now, latest: full, mean: full }
     }
 
-    fn is_light(&mut self, now: Instant) -> bool {
+    fn look(&mut self, now: Instant) {
         if now >= self.look_at {
             self.look_at = now + LOOK_GAP;
-            self.is_light = self.runnable().is_some_and(|runnable| 2 * runnable <= self.cores);
+            self.latest = self.runnable().unwrap_or(self.latest);
+            self.mean += (self.latest - self.mean) / LOOKS_IN_MEAN;
         }
-        self.is_light
+    }
+
+    fn is_light(&self) -> bool {
+        2.0 * self.latest <= self.cores
+    }
+
+    fn spares_a_core(&self) -> bool {
+        self.mean + 1.0 <= FULL_THREADS_PER_CORE * self.cores
     }
 
     /// How many threads are running or waiting to, this one included.
-    fn runnable(&self) -> Option<usize> {
+    fn runnable(&self) -> Option<f32> {
         let mut line = [0; 64];
         let length = self.file.as_ref()?.read_at(&mut line, 0).ok()?;
         str::from_utf8(&line[..length]).ok()?.split_once('/')?.0.rsplit_once(' ')?.1.parse().ok()
@@ -84,20 +114,35 @@ mod tests {
 
     const WINDOW: Duration = Duration::from_micros(500);
 
-    /// Whether a thread spins after these waits, in microseconds, on a machine with so many cores.
-    fn spins(waits_us: &[u64], cores: usize) -> bool {
+    /// Whether a thread spins after these waits, with that much work before each, when so many of 32 cores are in use.
+    fn spins(waits_us: &[u64], work_us: u64, runnable: f32) -> bool {
         let now = Instant::now();
-        let mut spinner = Spinner { load: Some(Load { cores, ..Load::new(now) }), ..Spinner::new(WINDOW) };
-        waits_us.iter().for_each(|us| spinner.handle_wait(Duration::from_micros(*us)));
+        let load = Load { file: None, cores: 32.0, look_at: now + LOOK_GAP, latest: runnable, mean: runnable };
+        let mut spinner = Spinner { load: Some(load), ..Spinner::new(WINDOW) };
+        for us in waits_us {
+            spinner.handle_work(Duration::from_micros(work_us));
+            spinner.handle_wait(Duration::from_micros(*us));
+        }
         spinner.until(now).is_some()
     }
 
     #[test]
     fn only_a_run_of_short_waits_with_cores_to_spare_starts_a_spin() {
-        let many = 1 << 20;
-        assert!(spins(&[100; 10], many));
-        assert!(!spins(&[100; 10], 1));
-        assert!(!spins(&[100, 100, 2_000].repeat(50), many));
-        assert!(!spins(&[[100; 50].as_slice(), &[100_000, 100]].concat(), many));
+        assert!(spins(&[100; 10], 0, 4.0));
+        assert!(!spins(&[100; 10], 0, 20.0));
+        assert!(!spins(&[100, 100, 2_000].repeat(50), 0, 4.0));
+        assert!(!spins(&[[100; 50].as_slice(), &[100_000, 100]].concat(), 0, 4.0));
+    }
+
+    #[test]
+    fn a_busy_thread_keeps_its_core_until_the_machine_is_full() {
+        assert!(spins(&[100; 1_000], 100, 28.0));
+        assert!(!spins(&[100; 1_000], 30, 28.0));
+        assert!(!spins(&[100; 1_000], 100, 40.0));
+    }
+
+    #[test]
+    fn the_kernel_says_how_many_threads_want_a_core() {
+        assert!(Load::new(Instant::now()).runnable() >= Some(1.0));
     }
 }

@@ -152,13 +152,16 @@ impl<C: Core> Life<C> {
 
     pub fn run(mut self) -> Result<Ending, Error> {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let mut woke_at = Instant::now();
         loop {
             self.think(clock::now());
             if let Some(ending) = self.ending.take() {
                 return Ok(ending);
             }
             self.write(clock::now());
+            self.spinner.handle_work(woke_at.elapsed());
             self.wait(&mut events)?;
+            woke_at = Instant::now();
             self.read(clock::now(), &events)?;
         }
     }
