@@ -364,11 +364,11 @@ impl<C: Core> Life<C> {
         }
     }
 
-    /// What is furthest from being done goes first.
+    /// Replies go first: they are the cheapest to write, and each ends a wait, while a packet has a disk ahead of it.
     fn write(&mut self, now: Time) {
+        self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
-        self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.blobs.scrub(now);
         self.blobs.trim(now);
         self.heap.poll(now, || self.blobs.janitor());
