@@ -281,6 +281,13 @@ machine could decide alone. Their disks were then wiped in a power cut. A voter 
 with them, and a shard went on from an old copy, without saved submissions. A machine now gets no second seat because others are
 down. Found by the simulator, in one of 40,000 seeds whose faults had been changed by hand to be denser and to damage more disks.
 
+## A checkpoint in the middle of a replay forgot the order of the calls after it
+
+A concurrent actor's replay waited seconds for one call's argument. Nothing was running, so it took a checkpoint, and that cut the whole
+record of its turns, including those of calls still to be replayed. After a second crash these ran in another order than the one
+that callers had seen. No such actor is now checkpointed until it has been sent all the calls that it started with. Found by the
+simulator, with the same denser faults. Guarded by `a_replay_of_overlapping_calls_that_stalls_half_way_keeps_the_order_of_the_rest`.
+
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).

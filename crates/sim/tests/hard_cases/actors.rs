@@ -1,6 +1,6 @@
 //! Actors, and the rollouts that step them.
 
-use upwell_protocol::{Duration, Failure};
+use upwell_protocol::{Duration, Extras, Failure};
 use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library, brood, stepping};
 use upwell_sim::{Death, Fault, Simulation, finish_work};
@@ -192,4 +192,33 @@ fn such_an_actor_ends_although_its_calls_were_given_its_own_handle() {
             finish_work(sim)
         },
     );
+}
+
+#[test]
+fn a_replay_of_overlapping_calls_that_stalls_half_way_keeps_the_order_of_the_rest() {
+    let write = |library: &mut Library| {
+        let extras = Extras { is_concurrent: true, ..Extras::default() };
+        let [class, star, slow] = [vec![], vec![], vec![Compute(Duration::from_millis(100))]]
+            .map(|body| library.add(Function { extras: extras.clone(), ..Function::of(body) }));
+        let calls = [star.with(&[], &[]), slow.with(&[1], &[]), star.with(&[], &[])];
+        let calls = calls.into_iter().zip(2..).flat_map(|(call, reply)| [Call(0, call), Get(vec![reply])]);
+        let start = [Actor(class.with(&[], &[]), GO_AWAY, None), Put { large: true, export: None }];
+        let end = [Compute(3 * PAUSE), Call(0, star.with(&[], &[])), Get(vec![5])];
+        Scene { script: library.add(Function::of(start.into_iter().chain(calls).chain(end))), star }
+    };
+    stage(write, |sim, quick| {
+        run_until_started(sim, quick, 2)?;
+        sim.run_for(PAUSE / 80)?;
+        // The replay then waits for the second call's argument, for longer than it takes a checkpoint to fall due.
+        sim.strike(Fault::StallBlobs(2 * PAUSE));
+        (0..MACHINES).filter(|host| *host != HOME).for_each(|host| sim.strike(Fault::RotBlobs(host)));
+        sim.strike(Fault::Stop { hosts: vec![AWAY], how: Death::Killed, damage: None, downtime: PAUSE });
+        run_until_started(sim, quick, 3)?;
+        sim.run_for(PAUSE / 2)?;
+        let hosts = vec![sim.oracle().starts_of(quick)[2]];
+        sim.strike(Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: PAUSE });
+        finish_work(sim)?;
+        assert_eq!(sim.oracle().acknowledged_calls(), 4);
+        Ok(())
+    });
 }

@@ -48,6 +48,8 @@ pub(crate) struct Host {
     checkpoint: Checkpoint,
     /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
     covered: u64,
+    /// No checkpoint is taken until the steps before this have been sent, since it would cut the record of their turns.
+    scripted: u64,
     /// The steps before this have been searched for handles to the actor itself.
     disowned: u64,
     /// Overlapping calls were still running when a checkpoint of the steps before this was tried. Unless others follow,
@@ -106,6 +108,7 @@ impl Host {
             stalled: false,
             checkpoint: Checkpoint::None,
             covered: 0,
+            scripted: 0,
             disowned: 0,
             interrupted: None,
             window: (now, now),
@@ -124,7 +127,7 @@ impl Host {
 
     /// Lets the actor's calls overlap, and tells its new worker how they did before.
     pub fn allow_overlap(&mut self, cx: &mut Context, job: &Job) {
-        self.max_in_flight = None;
+        (self.max_in_flight, self.scripted) = (None, job.indices().end);
         let steps = job.indices().filter_map(|index| job.step(index));
         let mut skipped = steps.filter(|step| step.progress == Progress::Skipped).map(|step| step.spec.id).collect();
         let pieces: Vec<_> = job.annex.iter().flat_map(|annex| annex.turns()).cloned().collect();
@@ -234,7 +237,7 @@ impl Host {
     }
 
     pub fn checkpoint_at(&self) -> Option<Time> {
-        let uncovered = self.next?.saturating_sub(self.covered);
+        let uncovered = self.next.filter(|next| *next >= self.scripted)?.saturating_sub(self.covered);
         let due = if uncovered >= self.max_uncovered { self.window.0 } else { self.window.1 };
         let due = if self.is_leaving { Time(0) } else { due };
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
