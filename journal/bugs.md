@@ -288,6 +288,12 @@ record of its turns, including those of calls still to be replayed. After a seco
 that callers had seen. No such actor is now checkpointed until it has been sent all the calls that it started with. Found by the
 simulator, with the same denser faults. Guarded by `a_replay_of_overlapping_calls_that_stalls_half_way_keeps_the_order_of_the_rest`.
 
+## A stream that had diverged seemed only to have been cancelled
+
+The engine ends such a stream with an error, and cancels its generator. If the job moved just then, its failure could overtake that
+end, and the reader was not told that the re-run had differed. No wrong item was shown. Whoever ends the job now sends the stream's
+end again. Found by the simulator (seed 736573, on `2c313de`). No test stages it.
+
 ## A chain that was pinned to a dead node failed one link every ten seconds
 
 Each task waited for the node in its turn. They now share one wait. Found by the simulator's check of collection (seed 220130).

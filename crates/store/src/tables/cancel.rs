@@ -88,6 +88,7 @@ pub(super) fn marked_steps(job: &Job) -> impl Iterator<Item = StepId> {
 /// Fails an open step without running it, or any further.
 pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     spread(d, id);
+    streams::abandon(d, id);
     let job = d.tables.jobs.named(id.job);
     if job.actor.is_none() {
         d.tables.lacking.remove(&id.job);

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{CallerId, Cancel, Failure, Flow, ObjectId, Spec, TaskId, Value, Yield};
 
-use super::cancel;
+use super::annex::Yielded;
 use super::delivery::Delivery;
 use super::job::{Job, StepId};
 use super::objects::{Custody, Marks};
 use super::record::Letter;
+use super::{Tables, cancel};
 
 /// At the owner, until its end has come. It holds the link that is to be sealed next, and every receipt.
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,14 +82,27 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest 
     }
 }
 
-/// The step is over, and so is its stream if it has one.
+/// The step is over, and so is its stream if it has one. A broken stream's end is sent again, since the job may have
+/// moved, and its failure would then overtake the first and end the stream as if nothing were amiss.
 pub(super) fn finish(d: &mut Delivery, id: StepId) {
-    let Some(job) = d.tables.jobs.get(&id.job) else { return };
-    let Some(spec) = job.step(id.index).map(|step| &step.spec).filter(|spec| spec.stream().is_some()) else { return };
-    let so_far = job.annex.as_ref().and_then(|annex| annex.yielded.get(&id.index).copied()).unwrap_or_default();
-    if !so_far.is_broken {
-        send(d, &spec.clone(), so_far.count, Piece::End(None));
+    let Some(spec) = d.tables.step(id).map(|step| step.spec.clone()).filter(|spec| spec.stream().is_some()) else {
+        return;
+    };
+    let Yielded { count, is_broken, .. } = so_far(d.tables, id);
+    let failure = is_broken.then(|| Failure::StreamDiverged { function: spec.label.clone() });
+    send(d, &spec, count, Piece::End(failure));
+}
+
+/// The step will not run to its end. Its failure ends its stream, unless that is broken.
+pub(super) fn abandon(d: &mut Delivery, id: StepId) {
+    if so_far(d.tables, id).is_broken {
+        finish(d, id);
     }
+}
+
+fn so_far(tables: &Tables, id: StepId) -> Yielded {
+    let annex = tables.jobs.get(&id.job).and_then(|job| job.annex.as_ref());
+    annex.and_then(|annex| annex.yielded.get(&id.index).copied()).unwrap_or_default()
 }
 
 fn send(d: &mut Delivery, spec: &Spec, index: u32, piece: Piece) {
