@@ -26,7 +26,20 @@ each reward was passed the whole set-up so as to find that file. [hotlines.md](h
 
 A declared function's results and submissions may not depend on a clock, or on its node's ID. Samples are appended to a
 file on each machine, unbuffered, so a killed worker's survive it; the earliest sample of a call is its first attempt.
-The driver fetches them through the engine every two seconds, because a real machine that dies takes its file along.
+They are fetched through the engine every two seconds, because a real machine that dies takes its file along.
+
+## Sections
+
+Two thousand busy cores end about 2,500 episodes a second. By arithmetic, not by a run, the first form of the job could not
+have stood that: one learner would answer every node, the hottest of sixteen replay shards would take 70 MB a second, the
+driver would read 15 MB of samples a second, and the serial check would take ten minutes.
+
+- *Many small jobs side by side.* Simplest, but nothing would cross the cluster, and the run has one policy.
+- *A learner for each section, all making the same update.* The weights would never have to spread.
+- *One learner, and a herald for each fifty nodes.* Chosen. The weights still go from one node to all, twice a second.
+
+Fragments stay within a section, so the job has less all-to-all traffic than it would with one set of shards. Each section is
+checked on one of its own nodes. Up to fifty nodes there is one section, and the cluster does what it always did.
 
 ## Two things that the definitions did not foresee
 

@@ -231,7 +231,7 @@ fn slots(have: &Resources, needs: &Resources) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::Shape;
+    use upwell_protocol::{Parcel, Shape};
 
     use super::*;
 
@@ -287,6 +287,27 @@ mod tests {
         assert_eq!(grant(&mut global, Time(0), Class::Actor, 1000), [(1, 1), (2, 1), (3, 1)]);
         assert_eq!(grant(&mut global, Time(0), Class::Task, 100), [(2, 3), (3, 3)]);
         assert_eq!(grant(&mut global, Time(0), Class::Task, 120), [(2, 4), (3, 4)]);
+    }
+
+    #[test]
+    fn brief_tasks_go_in_parcels_that_count_against_a_node_until_they_could_have_arrived() {
+        let (mut global, total, takes) = (cluster(&[0, 1, 0]), Resources::cpus(4), Duration::from_millis(30));
+        let shape = Shape { class: Class::Task, terms: Default::default(), resources: Resources::cpus(1) };
+        let want = Want { shape, count: 10, may_queue: true, parcel: Some(Parcel { jobs: 8, takes }) };
+        let mut ask = |now| {
+            let load = Load { free: Resources::cpus(1), capacity: total.clone(), ..Load::default() };
+            global.handle_report(now, NodeId(2), load);
+            global.grant(now, NodeId(1), &want, |_| Some(&total), |_| true)
+        };
+        assert_eq!(ask(Time(0)), [(NodeId(2), 8)]);
+        assert_eq!(ask(Time(0) + takes / 2), []);
+        assert_eq!(ask(Time(0) + takes), [(NodeId(2), 8)]);
+    }
+
+    #[test]
+    fn an_asker_keeps_its_own_share() {
+        let granted = grant(&mut cluster(&[0, 0, 0]), Time(0), Class::Task, 36);
+        assert_eq!(granted.iter().map(|(_, count)| count).sum::<u32>(), 24);
     }
 
     #[test]

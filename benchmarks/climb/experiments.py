@@ -1,0 +1,65 @@
+"""What is done on the first host: each experiment is one or two of the other benchmarks, on the same timetable."""
+
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from ..training.engines import Engine
+from .host import Host
+
+SIMULATORS_EACH_NODE = 20
+POLL_PERIOD_S = 2.0
+
+_PROBES = ["fleet", "--per-node=0"]
+EXPERIMENTS = {
+    "rate": [["fleet"]],
+    "skewed-rate": [["fleet", "--skewed"]],
+    "three-quarters": [["training", "--share=0.75"], _PROBES],
+    "crowded": [["training", f"--share={SIMULATORS_EACH_NODE}"], _PROBES],
+    # The fault itself comes from outside, half way.
+    "fault": [["training", f"--share={SIMULATORS_EACH_NODE}", "--fault=true"]],
+}
+
+
+def run(host: Host, name: str, declared: bool, start_s: float, seconds: int, out: Path, more: list[str]) -> bool:
+    """Writes the summaries to `out`, and progress beside it. `more` are flags for the first program."""
+    common = [f"--engine={host.engine}", f"--address={host.address}", f"--start-at={start_s}", f"--seconds={seconds}"]
+    flags_of = {"training": ["--json", *["--declared"] * declared], "fleet": ["--declared", "--producers=1"] * declared}
+    out.parent.mkdir(parents=True, exist_ok=True)
+    programs = {}
+    with open(out.with_suffix(".log"), "ab") as log:
+        for program, *flags in EXPERIMENTS[name]:
+            command = [sys.executable, "-m", f"benchmarks.{program}", *common, *flags_of[program], *flags]
+            programs[program] = subprocess.Popen(command + more * (not programs), stdout=subprocess.PIPE, stderr=log)
+    summaries = {program: _summary(process.communicate()[0]) for program, process in programs.items()}
+    out.write_text(json.dumps({"experiment": name, "machines": len(host.names), **summaries}) + "\n")
+    return all(process.returncode == 0 for process in programs.values())
+
+
+def _summary(output: bytes) -> dict | None:
+    lines = [line for line in output.splitlines() if line.startswith(b"{")]
+    return json.loads(lines[-1]) if lines else None
+
+
+def await_whole(host: Host, patience_s: float) -> bool:
+    """Until every node is up and, on Upwell, every shard is at home with all its copies."""
+    began_s = time.monotonic()
+    while (whole := _whole_nodes(host)) < host.nodes and time.monotonic() - began_s < patience_s:
+        time.sleep(POLL_PERIOD_S)
+    print(f"{whole} of {host.nodes} nodes are whole after {time.monotonic() - began_s:.0f} s")
+    return whole == host.nodes
+
+
+def _whole_nodes(host: Host) -> int:
+    if host.engine == "ray":
+        engine = Engine("ray", declared=False)
+        engine.api.init(address=host.address, ignore_reinit_error=True, logging_level="error")
+        return len(engine.working_nodes())
+    command = [sys.executable, "-m", "upwell", "status", f"--address={host.address}", "--json"]
+    if not (answer := subprocess.run(command, capture_output=True).stdout):
+        return 0
+    shards = json.loads(answer)["shards"]
+    copies = max([2, *(len(shard["backups"]) for shard in shards if shard["primary"] == shard["home"])])
+    return sum(shard["primary"] == shard["home"] and len(shard["backups"]) >= min(copies, 3) for shard in shards)

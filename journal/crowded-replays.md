@@ -1,0 +1,25 @@
+# Replaying on a crowded machine
+
+**The problem.** With twenty simulators to a core, one machine of ten was frozen. Simulators stood still for up to 13 s, though
+their deaths were known after 1.6. Their own replays were short. But a [booked](bookings.md) actor waits for its rollout, and the
+trace showed that replaying at 50 to 120 ms a step, for up to 170 steps.
+
+One run each, *measured*, with `benchmarks.climb`'s `fault`:
+
+| | Longest stall, s | A replayed step, ms |
+|---|---|---|
+| Before | 11.4; 13.0 | 50 to 120 |
+| A worker that is replaying is as nice as its node's other programs, not ten more | 8.6; 6.6 | 25 to 60 |
+| A job that starts asks at once for all the results that its history holds | 3.9 | 10 to 20 |
+
+**The first guess** was that the replay merely had a twentieth of a core. That was half of it. The other half was that a job
+[moves whole](jobs-move-whole.md) but its results do not: they stay in the shard that owns them, and each `get` of the replay
+cost a letter there and one back. On loopback that had been under a millisecond, and nobody had noticed.
+
+Putting the values in the letter that moves the job would save one more round trip, and make every move larger.
+
+**Limits.** Only a node that may raise priorities can favour a worker. The favour ends a second after the last sign of a
+replay, and applies to the whole process, since a task's threads cannot be told from its neighbours'.
+
+**Checkpoints are the other cost of a crowd.** They are due after 2.5 s of wall-clock time, which here is a dozen steps.
+Rarer ones would raise the useful rate and lengthen these replays. That was not tried.
