@@ -50,14 +50,14 @@ class Host:
         cores = sorted(os.sched_getaffinity(0))
         if self.engine == "ray" and self.index == 0:
             head = ["--head", f"--port={RAY_PORT}", "--num-cpus=0", "--include-dashboard=false"]
-            self._start("head", self._ray_command(self.nodes_each, *head), cores[self.nodes_each:] or cores)
+            self._start("head", self._ray_command(self.nodes_each, *head), cores[self.nodes_each :] or cores)
         for slot in range(self.nodes_each):
             if self.engine == "ray":
                 time.sleep(RAY_START_GAP_S)
                 command = self._ray_command(slot, f"--address={self.address}", "--num-cpus=1")
             else:
                 command = self._upwell_command(slot)
-            self._start(f"node-{slot}", command, cores[:self.nodes_each])
+            self._start(f"node-{slot}", command, cores[: self.nodes_each])
 
     def signal_all(self, number: signal.Signals, at_s: float = 0) -> None:
         """The nodes first, and then their workers."""
