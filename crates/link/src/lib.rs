@@ -1,6 +1,8 @@
-//! How two processes find each other, prove that they belong together, and mark where one frame ends.
+//! How two processes find each other, prove that they belong together, and mark where one frame ends. Also
+//! how each gets a core when the other wakes it.
 
 pub mod blob;
+pub mod cores;
 pub mod frame;
 pub mod tls;
 pub mod tray;

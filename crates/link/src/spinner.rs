@@ -4,10 +4,10 @@
 //! A thread spins only while its waits have been short and most of the machine's cores are idle. So an idle cluster does
 //! not. One that is *busy*, and so has much of a core already, keeps that core as long as the machine has one to spare.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::{Duration, Instant};
+
+use crate::cores::RunQueues;
 
 /// A short wait adds one to the score, and a longer one takes this many away.
 const MISS_PENALTY: u8 = 2;
@@ -68,7 +68,7 @@ impl Spinner {
 }
 
 struct Load {
-    file: Option<File>,
+    queues: RunQueues,
     /// Those that this process may use. What is runnable is counted on all, which errs towards sleeping.
     cores: f32,
     look_at: Instant,
@@ -81,13 +81,13 @@ impl Load {
     fn new(now: Instant) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
         let full = FULL_THREADS_PER_CORE * cores;
-        Load { file: File::open("/proc/loadavg").ok(), cores, look_at: now, latest: full, mean: full }
+        Load { queues: RunQueues::open(), cores, look_at: now, latest: full, mean: full }
     }
 
     fn look(&mut self, now: Instant) {
         if now >= self.look_at {
             self.look_at = now + LOOK_GAP;
-            self.latest = self.runnable().unwrap_or(self.latest);
+            self.latest = self.queues.length().map_or(self.latest, |length| length as f32);
             self.mean += (self.latest - self.mean) / LOOKS_IN_MEAN;
         }
     }
@@ -98,13 +98,6 @@ impl Load {
 
     fn spares_a_core(&self) -> bool {
         self.mean + 1.0 <= FULL_THREADS_PER_CORE * self.cores
-    }
-
-    /// How many threads are running or waiting to, this one included.
-    fn runnable(&self) -> Option<f32> {
-        let mut line = [0; 64];
-        let length = self.file.as_ref()?.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..length]).ok()?.split_once('/')?.0.rsplit_once(' ')?.1.parse().ok()
     }
 }
 
@@ -117,7 +110,8 @@ mod tests {
     /// Whether a thread spins after these waits, with that much work before each, when so many of 32 cores are in use.
     fn spins(waits_us: &[u64], work_us: u64, runnable: f32) -> bool {
         let now = Instant::now();
-        let load = Load { file: None, cores: 32.0, look_at: now + LOOK_GAP, latest: runnable, mean: runnable };
+        let load =
+            Load { queues: RunQueues::open(), cores: 32.0, look_at: now + LOOK_GAP, latest: runnable, mean: runnable };
         let mut spinner = Spinner { load: Some(load), ..Spinner::new(WINDOW) };
         for us in waits_us {
             spinner.handle_work(Duration::from_micros(work_us));
@@ -143,6 +137,6 @@ mod tests {
 
     #[test]
     fn the_kernel_says_how_many_threads_want_a_core() {
-        assert!(Load::new(Instant::now()).runnable() >= Some(1.0));
+        assert!(RunQueues::open().length() >= Some(1));
     }
 }

@@ -35,13 +35,15 @@ pub struct Response {
     /// With `None`, the task must ask its node.
     pub results: Option<Vec<Value>>,
     pub took_us: u32,
+    /// The core on which the task had better wait for the next reply.
+    pub core: Option<u32>,
 }
 
 impl Response {
     /// A ref or a blob would mean nothing to the node before it had read the actor's own requests.
     pub fn of(Finish { results, took_us, .. }: &Finish) -> Self {
         let is_plain = results.iter().all(|value| value.holds().next().is_none());
-        Response { results: (is_plain && !is_slow(*took_us)).then(|| results.clone()), took_us: *took_us }
+        Response { results: (is_plain && !is_slow(*took_us)).then(|| results.clone()), took_us: *took_us, core: None }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use upwell_link::cores;
 use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{Finish, Op, Run};
 use upwell_protocol::{Spec, TaskId};
@@ -39,11 +40,12 @@ pub fn read(state: &mut State) {
 /// Sends any step's results. If it is a call that came by the hotline, they go back that way too.
 pub fn finish(state: &mut State, step: TaskId, finish: Finish, blobs: Vec<Staged>) {
     let is_taken = state.answering.as_mut().and_then(|it| it.taken.take_if(|call| *call == step)).is_some();
+    state.work.bearing.handle_call(finish.took_us, is_taken);
     if !is_taken {
         state.send(Some(step), false, Op::Finish(finish), blobs);
         return;
     }
-    let mut response = Response::of(&finish);
+    let mut response = Response { core: state.work.bearing.is_sharing().then(cores::current), ..Response::of(&finish) };
     let is_shown = if response.results.is_some() && blobs.is_empty() && state.last_with_blobs.is_none() {
         leave(state, step, false, Op::Finish(finish)).1
     } else {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use upwell_link::cores;
 use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
 use upwell_protocol::session::Op;
 use upwell_protocol::wire::ClientFrame;
@@ -24,6 +25,8 @@ pub struct Calling {
     leash: Leash,
     called_at: Instant,
     latest: Option<Call>,
+    /// Where the last reply asked to have the next one waited for.
+    core: Option<u32>,
 }
 
 struct Call {
@@ -75,7 +78,7 @@ impl Call {
 /// The node has offered `task` a hotline, in view of the get with this number. A process has one at a time.
 pub fn handle_offer(state: &mut State, number: u64, task: TaskId, actor: ActorId) {
     let (leash, called_at) = (Leash::default(), Instant::now());
-    let offered = End::take(state).map(|end| Calling { task, actor, end, leash, called_at, latest: None });
+    let offered = End::take(state).map(|end| Calling { task, actor, end, leash, called_at, latest: None, core: None });
     state.calling.take_if(|calling| calling.task == task);
     if state.calling.is_none() && state.ledger.is_awaited(number) && state.last_with_blobs < Some(number) {
         state.calling = offered;
@@ -117,7 +120,7 @@ pub fn fetch(
     let mut state = exchange.open()?;
     let Some(calling) = &mut state.calling else { return Ok(None) };
     let asked_at = Instant::now();
-    let (end, rests_on) = (calling.end.clone(), calling.leash.rests_on());
+    let (end, core, rests_on) = (calling.end.clone(), calling.core, calling.leash.rests_on());
     match calling.source_of(task, objects) {
         Some(call) if call.response.is_none() => {}
         call => return Ok(call.and_then(|call| call.deliveries(objects))),
@@ -125,17 +128,18 @@ pub fn fetch(
     state.write();
     drop(state);
     drop(exchange.wait(host, Want::Saved(rests_on), None)?);
-    let response = await_response(host, &end)?;
+    let response = await_response(host, &end, core)?;
 
     let mut state = exchange.open()?;
     let calling = state.calling.as_mut().filter(|calling| Some(calling.task) == task);
-    let (Some(Calling { called_at, latest: Some(call), .. }), Ok(response)) = (calling, response) else {
+    let (Some(Calling { called_at, latest: Some(call), core, .. }), Ok(response)) = (calling, response) else {
         state.calling.take_if(|calling| Some(calling.task) == task);
         return Ok(None);
     };
     let took = Duration::from_micros(response.took_us.into());
     // A reply that was there before the task asked for it has kept nobody waiting.
     let (now, due) = (Instant::now(), asked_at.max(*called_at + took));
+    *core = response.core;
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
     if call.is_shared {
@@ -151,11 +155,12 @@ pub fn fetch(
 
 /// Leaves the node's socket to other threads, whose answers then wake nobody else. If the node dies,
 /// so does this process.
-fn await_response(host: &impl Host, end: &End) -> Result<Result<Response, HungUp>, Error> {
+fn await_response(host: &impl Host, end: &End, core: Option<u32>) -> Result<Result<Response, HungUp>, Error> {
     let tick = Timespec::try_from(INTERRUPT_TICK).ok().filter(|_| host.is_interruptible());
     loop {
         let heard = host.block(|| {
-            _ = poll(&mut [PollFd::new(end, PollFlags::IN)], tick.as_ref());
+            let wait = || _ = poll(&mut [PollFd::new(end, PollFlags::IN)], tick.as_ref());
+            core.map_or_else(wait, |core| cores::wait_on(core, wait));
             end.receive()
         });
         match heard.transpose() {

@@ -1,5 +1,6 @@
 //! What only a worker does: take orders, and answer them.
 
+mod bearing;
 mod cancellations;
 pub mod children;
 pub mod nudge;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use upwell_protocol::session::{BUNDLE_LIFE, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
+use super::bearing::Bearing;
 use super::cancellations::Cancellations;
 use super::vigil::Vigil;
 use crate::Delivery;
@@ -67,6 +68,7 @@ pub struct Work {
     /// A concurrent actor's account of the turns that the node has yet to hear of.
     pub turns: Vec<u8>,
     vigil: Vigil,
+    pub bearing: Bearing,
     idle_threads: usize,
     /// At least this many threads have been started, and have yet to ask for an order.
     promised_threads: usize,
@@ -228,7 +230,7 @@ impl Work {
 
     /// Returns whether the next task of a bundle has taken its place.
     pub fn finish(&mut self, step: TaskId) -> bool {
-        self.vigil.handle_finish();
+        self.vigil.handle_finish(self.bearing.is_sharing());
         self.steps.remove(&step);
         self.cancellations.remove(step);
         let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };

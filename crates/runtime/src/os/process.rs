@@ -1,13 +1,12 @@
 //! A handle on a process that stays true to it, even once its number is used again.
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::{fs, io};
+use std::{fs, io, time::Duration};
 
 use rustix::process::{
     Pid, PidfdFlags, Signal, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
 };
-
-use super::threads;
+use upwell_link::cores;
 
 /// It becomes readable when the process ends.
 pub struct Process(OwnedFd, Pid);
@@ -18,9 +17,9 @@ impl Process {
         Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid))
     }
 
-    /// See [`threads::set_slice`].
-    pub fn set_slice(&self, slice_ns: u64) {
-        threads::set_slice(self.1, slice_ns);
+    /// Of its main thread. See [`cores::set_slice`].
+    pub fn set_slice(&self, slice: Duration) {
+        cores::set_slice(Some(self.1), slice);
     }
 
     pub fn niceness(&self) -> Option<i32> {

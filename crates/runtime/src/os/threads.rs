@@ -2,13 +2,13 @@
 
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
-use std::{io, process};
+use std::{io, process, time::Duration};
 
-use rustix::process::Pid;
+use upwell_link::cores::schedule;
 
 const URGENT_NICE: i32 = -10;
 /// Shorter than the default, which lets a waking thread take the core from a worker in the middle of its slice.
-const URGENT_SLICE_NS: u64 = 500_000;
+const URGENT_SLICE: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Priority {
@@ -30,31 +30,8 @@ pub fn spawn(name: &str, priority: Priority, work: impl FnOnce() + Send + 'stati
 /// Makes this thread urgent, as far as this user may. Its threads and children do not inherit that.
 pub fn hurry() {
     let inherited = rustix::process::getpriority_process(None).unwrap_or(0);
-    let flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
-    _ = [URGENT_NICE.min(inherited), inherited].into_iter().any(|nice| schedule(None, nice, URGENT_SLICE_NS, flags));
-}
-
-/// Sets how long a process's main thread runs before others get a turn. Of two that want one core, the
-/// one with the shorter slice goes first. Its later threads inherit this, and kernels before 6.12 ignore it.
-pub fn set_slice(process: Pid, slice_ns: u64) {
-    if let Ok(nice) = rustix::process::getpriority_process(Some(process)) {
-        schedule(Some(process), nice, slice_ns, 0);
-    }
-}
-
-fn schedule(thread: Option<Pid>, nice: i32, slice_ns: u64, flags: u64) -> bool {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: flags,
-        sched_nice: nice,
-        sched_priority: 0,
-        sched_runtime: slice_ns,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads the structure, which is as large as it says.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(thread), &raw const attributes, 0) == 0 }
+    let flags = libc::SCHED_FLAG_RESET_ON_FORK;
+    _ = [URGENT_NICE.min(inherited), inherited].into_iter().any(|nice| schedule(None, nice, URGENT_SLICE, flags));
 }
 
 /// A node that has lost a thread would answer heartbeats but do no work. A dead node is simply replaced.

@@ -16,7 +16,7 @@ use holdings::{Fault, Holdings};
 use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
-use session::{Role, Session, slice_ns};
+use session::{Role, Session, slice_for};
 pub use template::Template;
 use trays::Trays;
 use upwell_link::unix;
@@ -202,8 +202,8 @@ impl Sessions {
         if far_behind && matches!(reply, Reply::Notice(_)) {
             return;
         }
-        if let Some((process, slice_ns)) = line.state.process.as_ref().zip(slice_ns(line.state.role, &reply)) {
-            process.set_slice(slice_ns);
+        if let Some((process, slice)) = line.state.process.as_ref().zip(slice_for(line.state.role, &reply)) {
+            process.set_slice(slice);
         }
         if let Some(worker) = line.state.process.as_ref().filter(|_| line.state.role == Role::Worker) {
             self.favours.handle_reply(now, id, &reply, worker);

@@ -2,10 +2,11 @@
 
 use std::os::unix::net::UnixStream;
 
+use upwell_link::cores::{ACTOR_SLICE, TASK_SLICE};
 use upwell_node::Input;
 use upwell_protocol::session::Reply;
 use upwell_protocol::wire::Hello;
-use upwell_protocol::{Kind, SessionId, Time};
+use upwell_protocol::{Duration, Kind, SessionId, Time};
 
 use super::holdings::Holdings;
 use super::outbox::Outbox;
@@ -73,16 +74,12 @@ impl Session {
     }
 }
 
-/// The time slice that this reply calls for. Tasks are mostly brief and awaited, so they should cut in ahead of an
-/// actor that is in the middle of a long step, rather than wait for the kernel's next tick.
-pub fn slice_ns(role: Role, reply: &Reply) -> Option<u64> {
-    // Long enough for a step's worth of a rollout's work, or it would lose its core half way, and wait for a tick.
-    const TASK_SLICE_NS: u64 = 700_000;
-    const ACTOR_SLICE_NS: u64 = 3_000_000;
+/// The time slice that this reply calls for.
+pub fn slice_for(role: Role, reply: &Reply) -> Option<Duration> {
     match reply {
-        Reply::Welcome { .. } if role == Role::Worker => Some(TASK_SLICE_NS),
-        Reply::Run(run) if matches!(run.spec.kind, Kind::Actor(..)) => Some(ACTOR_SLICE_NS),
-        Reply::Restore { .. } => Some(ACTOR_SLICE_NS),
+        Reply::Welcome { .. } if role == Role::Worker => Some(TASK_SLICE),
+        Reply::Run(run) if matches!(run.spec.kind, Kind::Actor(..)) => Some(ACTOR_SLICE),
+        Reply::Restore { .. } => Some(ACTOR_SLICE),
         _ => None,
     }
 }
