@@ -26,6 +26,7 @@ nav:
   - Trusting it:
       - Guarantees: docs/guarantees.md
       - Audit: docs/audit.md
+      - docs/fuzzing.md
       - docs/performance.md
       - docs/scale.md
       - docs/long-runs.md

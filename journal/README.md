@@ -50,4 +50,4 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [Slurm, Kubernetes and wheels](deployment.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
-[simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
+[fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)

@@ -337,3 +337,8 @@ after four minutes. See [long histories](long-histories.md). Guarded by `crates/
 
 Both counted them in `__getstate__`, whose edits to the instance had come to be undone. Found because the test took 20 s instead
 of 3. They now count elsewhere, and fail if they see none.
+
+## Malformed bytes aborted a node, or kept it from starting
+
+Five such inputs, none of which a stranger could send. Found by [fuzzing](fuzzing.md). Guarded by
+`inputs_that_once_did_harm_do_none`.

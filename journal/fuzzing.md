@@ -1,0 +1,56 @@
+# Fuzzing the decoders, and a look from outside
+
+[docs/fuzzing.md](../docs/fuzzing.md) has the targets and the counts.
+
+## Choices
+
+**Checksums are forged, not switched off.** A fuzzer never guesses one. A build that skipped the check would not be the
+code that ships, so the `log` target gives each frame its length and checksum itself. A real log is then a seed as it stands.
+
+**A second target judges what is read.** Nobody knows what a forged log ought to say. So `damage` has a real primary write
+one, tears or spoils it, and compares. It is the slowest target, at 2,000 to 4,000 inputs a second.
+
+**The targets are a library in the workspace.** A separate crate, as `cargo fuzz init` makes, would have its own lock file
+and a second build of the core. This way `make test` runs the seeds, and fails if most of a target's are refused, as they
+would be if the log's header changed and the forger did not.
+
+**Licences are checked by a script.** `cargo deny` agrees with it, but takes minutes to install, knows nothing of Python and
+writes no notices. It is used for advisories, apart from `make test`, whose verdict should not change with a database.
+
+## What the fuzzer found
+
+Each within 400,000 inputs, and each now in `fuzz/regressions`. None could be reached without the key or the disk, and none
+gave a wrong answer.
+
+| Input | What happened | Now |
+|---|---|---|
+| A view that claims very many members | Whoever decoded it aborted, asking for 6 PB. `imbl` reserves what a map claims, and postcard bounds that for sequences only | Decoded as a sequence |
+| A log entry that skips an index, under a right checksum | The node panicked at every start | It is damage |
+| A file named `4294967295.wal` | The next segment's number overflowed | It is not ours |
+| A worker overwrites its tray's counts | The tray gave bytes without end | Its session ends |
+| A stripe out of none | A division by zero, which only a check in the caller kept from a real node | The header is refused |
+
+## Planted bugs
+
+Each was planted by hand, and sought from the seeds alone, once. The counts include the seeds.
+
+| Bug | Target | Inputs until found |
+|---|---|---|
+| A payload's parts are not checked against its end | `payload` | 8 |
+| A frame's length is not checked against its file | `log` | 476 |
+| Damage in the last segment is taken for a torn write | `damage` | 669 |
+| A view's members are reserved as claimed, again | `wire` | 19,365 |
+| A full buffer loses its last byte when it is moved | `frames` | 2,436,231 |
+
+## What reading found
+
+The listeners, the dashboard, keys and file modes were read as a stranger or another local user would.
+
+- **A stranger could have every node on Kubernetes killed.** The HTTP server refused connections beyond 64, so that many idle
+  ones kept out the liveness probe. Now a new one pushes out the oldest, as on the node's own port. A true flood still wins.
+  Guarded by `idle_connections_cannot_keep_a_probe_out`.
+- **Another user could prepare a cluster's folder**, in `/tmp` for instance, with a key that they knew. `up` checked whose a
+  folder was only when it was empty, and not at all for root. Now every command that opens a local cluster refuses a foreign
+  one. Guarded by `test_a_folder_that_another_user_has_prepared_is_neither_started_nor_used`.
+- **Not fixed.** `upwell dashboard` hands its link to the browser on a command line, where other local users can read the
+  token, unless it is given `--no-open`. `upwell node`, run as root, accepts a folder that another user owns.
