@@ -37,7 +37,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
 [a save](cost-of-a-save.md) · [other workloads](other-shapes.md) · [pickling](python-pickling.md) ·
 [who reads a socket](client-threads-and-sockets.md) · [connections between nodes](connections-between-nodes.md) ·
-[thread priorities](thread-priorities.md)
+[thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md)
 
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
 [what every node wants at once](popular-things.md) · [nodes that tipped over](parcels.md) · [replaying on a crowded machine](crowded-replays.md)

@@ -42,4 +42,27 @@ both mended the p99 is 3.1 to 4.3 ms.
 
 **Next.** Only fewer wake-ups will close the gap. During a streak the rollout could hand its call straight to the actor's
 process and get the reply straight back, with the node reading both in batches. That is now built: see
-[hotlines.md](hotlines.md), which also has the present budget and time slice.
+[hotlines.md](hotlines.md), and then [sharing-a-core.md](sharing-a-core.md).
+
+## The budget now
+
+One declared step by a hotline, with its reward kept by the rollout and read by a second thread. All is measured but the copies.
+
+| | The rollout, both threads | The simulator | The node |
+|---|---|---|---|
+| Allocations in Rust | 42 | 16 | 8 to 11 |
+| Allocations in Python, the loop's own included | 31 | 11 | none |
+| CPU in the main job, µs, less the step and the reward | 420 | 120 to 220 | 175, and 60 for blobs |
+| Context switches in the main job | 3.8 | 2.1 | 1.7, and 0.5 |
+| Encodings of the call (from the code); as many of the reply | 2 | | 1, into the log |
+
+Allocations were counted over 2,000 steps on one embedded node, by wrapping Rust's allocator and Python's. The rows for the main job
+are the kernel's counters on 32 cores, and spread each episode's work over its steps. The simulator's includes staying awake.
+
+The same 2,000 steps made 14 system calls each (`strace -f -c`): 3.7 `futex` between the rollout's threads, 3.2 `ppoll`, 2.2 writes to a
+socket and as many reads, 0.9 yields, one reading of the thread's clock, and 0.8 for the node's 0.4 wake-ups. Sharing a core adds three,
+for the rollout's affinity.
+
+A step forces no packet and no sync. But its episode does: with 29 simulators that slept through their steps, four nodes sent 1.0
+messages (900 bytes) and 0.03 blobs a step, and made 0.5 synchronous writes to their logs and 0.07 other syncs (`upwell status --json`
+and `perf stat`, one run of 5 s).

@@ -39,7 +39,7 @@ for that row with hotlines off and the old way of timing, on a busier host.
 | Packets and syncs that the step itself forces | none | none |
 | Encodings of the call, the log's included (from the code); as many of the reply | 3 | 3 |
 
-Allocations were not counted. Shards still save for an episode's other calls, and every 16 ms.
+[Allocations were counted later](cost-of-a-step.md). Shards still save for an episode's other calls, and every 16 ms.
 
 ## Both sides
 

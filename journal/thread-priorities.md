@@ -20,4 +20,4 @@ nice -10 where that is allowed.
 
 Nice 19 and `SCHED_IDLE` have better tails, but let any other program on the machine starve the workers almost
 entirely. `SCHED_FIFO` needs privilege, and lets a busy node starve everything else. They are the first things to try
-if the tail of the real job proves too long.
+if the tail of the real job proves too long. [Nice 19 and `SCHED_IDLE` were tried there.](sharing-a-core.md)
