@@ -23,7 +23,8 @@ from .results import rate
 NODES, COPIES = 4, 4
 WARM_UP_S, MEASURED_S = 3, 5
 EPISODE_STEPS = 100
-LOOPBACK = "--round-trip-us=100 --packet-us=8"
+#: All the nodes share one disk, so a sync is slow.
+LOOPBACK = "--round-trip-us=100 --pause-us=0 --packet-us=8 --sync-us=600"
 #: Actors on each node, and whether they are declared.
 LOADS = [(2, True), (8, True), (20, True), (2, False), (8, False), (20, False)]
 

@@ -6,14 +6,17 @@ use upwell_protocol::Duration;
 #[derive(Args, Clone, Copy, Debug)]
 #[command(next_help_heading = "Costs")]
 pub struct Costs {
-    /// Between any two machines. A short one makes the simulation slow, since machines meet every half of it.
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(2..))]
+    /// Between any two machines, pauses aside. A short one makes the simulation slow, since machines meet every half of it.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(2..))]
     pub round_trip_us: u64,
+    /// The mean length of a link's pauses, of which it has about seventy a second.
+    #[arg(long, default_value_t = 500.0)]
+    pub pause_us: f64,
     /// Of a machine's link, each way, in MB a second.
     #[arg(long, default_value_t = 1250.0)]
     pub link_mb_s: f64,
     /// For the disk to sync a small write.
-    #[arg(long, default_value_t = 600.0)]
+    #[arg(long, default_value_t = 200.0)]
     pub sync_us: f64,
     /// Of the disk's writes, in MB a second.
     #[arg(long, default_value_t = 500.0)]
@@ -23,15 +26,15 @@ pub struct Costs {
     #[arg(long, default_value_t = 40.0)]
     pub wake_us: f64,
     /// For a node to send or receive one packet: all that it has for one peer in one turn. On loopback it is 8.
-    #[arg(long, default_value_t = 40.0)]
+    #[arg(long, default_value_t = 20.0)]
     pub packet_us: f64,
     /// For a node to read from or write to one client, or to hand work to one of its own threads.
     #[arg(long, default_value_t = 8.0)]
     pub syscall_us: f64,
-    /// For a node to act on one request of a client. When they come by the thousand it is 3.
+    /// For a node to act on the first request that a client has written. With warm caches it is 3.
     #[arg(long, default_value_t = 14.0)]
     pub request_us: f64,
-    /// For a node to act on one message, or any other news.
+    /// For a node to act on each further request, a message, or any other news.
     #[arg(long, default_value_t = 3.0)]
     pub input_us: f64,
     /// For a node to encrypt, copy and check a thousand bytes.
@@ -46,7 +49,7 @@ pub struct Costs {
     pub charge_host_time: bool,
 
     /// For Python to make one request or begin one step.
-    #[arg(long, default_value_t = 20.0)]
+    #[arg(long, default_value_t = 40.0)]
     pub python_us: f64,
     /// For a worker to be forked and say hello. A node forks one at a time, in an eighth of this.
     #[arg(long, default_value_t = 8000.0)]

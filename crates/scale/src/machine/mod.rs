@@ -2,6 +2,7 @@
 
 mod disk;
 mod network;
+mod pauses;
 mod runtime;
 mod sessions;
 mod transfers;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use upwell_protocol::{Map, Message, Peer, PlacementMessage, Time, codec};
 use upwell_sim::host_at;
 
+use super::pauses::Pauses;
 use super::transfers::Piece;
 use crate::cluster::Mailboxes;
 use crate::costs::Costs;
@@ -25,8 +26,8 @@ pub enum Cargo {
     Piece(Piece),
 }
 
-#[derive(Default)]
 pub struct Link {
+    pauses: Pauses,
     /// When each connection was last used, or will be ready.
     connections: Map<usize, Time>,
     /// This turn's messages, by machine.
@@ -53,6 +54,11 @@ pub fn count(message: &Message, size_bytes: u64, costs: &Costs, meter: &mut Mete
 }
 
 impl Link {
+    pub fn new(seed: u64, now: Time) -> Self {
+        let (connections, unsent, departed, messages_sent_at, encoding) = Default::default();
+        Link { pauses: Pauses::new(seed, now), connections, unsent, departed, messages_sent_at, encoding }
+    }
+
     pub fn peers_since(&self, time: Time) -> usize {
         self.connections.values().filter(|used_at| **used_at >= time).count()
     }
@@ -80,7 +86,8 @@ impl Link {
     pub fn flush(&mut self, now: Time, from: Peer, costs: &Costs) {
         for (to, messages) in self.unsent.drain(..) {
             let size_bytes = messages.iter().map(|(_, size_bytes)| size_bytes).sum();
-            self.messages_sent_at = self.messages_sent_at.max(now) + costs.transfer(size_bytes);
+            self.messages_sent_at =
+                self.pauses.release(self.messages_sent_at.max(now), costs) + costs.transfer(size_bytes);
             let ready_at = self.connections.entry(to).or_insert(now + 2 * HANDSHAKE_ROUND_TRIPS * costs.latency());
             *ready_at = self.messages_sent_at.max(*ready_at);
             let arrives_at = *ready_at + costs.latency();

@@ -45,11 +45,11 @@ pub struct Runtime {
 
 impl Runtime {
     pub fn new(config: Config, starts_at: Time) -> Self {
-        let (link, has_ended, transfers, disk, blobs, sessions, inbox, owed_us, outputs) = Default::default();
+        let (has_ended, transfers, disk, blobs, sessions, inbox, owed_us, outputs) = Default::default();
         Runtime {
             me: config.info.peer,
+            link: Link::new(config.seed, starts_at),
             node: Node::new(config, DiskImage::default(), starts_at),
-            link,
             has_ended,
             transfers,
             disk,
@@ -111,6 +111,7 @@ impl Runtime {
     }
 
     fn accept(&mut self, session: SessionId, uploads: Vec<Upload>, cx: &mut Context) {
+        self.owed_us += cx.shape.costs.request_us - cx.shape.costs.input_us;
         for upload in uploads {
             match upload {
                 Upload::Blob(blob, content) => self.store(blob, content, cx),
@@ -159,8 +160,7 @@ impl Runtime {
     }
 
     fn input(&mut self, input: Input, cx: &mut Context) {
-        let costs = &cx.shape.costs;
-        self.owed_us += if matches!(input, Input::Request { .. }) { costs.request_us } else { costs.input_us };
+        self.owed_us += cx.shape.costs.input_us;
         self.inbox.push(input);
         self.next_turn = self.busy_until.max(cx.agenda.now());
     }
