@@ -19,6 +19,13 @@ SIZES = {
 VICTIMS = ["random", "rack", "roles"]
 DEPTHS = [50, 500, 5000]
 RATES = [0, 750, 3000]
+FORECASTS = {
+    "declared": "--seconds 2.5",
+    "declared-skewed": "--seconds 1 --skewed",
+    "declared-48-actors": "--seconds 0.5 --actors 48",
+    "undeclared": "--seconds 0.5 --undeclared",
+    "undeclared-skewed": "--seconds 0.5 --undeclared --skewed",
+}
 
 
 class Run(NamedTuple):
@@ -35,16 +42,26 @@ class Run(NamedTuple):
 
 
 def runs(size: Size) -> Iterator[Run]:
+    yield from _forecast(size)
     yield from _nothing_sees_every_task(size)
     yield from _machines_die_together(size)
     yield from _old_actors(size)
 
 
+def _forecast(size: Size) -> Iterator[Run]:
+    main_job = f"--nodes {size.nodes[-1]} --rewards --share-memory"
+    for name, options in FORECASTS.items():
+        yield Run("forecast", name, f"steady {main_job} {options}")
+    yield Run("forecast-disaster", "random", f"disaster {main_job} --deaths {size.deaths}")
+
+
 def _nothing_sees_every_task(size: Size) -> Iterator[Run]:
     for nodes in size.nodes:
         # Long enough for every actor to take a checkpoint, and every log a snapshot.
-        yield Run("steady", nodes, f"steady --nodes {nodes} --seconds 2.5")
-        yield Run("steady-top-down", nodes, f"steady --nodes {nodes} --seconds 1 --share-memory", "top-down")
+        yield Run("steady", nodes, f"steady --nodes {nodes} --seconds 2.5 --keep-none")
+        yield Run(
+            "steady-top-down", nodes, f"steady --nodes {nodes} --seconds 1 --share-memory --keep-none", "top-down"
+        )
         # Brief tasks would never fill 64 cores, and so would never meet a global scheduler.
         yield Run("skewed", nodes, f"steady --nodes {nodes} --seconds 0.5 --share-memory --skewed --task-us 20000")
         yield Run("undeclared", nodes, f"steady --nodes {nodes} --seconds 0.5 --share-memory --undeclared")
@@ -53,11 +70,13 @@ def _nothing_sees_every_task(size: Size) -> Iterator[Run]:
             yield Run(scenario, nodes, f"{scenario} --nodes {nodes} --share-memory")
             yield Run(f"{scenario}-no-trees", nodes, f"{scenario} --nodes {nodes} --share-memory", "no-trees")
     for rate in RATES:
-        yield Run("rate", rate, f"steady --nodes {size.nodes[1]} --seconds 1 --share-memory --actors 0 --rate {rate}")
+        only_tasks = f"--actors 0 --rate {rate} --keep-none"
+        yield Run("rate", rate, f"steady --nodes {size.nodes[1]} --seconds 1 --share-memory {only_tasks}")
 
 
 def _machines_die_together(size: Size) -> Iterator[Run]:
     disaster = f"disaster --nodes {size.nodes[-1]} --deaths {size.deaths} --rack-size {size.deaths} --share-memory"
+    disaster += " --keep-none"
     for victims in VICTIMS:
         yield Run("disaster", victims, f"{disaster} --victims {victims}")
     yield Run("disaster-unrationed", "random", f"{disaster} --victims random", "unrationed")

@@ -6,6 +6,9 @@ from .results import Report, Results, count, rate, settled, share, worst_second
 
 Rows = dict[str, Callable[[Report], object]]
 
+#: What sending or receiving a packet cost a virtual machine outside its node, in the kernel and a tunnel.
+TUNNEL_PACKET_US = 60
+
 HEADING = """# Simulated figures
 
 Written by `make scale`. **Every figure here is simulated.** [reports/](reports) has each run's command and counts.
@@ -43,6 +46,28 @@ LOAD: Rows = {
     "The most that one did, %": lambda it: 100 * count(it["load"], "credit", "most") / _offered(it),
     "Busiest shard's submissions, in even shares": lambda it: share(it["load"], "submissions") * it["load"]["nodes"],
     "Nodes expelled": lambda it: count(it["load"], "restarts"),
+}
+FORECAST: Rows = {
+    "Steps checked a second": lambda it: rate(it["load"], "steps"),
+    "Tasks checked a second, rewards included": lambda it: rate(it["load"], "tasks"),
+    "Of those, kept by their parents, %": lambda it: 100 * count(it["load"], "tasks_kept") / count(it["load"], "tasks"),
+    "Useful cores of a machine": lambda it: rate(it["load"], "useful_us") / 1e6 / it["load"]["nodes"],
+    **{
+        f"{kind.title()} overhead p50, p99, p99.9, ms": lambda it, kind=kind: ", ".join(
+            map(_text, it["load"][f"{kind}_overhead"].values())
+        )
+        for kind in ["step", "task"]
+    },
+    "Node's thread, % busy": LOAD["Node's thread, % busy"],
+    "Packets sent and received a second": _pair(lambda it, which: rate(it["load"], "packets", which)),
+    "Cores that a tunnel would spend on them": _pair(
+        lambda it, which: rate(it["load"], "packets", which) * TUNNEL_PACKET_US / 1e6
+    ),
+    "Blobs sent, MB a second": LOAD["Blobs sent, MB a second"],
+    "Disk, MB a second": _pair(lambda it, which: rate(it["load"], "disk_bytes", which) / 1e6),
+    "Syncs a second": _pair(lambda it, which: rate(it["load"], "syncs", which)),
+    "Peers talked to": LOAD["Peers talked to"],
+    "Nodes expelled": LOAD["Nodes expelled"],
 }
 COORDINATION: Rows = {
     "Tasks checked a second": lambda it: rate(it["load"], "tasks"),
@@ -117,6 +142,9 @@ OLD_ACTORS: Rows = {
 }
 
 SECTIONS: list[str | tuple[str, str, Rows]] = [
+    "## The main job at the largest size",
+    ("forecast", "With rewards, and the tasks on top", FORECAST),
+    ("forecast-disaster", "Declared, by choice of victims", DISASTER),
     "## Nothing sees every task\n\n![Costs of a node](nodes.svg)",
     ("steady", "Full load, by nodes", LOAD),
     ("steady-top-down", "Undefended: one scheduler places every task", LOAD),

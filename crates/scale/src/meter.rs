@@ -36,8 +36,9 @@ pub enum Count {
     Credit,
     /// Tasks, actors and calls that its clients made.
     Submissions,
-    /// Tasks that its workers began.
+    /// Tasks that it gave its workers, and those that ran in their parents' processes instead.
     TasksRun,
+    TasksKept,
     /// Finished calls that its actors ran again, to rebuild their state.
     CallsReplayed,
     /// Steps and tasks whose answers were checked here for the first time, and their nominal length.
@@ -143,12 +144,14 @@ impl Spread {
 pub struct Quantiles {
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub p999_ms: f64,
 }
 
 impl Quantiles {
     fn of(histogram: &Histogram<u32>) -> Self {
-        let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
-        Quantiles { p50_ms, p99_ms }
+        let [p50_ms, p99_ms, p999_ms] =
+            [0.5, 0.99, 0.999].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
+        Quantiles { p50_ms, p99_ms, p999_ms }
     }
 }
 

@@ -6,6 +6,9 @@ use upwell_protocol::{Charter, Durability, NodeId};
 use crate::costs::Costs;
 
 const RETENTION_S: u32 = 3_600;
+/// The tasks a second that one source makes, as in `benchmarks/fleet`. An undeclared one waits for a save after each.
+const DECLARED_SOURCE_RATE: u32 = 750;
+const UNDECLARED_SOURCE_RATE: u32 = 150;
 
 #[derive(Args, Clone, Copy, Debug)]
 pub struct Shape {
@@ -52,6 +55,9 @@ pub struct Work {
     /// Actors cannot be pickled, so they have no checkpoints.
     #[arg(long)]
     pub unpicklable: bool,
+    /// As in the main job, a rollout makes a task of 0.2 ms for each step, and one that turns them all into 100 kB.
+    #[arg(long)]
+    pub rewards: bool,
     /// Tasks a second for each node, on top of the actors' steps.
     #[arg(long, default_value_t = 750)]
     pub rate: u32,
@@ -64,6 +70,9 @@ pub struct Work {
     /// Nothing but the links of chains is declared deterministic.
     #[arg(long)]
     pub undeclared: bool,
+    /// Declared tasks keep no children to themselves, so that every task costs its node in full.
+    #[arg(long)]
+    pub keep_none: bool,
 }
 
 impl Shape {
@@ -80,6 +89,10 @@ impl Work {
             true if machine % 10 == 9 => self.rate * 5,
             true => self.rate * 5 / 9,
         }
+    }
+
+    pub fn sources_at(&self, machine: usize) -> u32 {
+        self.rate_at(machine).div_ceil(if self.undeclared { UNDECLARED_SOURCE_RATE } else { DECLARED_SOURCE_RATE })
     }
 }
 

@@ -7,7 +7,12 @@ use upwell_scale::scenarios::{ActorStart, Disaster, HotThings, Membership, OldAc
 /// A tenth of the full load, on machines to match.
 const LIGHT: &str = "scenario --cores 6 --actors 2 --rate 76 --threads 1";
 
+/// Every task reaches its node.
 fn scenario<S: Parser>(options: &str) -> S {
+    with_kept_children(&format!("--keep-none {options}"))
+}
+
+fn with_kept_children<S: Parser>(options: &str) -> S {
     let words = LIGHT.split_whitespace().chain(options.split_whitespace());
     S::from_arg_matches(&S::command().args_override_self(true).get_matches_from(words)).unwrap()
 }
@@ -34,6 +39,14 @@ fn a_node_pays_no_more_among_many_than_among_few() {
     assert!(many.heap_bytes.unwrap().median <= 1.5 * few.heap_bytes.unwrap().median);
     assert!(many.peers.most <= 32.0, "{:?}", many.peers);
     assert!(many.schedulers.len() > few.schedulers.len());
+}
+
+#[test]
+fn a_node_pays_little_for_the_tasks_that_their_parents_keep() {
+    let options = "--actors 0 --rate 750 --seconds 1";
+    let [kept, submitted] = [with_kept_children, scenario].map(|make| Steady::run(&make(options)).unwrap().load.counts);
+    assert!(kept[Count::TasksKept].total >= 0.95 * submitted[Count::Tasks].total, "{:?}", kept[Count::TasksKept]);
+    assert!(kept[Count::NodeCpuUs].total <= 0.1 * submitted[Count::NodeCpuUs].total);
 }
 
 #[test]
@@ -87,6 +100,13 @@ fn machines_that_die_together_cost_only_what_is_needed_and_each_thing_once() {
         assert!(report.most_moves <= 2.0 && report.restored_s.is_some(), "{victims}");
         assert!(report.timeline.iter().all(|period| period.counts[Count::Restarts].total == 0.0), "{victims}");
     }
+}
+
+#[test]
+fn rollouts_that_had_kept_their_rewards_go_on_after_their_machines_die() {
+    let report = with_kept_children::<Disaster>("--rewards --chains 0 --stored-mb 0 --seconds 4").run().unwrap();
+    assert!(report.before.counts[Count::TasksKept].total >= report.before.counts[Count::Steps].total);
+    assert_eq!(report.simulators_still_stalled, 0);
 }
 
 #[test]

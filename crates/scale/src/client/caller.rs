@@ -1,10 +1,11 @@
-//! What the threads of one process share: its names, its request numbers, its clock and its socket.
+//! What the threads of one process share: its names, its request numbers, its clock, its kept children and its socket.
 
 use upwell_protocol::session::{Op, Request};
 use upwell_protocol::{
     ActorOptions, Blob, Body, CallerId, Demand, Digest, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId, Resources,
     SessionId, Spec, TaskId, Time, Value, codec,
 };
+use upwell_scheduler::Nursery;
 use upwell_sim::hotline::{Calling, Signal};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -25,6 +26,7 @@ pub struct Caller {
     /// How far the process has got. It runs ahead of the machine's clock while it has no need to wait.
     pub clock: Time,
     pub calling: Option<Calling<End>>,
+    pub nursery: Nursery,
     /// The last request that is known to be saved.
     pub saved: u64,
     /// The last request that had a blob, until an actor has allowed for it.
@@ -43,7 +45,8 @@ impl Caller {
     pub fn new(session: SessionId) -> Self {
         let id = CallerId { shard: Default::default(), epoch: Default::default(), serial: 0 };
         let (clock, calling, saved, last_with_blob, position, number, code, unsent) = Default::default();
-        Caller { id, session, clock, calling, saved, last_with_blob, position, number, code, unsent }
+        let nursery = Nursery::new(|_, args| digest_of(args));
+        Caller { id, session, clock, calling, nursery, saved, last_with_blob, position, number, code, unsent }
     }
 
     pub fn wake(&mut self, cx: &Context) {
@@ -71,8 +74,19 @@ impl Caller {
         self.request(within, true, op, cx)
     }
 
-    pub fn request(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
+    pub fn request(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, cx: &mut Context) -> u64 {
         self.spend(cx.shape.costs.python_us);
+        let has_blob = self.last_with_blob == Some(self.number + 1);
+        for (step, news) in self.nursery.precede(within, &mut op) {
+            self.queue(Some(step), false, news, cx);
+        }
+        if has_blob {
+            self.last_with_blob = Some(self.number + 1);
+        }
+        self.queue(within, confirm, op, cx)
+    }
+
+    fn queue(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         cx.meter.add(Count::Submissions, matches!(op, Op::Submit { .. } | Op::Direct { .. }).into());
         self.number += 1;
         let has_blob = self.last_with_blob == Some(self.number);

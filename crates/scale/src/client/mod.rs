@@ -1,6 +1,7 @@
 //! Drivers and workers. A word stands for each value, which is enough to tell a right answer from a wrong one.
 
 mod caller;
+mod children;
 mod hotline;
 mod port;
 mod process;

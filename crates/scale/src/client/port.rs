@@ -8,7 +8,7 @@ use upwell_protocol::session::{Op, VALUES_PER_REPLY};
 use upwell_protocol::{ActorId, Duration, ObjectId, Placement, TaskId, Time};
 
 use super::Datum;
-use crate::meter::Note;
+use crate::meter::{Meter, Note};
 use crate::programs::Function;
 use crate::shape::node_on;
 
@@ -56,6 +56,18 @@ pub struct Watch {
     pub object: ObjectId,
     pub expected: u64,
     pub note: Option<Note>,
+}
+
+impl Watch {
+    pub(super) fn end(self, now: Time, found: u64, meter: &mut Meter) {
+        let Watch { object, expected, note } = self;
+        if found != expected {
+            meter.wrong.push(format!("{object:?} was {found:x}, and not {expected:x}"));
+        }
+        if let Some(note) = note {
+            meter.note(now, note);
+        }
+    }
 }
 
 pub(super) enum Want {

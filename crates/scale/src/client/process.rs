@@ -84,6 +84,9 @@ impl Process {
                     end.send(caller.clock, Signal::HungUp, cx);
                 }
             }
+            Reply::Brief { code, value, takes, allowance } => {
+                self.caller.nursery.handle_brief(code, value, takes, allowance);
+            }
             Reply::Listen => self.answering = Some(Answering { end: self.offered.take(), taken: None }),
             Reply::HangUp => {
                 let end = self.answering.as_mut().and_then(|answering| answering.end.take());
@@ -149,13 +152,14 @@ impl Process {
 
     fn begin(&mut self, run: Run, loans: &[(BlobId, Content)], cx: &mut Context) {
         self.caller.spend(cx.shape.costs.python_us);
+        self.caller.nursery.handle_run(&run);
         cx.meter.add(Count::TasksRun, matches!(run.spec.kind, Kind::Task(_)).into());
         cx.meter.add(Count::CallsReplayed, run.finished.into());
         let (function, _) = codec::decode_first(&run.spec.args).expect("arguments are intact");
-        // The code comes first, if it comes at all, and no function needs more than one value besides.
+        // The code comes first, if it comes at all, and no function looks at more than the last value besides.
         let last = run.values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong).word).fold(0, |_, it| it);
         let handle = run.spec.refs.first().copied();
-        let inputs = Inputs { value: last, handle, state: self.state, work: cx.shape.work };
+        let inputs = Inputs { value: last, handle, state: self.state, machine: cx.machine, work: cx.shape.work };
         self.start(|port| Function::start(function, port, inputs), Some(run));
     }
 

@@ -8,7 +8,8 @@ use upwell_protocol::{CallerId, Duration, Map, ObjectId, Spec, TaskId, Time};
 use upwell_sim::hotline::Outlook;
 
 use super::caller::{Caller, digest_of};
-use super::port::{Made, Port, Want, Watch};
+use super::children::{self, Children};
+use super::port::{Made, Order, Port, Want, Watch};
 use super::{Datum, Delivery, unpack};
 use crate::machine::{Context, Event};
 use crate::programs::Program;
@@ -38,6 +39,7 @@ pub struct Thread {
     awaited: Awaited,
     /// By the number of each one's request.
     watches: Map<u64, Watch>,
+    children: Children,
     is_batching: bool,
 }
 
@@ -53,6 +55,7 @@ impl Thread {
             port,
             awaited: Awaited::Nothing,
             watches: Map::default(),
+            children: Children::default(),
             is_batching: false,
         }
     }
@@ -81,7 +84,7 @@ impl Thread {
     fn serve(&mut self, want: Want, caller: &mut Caller, cx: &mut Context) -> Awaited {
         let step = self.step();
         match want {
-            Want::Submit(order) => return self.submit(caller.spec(order, self.driver, cx), caller, cx),
+            Want::Submit(order) => return self.order(order, caller, cx),
             Want::Lookup(name) => return self.submit(caller.lookup(name, self.driver), caller, cx),
             Want::Put(datum) => {
                 let (id, digest) = (caller.name(), digest_of(&datum.word.to_le_bytes()));
@@ -94,9 +97,10 @@ impl Thread {
                 let wait = Op::Wait { objects: vec![object], count: 1, timeout: None, until_error: false };
                 return Awaited::Answer(caller.send(step, wait, cx));
             }
-            Want::Watch(watch) => {
-                self.watches.insert(caller.send(None, Op::Get(vec![watch.object]), cx), watch);
-            }
+            Want::Watch(watch) => match children::run(watch.object, caller, cx) {
+                Some(found) => watch.end(caller.clock, found, cx.meter),
+                None => _ = self.watches.insert(caller.send(None, Op::Get(vec![watch.object]), cx), watch),
+            },
             Want::Join if self.watches.is_empty() => {}
             Want::Join => return Awaited::Watches,
             Want::Tell(op) => _ = caller.send(step, op, cx),
@@ -119,6 +123,17 @@ impl Thread {
 
     fn must_confirm(&self) -> bool {
         !self.is_batching && !self.run.as_ref().is_some_and(|run| run.implied)
+    }
+
+    fn order(&mut self, order: Order, caller: &mut Caller, cx: &mut Context) -> Awaited {
+        let work = &cx.shape.work;
+        let parent = self.run.as_ref().filter(|_| !work.keep_none && order.function.computation(work).is_some());
+        let spec = caller.spec(order, self.driver, cx);
+        if !parent.is_some_and(|parent| self.children.keep(parent, &spec, caller, cx)) {
+            return self.submit(spec, caller, cx);
+        }
+        self.port.exchange().made = Made { id: Some(spec.id), is_new: true };
+        Awaited::Nothing
     }
 
     fn submit(&mut self, spec: Spec, caller: &mut Caller, cx: &mut Context) -> Awaited {
@@ -198,14 +213,8 @@ impl Thread {
             }
             (Awaited::Answer(awaited), Reply::Ready { number, .. }) if awaited == number => {}
             (_, Reply::Values { number, values }) => {
-                let Some(Watch { object, expected, note }) = self.watches.remove(number) else { return };
-                let found = unpack(&values[0], loans, &mut cx.meter.wrong).word;
-                if found != expected {
-                    cx.meter.wrong.push(format!("{object:?} was {found:x}, and not {expected:x}"));
-                }
-                if let Some(note) = note {
-                    cx.meter.note(now, note);
-                }
+                let Some(watch) = self.watches.remove(number) else { return };
+                watch.end(now, unpack(&values[0], loans, &mut cx.meter.wrong).word, cx.meter);
                 if self.awaited != Awaited::Watches || !self.watches.is_empty() {
                     return;
                 }

@@ -53,6 +53,7 @@ pub enum Event {
 
 /// What a machine lends to its node's runtime and to its clients.
 pub struct Context<'a> {
+    pub machine: usize,
     pub shape: &'a Shape,
     pub agenda: &'a mut Agenda<Event>,
     pub meter: &'a mut Meter,
@@ -120,7 +121,8 @@ impl Machine {
     }
 
     pub fn launch(&mut self, script: Script) {
-        let cx = &mut Context { shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
+        let cx =
+            &mut Context { machine: self.index, shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
         self.runtime.as_mut().expect("a driver is started on a living machine").admit_driver(script, cx);
     }
 
@@ -131,7 +133,8 @@ impl Machine {
         arrived.sort_by_key(|packet| packet.from.node);
         arrived.drain(..).for_each(|packet| self.agenda.add(packet.arrives_at, Event::Packet(packet)));
 
-        let cx = &mut Context { shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
+        let cx =
+            &mut Context { machine: self.index, shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
         let last = Time(end.0 - 1);
         while !runtime.has_ended {
             match cx.agenda.next(runtime.next_turn().min(last)) {

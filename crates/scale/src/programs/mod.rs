@@ -17,7 +17,7 @@ use upwell_sim::mix;
 
 use self::chains::Chain;
 use self::sharing::Branch;
-use self::training::{Episode, Round};
+use self::training::{Episode, REWARD_US, Round, assemble};
 use crate::client::{Datum, Port};
 use crate::shape::Work;
 
@@ -36,6 +36,8 @@ pub enum Function {
     Step { action: u64, length_us: u32 },
     Chore { token: u64 },
     ChoreWithLargeCode { token: u64 },
+    Reward { observation: u64 },
+    Batch,
     Rollout(Episode),
     HandDown(Branch),
     Source(Round),
@@ -50,12 +52,14 @@ pub enum Role {
 
 /// What a function is given besides its arguments.
 pub struct Inputs {
-    /// The one value that it needs, if it needs any.
+    /// The last of the values that it needs, if it needs any.
     pub value: u64,
     /// The ref or the actor among its arguments.
     pub handle: Option<ObjectId>,
     /// Of the actor, for a method.
     pub state: u64,
+    /// Where it runs.
+    pub machine: usize,
     pub work: Work,
 }
 
@@ -66,6 +70,8 @@ impl Function {
             Function::Step { .. } => "step",
             Function::Chore { .. } => "chore",
             Function::ChoreWithLargeCode { .. } => "bulky",
+            Function::Reward { .. } => "reward",
+            Function::Batch => "batch",
             Function::Rollout(_) => "rollout",
             Function::Source(_) => "source",
             Function::HandDown(_) => "hand_down",
@@ -91,16 +97,27 @@ impl Function {
         !work.undeclared || matches!(self, Function::Link { .. })
     }
 
-    pub fn start(self, port: Port, Inputs { value, handle, state, work }: Inputs) -> Program {
+    /// For a task that only computes from its arguments: for how many microseconds, and with what result.
+    pub fn computation(&self, work: &Work) -> Option<(u32, u64)> {
+        match *self {
+            Function::Chore { token } | Function::ChoreWithLargeCode { token } => Some((work.task_us, chore(token))),
+            Function::Reward { observation } => Some((REWARD_US, chore(observation))),
+            _ => None,
+        }
+    }
+
+    pub fn start(self, port: Port, Inputs { value, handle, state, machine, work }: Inputs) -> Program {
         match self {
             Function::Simulator { seed } => Box::pin(compute(port, 0, seed)),
             Function::Registered => Box::pin(compute(port, 0, 0)),
             Function::Step { action, length_us } => Box::pin(compute(port, length_us, mix(state, action))),
-            Function::Chore { token } | Function::ChoreWithLargeCode { token } => {
-                Box::pin(compute(port, work.task_us, chore(token)))
+            Function::Chore { .. } | Function::ChoreWithLargeCode { .. } | Function::Reward { .. } => {
+                let (length_us, result) = self.computation(&work).expect("these only compute");
+                Box::pin(compute(port, length_us, result))
             }
-            Function::Rollout(episode) => Box::pin(episode.play(port, handle.expect("it is given one"), value)),
-            Function::Source(round) => Box::pin(round.play(port, work)),
+            Function::Batch => Box::pin(assemble(port, value)),
+            Function::Rollout(episode) => Box::pin(episode.play(port, handle.expect("it is given one"), value, work)),
+            Function::Source(round) => Box::pin(round.play(port, machine, work)),
             Function::HandDown(branch) => Box::pin(branch.visit(port, handle.expect("it is given one"))),
             Function::Forge(chain) => Box::pin(chain.forge(port)),
             Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value)),

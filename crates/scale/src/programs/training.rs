@@ -1,17 +1,21 @@
 //! Full load: simulators that rollouts step back to back, and on top of them tasks on a fixed timetable.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Duration, Time};
+use upwell_protocol::{ActorId, Duration, ObjectId, Time};
 use upwell_sim::{Rng, mix};
 
 use super::{Function, chore};
 use crate::client::{Datum, Order, Port, Watch};
+use crate::costs::micros;
 use crate::meter::Note;
 use crate::shape::Work;
 
 const STEP_US: std::ops::RangeInclusive<usize> = 2_000..=10_000;
 const FEWEST_STEPS: usize = 30;
 const MOST_STEPS: usize = 400;
+pub const REWARD_US: u32 = 200;
+const BATCH_LENGTH: Duration = Duration::from_millis(2);
+const FRAGMENT_BYTES: u64 = 100_000;
 /// No task may run for ever, so a source hands over to another after this long.
 const ROUND_US: u64 = 500_000;
 
@@ -23,9 +27,9 @@ pub async fn train(port: Port, machine: usize, work: Work) -> Datum {
             let actor = port.submit(Order::new(Function::Simulator { seed: state }).on(machine)).await.actor();
             port.submit(Order::new(Function::Rollout(Episode { simulator, number: 0, state })).holding(actor)).await;
         }
-        if work.rate > 0 {
-            let begins_at_us = port.now().0 + ROUND_US / 2 + mix(0, machine as u64) % (ROUND_US / 2);
-            port.submit(Order::new(Function::Source(Round { machine, begins_at_us })).on(machine)).await;
+        for source in 0..work.sources_at(machine) {
+            let begins_at_us = port.now().0 + ROUND_US / 2 + mix(source.into(), machine as u64) % (ROUND_US / 2);
+            port.submit(Round { home: machine, source, begins_at_us }.order()).await;
         }
     };
     port.batch(start).await;
@@ -59,17 +63,23 @@ pub struct Episode {
 
 impl Episode {
     /// The next episode is submitted while the last step runs, and takes its reply as `observation`.
-    pub async fn play(self, port: Port, actor: ActorId, observation: u64) -> Datum {
+    pub async fn play(self, port: Port, actor: ActorId, observation: u64, work: Work) -> Datum {
         let Episode { simulator, number, mut state } = self;
         if number > 0 {
             port.check("the last reply of an episode", observation, state).await;
         }
         let mut rng = Rng::new(state, "episode");
         let (steps, mut due) = ((FEWEST_STEPS * 1000 / rng.within(1..=1000)).min(MOST_STEPS), port.now());
+        let (mut rewards, mut last_reward) = (Vec::new(), 0);
         for steps_left in (0..steps).rev() {
             let (action, length_us) = (rng.word(), rng.within(STEP_US) as u32);
             let reply = port.submit(Order::call(actor, Function::Step { action, length_us })).await.result(0);
             let is_new = port.was_new();
+            if work.rewards {
+                let (order, length) = (Order::new(Function::Reward { observation: state }), micros(REWARD_US.into()));
+                last_reward = chore(state);
+                rewards.push(launch(&port, order, length, last_reward, is_new.then(|| port.now())).await);
+            }
             state = mix(state, action);
             if steps_left == 0 {
                 let next = Function::Rollout(Episode { simulator, number: number + 1, state });
@@ -81,34 +91,61 @@ impl Episode {
             }
             due = port.now();
         }
+        if work.rewards {
+            port.join_watches().await;
+            let order = Order::new(Function::Batch).needing(rewards);
+            launch(&port, order, BATCH_LENGTH, chore(last_reward), Some(port.now())).await;
+            port.join_watches().await;
+        }
         state.into()
     }
 }
 
+/// Turns an episode's rewards into a fragment, of which the last stands for all.
+pub async fn assemble(port: Port, last_reward: u64) -> Datum {
+    port.compute(BATCH_LENGTH).await;
+    Datum { size_bytes: FRAGMENT_BYTES, ..chore(last_reward).into() }
+}
+
+/// Submits a task, and has another thread check its result. It counts only if it is new, and has a `due`.
+async fn launch(port: &Port, order: Order, length: Duration, expected: u64, due: Option<Time>) -> ObjectId {
+    let object = port.submit(order).await.result(0);
+    let note = due.filter(|_| port.was_new()).map(|due| Note::Task { due, length });
+    port.watch(Watch { object, expected, note }).await;
+    object
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Round {
-    machine: usize,
+    home: usize,
+    /// Among those of its home.
+    source: u32,
     begins_at_us: u64,
 }
 
 impl Round {
-    /// A source that is late, say because its machine died, catches up as fast as it can.
-    pub async fn play(self, port: Port, work: Work) -> Datum {
-        let Round { machine, begins_at_us } = self;
-        let count = u64::from(work.rate_at(machine)) * ROUND_US / 1_000_000;
+    fn order(self) -> Order {
+        Order::new(Function::Source(self)).on(self.home)
+    }
+
+    /// A source that is late, say because its machine died, catches up as fast as it can. Away from home it cannot
+    /// tell which tasks it had kept and run before, so none of them count.
+    pub async fn play(self, port: Port, machine: usize, work: Work) -> Datum {
+        let Round { home, source, begins_at_us } = self;
+        let all = u64::from(work.rate_at(home)) * ROUND_US / 1_000_000;
+        let count = (all + u64::from(source)) / u64::from(work.sources_at(home));
         let length = Duration::from_micros(work.task_us.into());
-        let submit_all = async {
-            for due in (0..count).map(|nth| Time(begins_at_us + nth * ROUND_US / count)) {
-                port.sleep_until(due).await;
-                let token = mix(machine as u64, due.0);
-                let object = port.submit(Order::new(Function::Chore { token })).await.result(0);
-                let note = port.was_new().then_some(Note::Task { due, length });
-                port.watch(Watch { object, expected: chore(token), note }).await;
+        for nth in 0..count {
+            let due = Time(begins_at_us + nth * ROUND_US / count);
+            port.sleep_until(due).await;
+            let token = mix(mix(home as u64, source.into()), due.0);
+            let order = Order::new(Function::Chore { token });
+            launch(&port, order, length, chore(token), (machine == home).then_some(due)).await;
+            // Early enough for the next round to be waiting when it is due.
+            if nth == count * 3 / 4 {
+                port.submit(Round { begins_at_us: begins_at_us + ROUND_US, ..self }.order()).await;
             }
-            let next = Round { machine, begins_at_us: begins_at_us + ROUND_US };
-            port.submit(Order::new(Function::Source(next))).await;
-        };
-        port.batch(submit_all).await;
+        }
         port.join_watches().await;
         Datum::default()
     }
