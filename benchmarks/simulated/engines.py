@@ -1,6 +1,7 @@
 """Builds the simulator around the engine as it is, or around a copy from which some defences have been cut."""
 
 import functools
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -46,14 +47,19 @@ def cut_out(cut: Cut, text: str) -> str:
     return text.replace(cut.defence, cut.instead)
 
 
+def manifest() -> str:
+    """The workspace's, without the members that are not copied."""
+    return re.sub(r"(?m)^members = .*$", 'members = ["crates/*"]', (ROOT / "Cargo.toml").read_text())
+
+
 @functools.cache
 def simulator(engine: str) -> Path:
     # Copies get new times, so that Cargo notices a file whose defence has been put back.
     shutil.rmtree(WORKSHOP / "crates", ignore_errors=True)
     for crate in CRATES:
         shutil.copytree(ROOT / "crates" / crate, WORKSHOP / "crates" / crate, copy_function=shutil.copy)
-    for name in ["Cargo.toml", "Cargo.lock"]:
-        shutil.copy(ROOT / name, WORKSHOP)
+    shutil.copy(ROOT / "Cargo.lock", WORKSHOP)
+    (WORKSHOP / "Cargo.toml").write_text(manifest())
     for cut in ENGINES[engine]:
         path = WORKSHOP / "crates" / cut.file
         path.write_text(cut_out(cut, path.read_text()))
