@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use upwell_protocol::coordination::{Request, State};
-use upwell_protocol::{Duration, Peer, Time};
+use upwell_protocol::{Duration, Peer, ShardChange, Time};
 
 use crate::random::Random;
 
@@ -14,8 +14,9 @@ const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Courier {
-    /// Since when requests have gone out with no new view, and no detour, to follow them.
-    unanswered_since: Option<Time>,
+    /// Since when requests have gone out with no new view, and no detour, to follow them. Each change to a shard is
+    /// timed by itself, or one that the leader keeps refusing would take every detour.
+    unanswered_since: Vec<(Option<ShardChange>, Time)>,
     refusals_reported: BTreeMap<SocketAddr, Time>,
 }
 
@@ -33,16 +34,28 @@ impl Courier {
             Request::Suspect(peer) if leader.is_none_or(|leader| leader == peer) => state.council.seats.clone(),
             _ => leader.into_iter().collect(),
         };
-        if !is_leading && now - *self.unanswered_since.get_or_insert(now) >= DETOUR_AFTER {
-            self.unanswered_since = Some(now);
+        if !is_leading && self.takes_detour(now, request) {
             let members = state.view.members.values().map(|member| member.info.peer);
             route.extend(members.skip(random.below(state.view.members.len().max(1))).take(1));
         }
         route
     }
 
+    fn takes_detour(&mut self, now: Time, request: &Request) -> bool {
+        let change = if let Request::Change(change) = request { Some(change) } else { None };
+        let Some((_, since)) = self.unanswered_since.iter_mut().find(|(other, _)| other.as_ref() == change) else {
+            self.unanswered_since.push((change.cloned(), now));
+            return false;
+        };
+        let is_due = now - *since >= DETOUR_AFTER;
+        if is_due {
+            *since = now;
+        }
+        is_due
+    }
+
     pub fn handle_news(&mut self) {
-        self.unanswered_since = None;
+        self.unanswered_since.clear();
     }
 
     /// Whether a refusal at this address is to be reported now. If so, it counts as reported.
