@@ -111,7 +111,10 @@ impl Seat {
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: RaftMessage) {
         let Some(sender) = raft_id(&self.council, from) else { return };
-        self.last_heard[sender as usize - 1] = now;
+        // A seat that stands for election cannot hear the leader, so it is no part of the leader's majority.
+        if message.kind != RaftKind::PreVote {
+            self.last_heard[sender as usize - 1] = now;
+        }
         let kind = message.kind;
         // The library rejects only local kinds and unknown senders, and neither gets this far.
         let _ = self.raft.step(wire::incoming(sender, self.raft.raft.id, message));
