@@ -342,3 +342,8 @@ of 3. They now count elsewhere, and fail if they see none.
 
 Five such inputs, none of which a stranger could send. Found by [fuzzing](fuzzing.md). Guarded by
 `inputs_that_once_did_harm_do_none`.
+
+## A broken link between two living nodes stalled work for as long as it lasted
+
+Found on 260 real machines. Letters and blobs were only ever tried on the direct link. Leaving links broken in the simulator then
+found two hangs in the coordinator. See [broken links](broken-links.md). Guarded by `crates/sim/tests/hard_cases/links.rs` and `seeds.rs`.

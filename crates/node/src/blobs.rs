@@ -229,6 +229,12 @@ impl Blobs {
                 }
             }
             BlobMessage::Pull { blob } => self.handle_pull(now, from, blob, view, out),
+            BlobMessage::Fetch { blob } => {
+                self.handle_pull(now, from, blob, view, out);
+                if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
+                    pull.detour.go_straight();
+                }
+            }
             BlobMessage::Coming { blob } => {
                 if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
                     pull.detour.note_answer();
@@ -303,7 +309,16 @@ impl Blobs {
             let kept = self.entries[&blob].kept;
             let source = match (source, config.primary) {
                 (Some(source), _) => Some(source),
-                (None, Some(primary)) if primary != out.me => Some(primary.address),
+                (None, Some(primary)) if primary != out.me => {
+                    if tries > 0 {
+                        out.bypasses.doubt(primary);
+                    }
+                    if let Some(relay) = out.bypasses.via(primary) {
+                        out.send(relay.address, Message::Blob(BlobMessage::Fetch { blob }));
+                        continue;
+                    }
+                    Some(primary.address)
+                }
                 (None, primary) => {
                     self.events.extend(primary.map(|_| BlobEvent::Missing(blob)));
                     // A primary whose own copy was damaged asks the others in turn. After a restart of all of them,

@@ -5,11 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use upwell_protocol::session::{Notice, Reply};
-use upwell_protocol::{CallerId, Durability, Message, NodeId, Peer, SessionId, Time, View};
+use upwell_protocol::{
+    CallerId, Durability, Message, NodeId, Peer, PlacementMessage, Relayable, Relayed, SessionId, Time, View,
+};
 use upwell_store::copies::Copies;
 
 use crate::Output;
 use crate::blobs::Blobs;
+use crate::bypasses::Bypasses;
 use crate::chronicle::Chronicle;
 
 /// The parts of a node that all its shards share.
@@ -48,9 +51,9 @@ impl Context<'_> {
     }
 
     /// Does nothing if the node is dead.
-    pub fn send(&mut self, to: NodeId, message: Message) {
+    pub fn send(&mut self, to: NodeId, message: PlacementMessage) {
         if let Some(info) = self.view.living(to) {
-            self.outbox.send(info.peer.address, message);
+            self.outbox.route(info.peer, Relayable::Placement(message));
         }
     }
 
@@ -61,7 +64,7 @@ impl Context<'_> {
     pub fn notify(&mut self, driver: CallerId, notice: Notice) {
         self.chronicle.note_notice(self.now, &notice);
         if let Some(primary) = self.view.primary(driver.shard) {
-            self.outbox.send(primary.address, Message::Notice { driver, notice });
+            self.outbox.route(primary, Relayable::Notice { driver, notice });
         }
     }
 }
@@ -71,11 +74,12 @@ pub(crate) struct Outbox {
     pub outputs: Vec<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
+    pub bypasses: Bypasses,
 }
 
 impl Outbox {
     pub fn new(me: Peer) -> Self {
-        Outbox { me, outputs: Vec::new(), loopback: VecDeque::new() }
+        Outbox { me, outputs: Vec::new(), loopback: VecDeque::new(), bypasses: Bypasses::default() }
     }
 
     pub fn push(&mut self, output: Output) {
@@ -84,5 +88,18 @@ impl Outbox {
 
     pub fn send(&mut self, to: SocketAddr, message: Message) {
         if to == self.me.address { self.loopback.push_back(message) } else { self.push(Output::Send { to, message }) }
+    }
+
+    /// Sends by whichever way is known to work.
+    pub fn route(&mut self, to: Peer, message: Relayable) {
+        let via = self.bypasses.via(to);
+        self.send_via(via, to, message);
+    }
+
+    pub fn send_via(&mut self, via: Option<Peer>, to: Peer, message: Relayable) {
+        match via {
+            Some(via) => self.send(via.address, Message::Relayed(Box::new(Relayed { from: self.me, to, message }))),
+            None => self.send(to.address, message.into()),
+        }
     }
 }

@@ -1,11 +1,13 @@
 //! One node, as a pure state machine: the real runtime and the simulator drive this same code.
 
 mod blobs;
+mod bypasses;
 mod chronicle;
 mod context;
 mod departure;
 mod io;
 mod node;
+mod relaying;
 mod replay;
 mod retirement;
 mod scheduling;

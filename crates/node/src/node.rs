@@ -6,7 +6,7 @@ use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Message, NodeId, Peer, PlacementMessage,
-    ShardChange, ShardId, Status, Time, View, Volume, earliest,
+    Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::Global;
 use upwell_store::copies::{self, Copies};
@@ -18,7 +18,7 @@ use crate::departure::{Departure, Step};
 use crate::retirement::{Stage, write_down};
 use crate::shard::{Shard, Ticket};
 use crate::shards::Shards;
-use crate::{Config, Input, Legacy, Output, scheduling};
+use crate::{Config, Input, Legacy, Output, relaying, scheduling};
 
 pub struct Node {
     coordinator: Coordinator,
@@ -119,12 +119,12 @@ impl Node {
         if self.stage != Stage::Living {
             return self.commons.copies.deadline().filter(|_| self.stage != Stage::Over);
         }
-        // Nothing can be pulled before the node has joined.
-        let blobs = self.commons.view.as_ref().and_then(|_| self.commons.blobs.deadline());
+        // Nothing can be pulled or probed before the node has joined.
+        let Commons { view, blobs, outbox, .. } = &self.commons;
         let parts = [
             self.coordinator.deadline(),
             self.commons.copies.deadline(),
-            blobs,
+            view.as_ref().and_then(|_| earliest([blobs.deadline(), outbox.bypasses.deadline()])),
             self.departure.as_ref().map(Departure::deadline),
         ];
         earliest(parts.into_iter().chain(self.shards.iter().map(Shard::deadline)))
@@ -177,6 +177,14 @@ impl Node {
             Message::Notice { driver, notice } => {
                 self.with_shard(now, driver.shard, |shard, cx| shard.reception().handle_notice(cx, driver, notice))
             }
+            Message::Probe => self.commons.outbox.send(from.address, Message::Echo),
+            Message::Echo => self.commons.outbox.bypasses.handle_direct_echo(from),
+            Message::Relayed(relayed) => {
+                if let Some((from, message)) = relaying::handle(now, &mut self.commons, &mut self.shards, from, relayed)
+                {
+                    self.handle_message(now, from, message);
+                }
+            }
         }
     }
 
@@ -196,7 +204,7 @@ impl Node {
             }
             message => {
                 if let Some(answer) = scheduling::answer(&mut self.global, now, view, from.node, message) {
-                    self.commons.outbox.send(from.address, Message::Placement(answer));
+                    self.commons.outbox.route(from, Relayable::Placement(answer));
                 }
             }
         }
@@ -219,6 +227,7 @@ impl Node {
             stirred = true;
         }
         self.commons.blobs.poll_suspects(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
+        relaying::probe(now, &mut self.commons);
         stirred || !self.commons.outbox.loopback.is_empty()
     }
 
@@ -239,6 +248,7 @@ impl Node {
         let before = commons.view.replace(view.clone());
         commons.chronicle.note_view(now, me, before.as_deref(), &view);
         commons.copies.handle_view(now, &view);
+        commons.outbox.bypasses.handle_view(&view);
         self.global.handle_view(&view, me);
         let has_moved = |shard| before.as_ref().and_then(|before| before.primary(shard)) != view.primary(shard);
         commons.blobs.hurry(now, |blob| has_moved(blob.owner()) || view.is_lost(blob.owner()));

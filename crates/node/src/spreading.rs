@@ -45,6 +45,11 @@ impl Detour {
         self.unanswered = 0;
     }
 
+    /// Has the primary pass over every relay.
+    pub fn go_straight(&mut self) {
+        self.passed = u8::MAX;
+    }
+
     /// How many relays the primary should pass over.
     pub fn passed(&mut self) -> u8 {
         if self.unanswered >= UNANSWERED_LIMIT {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobId, CallerId, Duration, Failure, GroupId, NodeId, Resources, ShardId, Terms, coordination, replication,
+    BlobId, CallerId, Duration, Failure, GroupId, NodeId, Peer, Resources, ShardId, Terms, coordination, replication,
     session::Notice,
 };
 
@@ -15,7 +15,44 @@ pub enum Message {
     Mail(Mail),
     Placement(PlacementMessage),
     Blob(BlobMessage),
+    Notice {
+        driver: CallerId,
+        notice: Notice,
+    },
+    /// Asks for an [`Message::Echo`], to find out whether the link works.
+    Probe,
+    Echo,
+    Relayed(Box<Relayed>),
+}
+
+/// A message on its way through a third node. It is the same on both hops.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relayed {
+    pub from: Peer,
+    pub to: Peer,
+    pub message: Relayable,
+}
+
+/// The messages that may go round a broken link. Coordination and replication have their own answers to one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Relayable {
+    Mail(Mail),
+    Placement(PlacementMessage),
     Notice { driver: CallerId, notice: Notice },
+    Probe,
+    Echo,
+}
+
+impl From<Relayable> for Message {
+    fn from(message: Relayable) -> Self {
+        match message {
+            Relayable::Mail(mail) => Message::Mail(mail),
+            Relayable::Placement(message) => Message::Placement(message),
+            Relayable::Notice { driver, notice } => Message::Notice { driver, notice },
+            Relayable::Probe => Message::Probe,
+            Relayable::Echo => Message::Echo,
+        }
+    }
 }
 
 /// Letters between two shards, which arrive exactly once and in order because both ends log them.
@@ -167,4 +204,6 @@ pub enum BlobMessage {
     Lacking { blob: BlobId },
     /// The bytes can never be had again.
     Gone { blob: BlobId, failure: Failure },
+    /// A pull from a node that cannot reach the primary. The relay must not be referred, or it might be to the asker.
+    Fetch { blob: BlobId },
 }

@@ -5,7 +5,7 @@ use upwell_protocol::Duration;
 use crate::cluster::{Cut, Damage, Noise};
 use crate::context::{DriverId, HostId};
 
-/// Each fault ends by itself, after the time that it names.
+/// A fault that names a time ends by itself after it.
 #[derive(Clone, Debug)]
 pub enum Fault {
     /// Each of the node's workers dies with this chance.
@@ -43,6 +43,9 @@ pub enum Fault {
     Freeze(Vec<HostId>, Duration),
     JumpClock(HostId, Duration),
     Partition(Vec<Cut>, Duration),
+    /// These last until [`Fault::MendLinks`].
+    BreakLinks(Vec<Cut>),
+    MendLinks,
     Noise(Noise, Duration),
     /// No blob gets from one node to another, though messages do.
     StallBlobs(Duration),

@@ -9,6 +9,7 @@ pub mod workload;
 
 mod agenda;
 mod audit;
+mod broken_links;
 mod catastrophe;
 mod client;
 mod cluster;
@@ -24,6 +25,7 @@ mod trace;
 
 pub use agenda::Agenda;
 pub use audit::{audit, finish_work};
+pub use broken_links::run_broken_links;
 pub use catastrophe::run_catastrophe;
 pub use cluster::{Cut, Damage, Noise, address_of, host_at};
 pub use context::{Activity, DriverId, HostId};

@@ -3,7 +3,7 @@
 use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 
 use clap::{Parser, ValueEnum};
-use upwell_sim::{Detail, Report, run_seed, run_seeds};
+use upwell_sim::{Detail, Report, run_broken_links, run_seed, run_seeds};
 
 /// Runs simulated clusters through random faults, and checks every promise.
 #[derive(Parser)]
@@ -17,6 +17,9 @@ struct Options {
     /// Defaults to one for each core.
     #[arg(long)]
     threads: Option<usize>,
+    /// In place of the usual faults, break links and leave them broken until all work is done.
+    #[arg(long)]
+    broken_links: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -37,13 +40,13 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
 }
 
 /// Says whether the seed passed.
-fn tell(seed: u64, level: Level) -> bool {
+fn tell(seed: u64, level: Level, run: fn(u64, Detail) -> Report) -> bool {
     let detail = match level {
         Level::Faults => Detail::Faults,
         Level::Sessions => Detail::Sessions,
         Level::Everything => Detail::Everything,
     };
-    let Report { verdict, simulation, .. } = run_seed(seed, detail);
+    let Report { verdict, simulation, .. } = run(seed, detail);
     let (trace, events, seconds) = (simulation.trace(), simulation.events(), simulation.now().0 as f64 / 1e6);
     let requests = simulation.activity().requests;
     print!("{}", trace.story());
@@ -52,18 +55,19 @@ fn tell(seed: u64, level: Level) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, trace, threads } = Options::parse();
+    let Options { seeds, trace, threads, broken_links } = Options::parse();
+    let run = if broken_links { run_broken_links } else { run_seed };
     let failures = if let Some(level) = trace {
-        seeds.filter(|seed| !tell(*seed, level)).count()
+        seeds.filter(|seed| !tell(*seed, level, run)).count()
     } else {
         let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
-        let failures = run_seeds(seeds.clone(), threads);
+        let failures = run_seeds(seeds.clone(), threads, run);
         for (seed, violation) in &failures {
             println!("seed {seed}: {}", violation.to_string().lines().next().unwrap_or_default());
         }
         if let Some((seed, _)) = failures.first() {
             println!("\nThe story of seed {seed}. For more, use --seeds {seed} --trace.");
-            tell(*seed, Level::Faults);
+            tell(*seed, Level::Faults, run);
         }
         println!("{} of {} seeds failed", failures.len(), seeds.count());
         failures.len()

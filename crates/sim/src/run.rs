@@ -41,12 +41,12 @@ pub(crate) fn catching_panics(run: impl FnOnce() -> Result<(), Violation>) -> Re
 }
 
 /// The seeds that fail, in order.
-pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Vec<(u64, Violation)> {
+pub fn run_seeds(seeds: Range<u64>, threads: usize, run: fn(u64, Detail) -> Report) -> Vec<(u64, Violation)> {
     let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|seed| *seed < seeds.end)
         {
-            if let Err(violation) = run_seed(seed, Detail::Nothing).verdict {
+            if let Err(violation) = run(seed, Detail::Nothing).verdict {
                 failures.lock().expect("nothing panics with the lock").push((seed, violation));
             }
         }

@@ -219,6 +219,8 @@ impl Simulation {
                 }
             }
             Fault::Partition(cuts, span) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, lasting(span))),
+            Fault::BreakLinks(cuts) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, Time(u64::MAX))),
+            Fault::MendLinks => cx.network.mend(),
             Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),
             Fault::StallBlobs(span) => cx.network.stall_blobs(lasting(span)),
             Fault::ResetConnections(host) => self.hosts[host].reset_connections(cx),

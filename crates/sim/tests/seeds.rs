@@ -3,11 +3,11 @@
 use std::thread;
 
 use upwell_protocol::Failure;
-use upwell_sim::{Detail, Report, run_catastrophe, run_seed, run_seeds};
+use upwell_sim::{Detail, Report, run_broken_links, run_catastrophe, run_seed, run_seeds};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
-    let failures = run_seeds(0..1_000, thread::available_parallelism().map_or(1, usize::from));
+    let failures = run_seeds(0..1_000, thread::available_parallelism().map_or(1, usize::from), run_seed);
     if let Some((seed, violation)) = failures.first() {
         let seeds: Vec<_> = failures.iter().map(|(seed, _)| seed).collect();
         let story = run_seed(*seed, Detail::Faults).simulation.trace().story().to_owned();
@@ -34,4 +34,12 @@ fn once_a_shard_is_lost_nothing_hangs_and_nothing_is_wrong() {
         runs_with_losses += usize::from(simulation.oracle().failures_shown().contains(&Failure::Lost));
     }
     assert!(runs_with_losses > 100, "only {runs_with_losses} runs depended on the lost shard");
+}
+
+#[test]
+fn all_work_finishes_while_links_stay_broken() {
+    for seed in 0..200 {
+        let Report { verdict, simulation, .. } = run_broken_links(seed, Detail::Faults);
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
+    }
 }

@@ -308,6 +308,10 @@ impl Shard {
         self.ledger.snapshots.handle_made(cx, self.ledger.shard, epoch, at, tables);
     }
 
+    pub fn warn_drivers(&self, cx: &mut Context, text: &str) {
+        log::warn_drivers(cx, &self.ledger, &self.callers, text);
+    }
+
     pub fn handle_mail(&mut self, cx: &mut Context, mail: Mail) {
         self.mailer.handle_mail(cx, &mut self.ledger, mail);
     }

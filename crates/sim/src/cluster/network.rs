@@ -49,6 +49,12 @@ pub struct Cut {
     pub flap: Option<Duration>,
 }
 
+impl Cut {
+    pub fn link(from: HostId, to: HostId) -> Self {
+        Cut { from: vec![from], to: vec![to], flap: None }
+    }
+}
+
 /// What befalls packets at random.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Noise {
@@ -78,6 +84,10 @@ impl Network {
 
     pub fn cut(&mut self, cut: Cut, until: Time) {
         self.cuts.push((cut, until));
+    }
+
+    pub fn mend(&mut self) {
+        self.cuts.clear();
     }
 
     pub fn disturb(&mut self, noise: Noise, until: Time) {

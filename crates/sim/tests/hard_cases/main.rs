@@ -5,6 +5,7 @@ mod actors;
 mod drains;
 mod drivers;
 mod jobs;
+mod links;
 mod values;
 
 use upwell_protocol::{Duration, NodeId, Placement};

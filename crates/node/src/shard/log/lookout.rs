@@ -86,3 +86,12 @@ impl Lookout {
         self.look_at
     }
 }
+
+/// Warns the shard's own drivers, and those whose work it has.
+pub(crate) fn warn_drivers(cx: &mut Context, ledger: &Ledger, callers: &Callers, text: &str) {
+    let own = callers.iter().filter(|(_, caller)| caller.driver).map(|(_, caller)| caller.id);
+    let served = ledger.tables().open_jobs().map(|job| job.spec().driver);
+    for driver in own.chain(served).collect::<BTreeSet<_>>() {
+        cx.notify(driver, Notice::Warning(text.into()));
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{Duration, Mail, Map, Message, Peer, ShardId, Time, earliest};
+use upwell_protocol::{Duration, Mail, Map, Peer, Relayable, ShardId, Time, earliest};
 use upwell_store::tables::{Channel, Record};
 
 use super::ledger::{Deferred, Ledger};
@@ -129,6 +129,9 @@ impl Route {
         }
         if self.retry_at.take_if(|at| *at <= cx.now).is_some() {
             (self.sent, self.retries) = (0, self.retries + 1);
+            if let Some(primary) = primary.filter(|_| self.retries > 1) {
+                cx.outbox.bypasses.doubt(primary);
+            }
         }
         let is_void = |(end, _): &mut (u64, usize)| *end <= channel.acknowledged || self.sent == 0;
         while let Some((_, size_bytes)) = self.in_flight.pop_front_if(is_void) {
@@ -155,7 +158,7 @@ impl Route {
             }
             if let Some(primary) = primary {
                 let mail = Mail { from, to, view: cx.view.version, acknowledged: self.received, first, letters };
-                cx.outbox.send(primary.address, Message::Mail(mail));
+                cx.outbox.route(primary, Relayable::Mail(mail));
             }
         }
         if self.sent > channel.acknowledged {

@@ -9,7 +9,7 @@ mod stopwatch;
 mod sweeper;
 
 pub(crate) use self::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
-pub(crate) use self::lookout::Lookout;
+pub(crate) use self::lookout::{Lookout, warn_drivers};
 pub(crate) use self::mailer::Mailer;
 pub(crate) use self::snapshots::Snapshots;
 pub(crate) use self::sweeper::{Sweeper, retention};

@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
-    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, Message, NodeId, NodeInfo, Placement, PlacementMessage,
+    BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, NodeId, NodeInfo, Peer, Placement, PlacementMessage,
     Resources, Shape, TaskId, Time, Want, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, Reach, Reporter, Schedulers};
@@ -23,6 +23,8 @@ const AFFINITY_GRACE: Duration = Duration::from_secs(10);
 const STRANGER_GRACE: Duration = Duration::from_secs(1);
 /// Moving a task is cheaper than moving an argument of this size.
 const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
+/// A job that could run here goes round a broken link only once it has found no other room for this long.
+const BYPASS_RELUCTANCE: Duration = Duration::from_secs(1);
 const RECENT_ARGUMENTS: usize = 16;
 
 #[derive(Default)]
@@ -36,6 +38,8 @@ pub(crate) struct Placer {
     asker: Asker,
     /// The open request for credit.
     asked: Vec<Want>,
+    /// Who has yet to answer it.
+    unanswered_by: Option<Peer>,
     reporter: Reporter,
     /// Large arguments that a task was sent to. A second task fetches one instead, or popular data would draw a crowd.
     followed: VecDeque<BlobId>,
@@ -233,6 +237,7 @@ impl Placer {
         if !self.asker.is_current(number) {
             return;
         }
+        self.unanswered_by = None;
         let was_spare = self.outbound.is_empty() && grants.iter().any(|grants| !grants.is_empty());
         let (wanted, mut used) = (self.asked.iter().map(|want| want.count).sum(), 0);
         for (want, grants) in std::mem::take(&mut self.asked).into_iter().zip(grants) {
@@ -254,11 +259,12 @@ impl Placer {
         to: NodeId,
     ) -> bool {
         let (shape, stays) = (&want.shape, to.shard() == ledger.shard);
-        if cx.view.working(to).is_none() || (stays && to != cx.me()) {
-            return false;
-        }
+        let Some(taker) = cx.view.working(to).filter(|_| !stays || to == cx.me()) else { return false };
+        let local = &mut executor.staffing.local;
+        let is_shunned = cx.outbox.bypasses.is_broken(taker.peer)
+            && local.surplus_at().is_none_or(|since| cx.now < since + BYPASS_RELUCTANCE);
         let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
-        let Some(id) = outbound.or_else(|| (!stays).then(|| executor.staffing.local.surrender(cx.now, want))?) else {
+        let Some(id) = outbound.or_else(|| (!stays && !is_shunned).then(|| local.surrender(cx.now, want))?) else {
             return false;
         };
         match ledger.tables().job(id) {
@@ -284,7 +290,7 @@ impl Placer {
         if self.reporter.deadline(load) <= cx.now {
             for scheduler in self.reporter.report(cx.now, load, Schedulers::of(cx.view, cx.me())) {
                 if ledger.shard.home() == cx.me() {
-                    cx.send(scheduler, Message::Placement(PlacementMessage::Report(load.clone())));
+                    cx.send(scheduler, PlacementMessage::Report(load.clone()));
                 }
             }
         }
@@ -308,8 +314,12 @@ impl Placer {
                 None => Reach::Everywhere,
             };
             if let Some((scheduler, number)) = self.asker.ask(cx.now, Schedulers::of(cx.view, cx.me()), reach) {
+                let asked = cx.view.living(scheduler).map(|info| info.peer);
+                if let Some(silent) = std::mem::replace(&mut self.unanswered_by, asked) {
+                    cx.outbox.bypasses.doubt(silent);
+                }
                 let ticket = Ticket { shard: ledger.shard, number }.into();
-                cx.send(scheduler, Message::Placement(PlacementMessage::Overflow { ticket, wants }));
+                cx.send(scheduler, PlacementMessage::Overflow { ticket, wants });
             }
         }
     }

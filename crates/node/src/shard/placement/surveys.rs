@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use upwell_protocol::session::{NodeReport, Reply};
-use upwell_protocol::{Duration, GroupId, Map, Member, Message, NodeId, PlacementMessage, Resources, ShardId, Time};
+use upwell_protocol::{Duration, GroupId, Map, Member, NodeId, PlacementMessage, Resources, ShardId, Time};
 
 use super::ticket::Ticket;
 use crate::context::Context;
@@ -29,9 +29,7 @@ impl Surveys {
     pub fn start(&mut self, cx: &mut Context, shard: ShardId, asker: Option<ReadId>, stuck: Option<GroupId>) {
         self.last_number = self.last_number.wrapping_add(1);
         let (ticket, schedulers) = (Ticket { shard, number: self.last_number }.into(), &cx.view.schedulers);
-        schedulers
-            .iter()
-            .for_each(|node| cx.send(*node, Message::Placement(PlacementMessage::Survey { ticket, stuck })));
+        schedulers.iter().for_each(|node| cx.send(*node, PlacementMessage::Survey { ticket, stuck }));
         let survey =
             Survey { asker, unanswered: schedulers.len(), timeout_at: cx.now + ANSWER_TIMEOUT, free: Map::default() };
         self.open.insert(self.last_number, survey);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{BlobId, CallerId, Duration, Map, Message, PlacementMessage, ShardId, Spec, TaskId, Time};
+use upwell_protocol::{BlobId, CallerId, Duration, Map, PlacementMessage, ShardId, Spec, TaskId, Time};
 use upwell_scheduler::{LaneLimits, RecoveryLane, Schedulers};
 use upwell_store::tables::{By, Custody, Record};
 
@@ -59,7 +59,7 @@ impl Reruns {
             if self.lane.poll_gauge(cx.now)
                 && let Some(scheduler) = Schedulers::of(cx.view, cx.me()).nth(0)
             {
-                cx.send(scheduler, Message::Placement(PlacementMessage::Gauge(ledger.shard)));
+                cx.send(scheduler, PlacementMessage::Gauge(ledger.shard));
             }
             return None;
         };

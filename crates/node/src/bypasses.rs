@@ -1,0 +1,120 @@
+//! Ways round broken links. Two nodes that cannot reach each other may both reach the leader, and then neither is dead.
+//!
+//! Whoever has waited too long for a peer *doubts* the link. Only then is it probed: directly, and if that brings no
+//! echo, through one third node after another. An echo returns the way that its probe came, so it proves both
+//! directions. A peer that is dead or slow answers by no way, and so costs nothing but probes.
+
+use std::collections::BTreeMap;
+
+use upwell_protocol::{Duration, NodeId, Peer, Time, View};
+
+const SEARCH_GAP: Duration = Duration::from_millis(200);
+/// A bypass that is in use is checked this often, and so is the direct link.
+const CHECK_GAP: Duration = Duration::from_secs(1);
+/// How long a search goes on after anyone last cared.
+const SEARCH_ROUNDS: u32 = 8;
+/// A link that is bypassed for less than this is not worth a warning.
+const WARN_AFTER: Duration = Duration::from_secs(3);
+/// A node that has lost one link has often lost many. So it warns once, and again only after this long a calm.
+const CALM: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Bypasses {
+    doubted: BTreeMap<Peer, Link>,
+    /// When a link was last found to be worth a warning.
+    alarmed_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// The third node that last brought an echo, and when the first did.
+    bypass: Option<(Peer, Time)>,
+    /// Rounds of probes since the last echo.
+    silent_rounds: u32,
+    /// None are left while nobody has a use for the link, so that an idle cluster stays idle.
+    rounds_left: u32,
+    probe_at: Time,
+    relays_tried: usize,
+}
+
+pub(crate) struct Probe {
+    pub to: Peer,
+    pub via: Option<Peer>,
+}
+
+impl Bypasses {
+    pub fn doubt(&mut self, peer: Peer) {
+        self.doubted.entry(peer).or_default().rounds_left = SEARCH_ROUNDS;
+    }
+
+    /// The third node through which to reach the peer, if any.
+    pub fn via(&mut self, peer: Peer) -> Option<Peer> {
+        self.consult(peer)?.bypass.map(|(via, _)| via)
+    }
+
+    /// Whether the peer is reached only through a third node, or not at all.
+    pub fn is_broken(&mut self, peer: Peer) -> bool {
+        self.consult(peer).is_some_and(|link| link.bypass.is_some() || link.silent_rounds > 1)
+    }
+
+    /// What is known of a link is kept fresh by asking for it.
+    fn consult(&mut self, peer: Peer) -> Option<&Link> {
+        let link = self.doubted.get_mut(&peer)?;
+        link.rounds_left = SEARCH_ROUNDS;
+        Some(link)
+    }
+
+    pub fn handle_direct_echo(&mut self, peer: Peer) {
+        self.doubted.remove(&peer);
+    }
+
+    /// Returns whether it is time to warn of this link.
+    pub fn handle_relayed_echo(&mut self, now: Time, peer: Peer, via: Peer) -> bool {
+        let Some(link) = self.doubted.get_mut(&peer) else { return false };
+        let since = link.bypass.map_or(now, |(_, since)| since);
+        (link.bypass, link.silent_rounds, link.rounds_left) = (Some((via, since)), 0, 0);
+        link.probe_at = now + CHECK_GAP;
+        now - since >= WARN_AFTER && self.alarmed_at.replace(now).is_none_or(|at| now - at >= CALM)
+    }
+
+    pub fn handle_view(&mut self, view: &View) {
+        let is_living = |peer: Peer| view.living(peer.node).is_some_and(|info| info.peer == peer);
+        self.doubted.retain(|peer, _| is_living(*peer));
+        for link in self.doubted.values_mut() {
+            link.bypass.take_if(|(via, _)| !is_living(*via));
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, me: NodeId, view: &View) -> Vec<Probe> {
+        let mut probes = Vec::new();
+        for (&to, link) in self.doubted.iter_mut().filter(|(_, link)| link.rounds_left > 0 && link.probe_at <= now) {
+            let known = link.bypass.map(|(via, _)| via);
+            let fresh = (link.silent_rounds > 0).then(|| link.next_relay(view, me, to.node)).flatten();
+            probes.push(Probe { to, via: None });
+            probes.extend(known.into_iter().chain(fresh).map(|via| Probe { to, via: Some(via) }));
+            link.silent_rounds = link.silent_rounds.saturating_add(1);
+            (link.rounds_left, link.probe_at) = (link.rounds_left - 1, now + SEARCH_GAP);
+        }
+        probes
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.doubted.values().filter(|link| link.rounds_left > 0).map(|link| link.probe_at).min()
+    }
+}
+
+impl Link {
+    /// Backups come first, since each is known to reach one of the two ends. Then come the voters, since the
+    /// leader reaches all that live.
+    fn next_relay(&mut self, view: &View, me: NodeId, peer: NodeId) -> Option<Peer> {
+        let backups = |node: NodeId| view.shards.get(&node.shard()).into_iter().flat_map(|config| &config.backups);
+        let likely = backups(me).chain(backups(peer)).map(|backup| backup.node).chain(view.voters.iter().copied());
+        let others = view.members.keys().copied();
+        let relays =
+            likely.chain(others).filter(|node| ![me, peer].contains(node)).filter_map(|node| view.living(node));
+        let relays: Vec<_> = relays.collect();
+        let relay = relays[self.relays_tried.checked_rem(relays.len())?];
+        self.relays_tried += 1;
+        Some(relay.peer)
+    }
+}

@@ -1,0 +1,67 @@
+//! A link that stays broken between two nodes that everyone else can reach.
+
+use upwell_protocol::NodeId;
+use upwell_sim::workload::scenes::Scene;
+use upwell_sim::workload::{Function, Instruction::*, Library};
+use upwell_sim::{Cut, Fault, Promise, Simulation, finish_work};
+
+use crate::{AWAY, GO_AWAY, HOME, Outcome, PATIENCE, PAUSE, run_until_started, stage};
+
+const ROUND_TRIPS: usize = 10;
+
+/// A driver that sends one task after another away, each with a large argument and a large result.
+fn errands(library: &mut Library) -> Scene {
+    let star = library.add(Function { large: true, ..Function::of([Unseeded]) });
+    let errand = |nth| [Task(star.with(&[0], &[]), GO_AWAY), Get(vec![nth]), Compute(PAUSE / 8)];
+    let body = [Put { large: true, export: None }].into_iter().chain((1..=ROUND_TRIPS).flat_map(errand));
+    Scene { script: library.add(Function::of(body.collect::<Vec<_>>())), star }
+}
+
+fn warnings(sim: &Simulation) -> usize {
+    let (home, away) = (NodeId(HOME as u32), NodeId(AWAY as u32));
+    sim.trace().story().matches(&format!("is warned: Nodes {home} and {away} cannot reach each other")).count()
+}
+
+fn finish_and_mend(sim: &mut Simulation) -> Outcome {
+    finish_work(sim)?;
+    sim.strike(Fault::MendLinks);
+    Ok(())
+}
+
+#[test]
+fn letters_and_blobs_go_round_a_link_that_stays_broken_and_the_driver_is_warned_once() {
+    let both = [Cut::link(HOME, AWAY), Cut::link(AWAY, HOME)];
+    for cuts in [&both[..], &both[..1], &both[1..]] {
+        stage(errands, |sim, task| {
+            sim.strike(Fault::BreakLinks(cuts.to_vec()));
+            finish_and_mend(sim)?;
+            assert_eq!(sim.oracle().starts_of(task), [AWAY; ROUND_TRIPS]);
+            assert_eq!(warnings(sim), 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_bypass_that_breaks_too_gives_way_to_another() {
+    stage(errands, |sim, task| {
+        // Only the founder, which leads, can reach both in the end.
+        for (nth, other) in [AWAY, AWAY + 1, AWAY + 2].into_iter().enumerate() {
+            sim.strike(Fault::BreakLinks(vec![Cut::link(if nth == 2 { AWAY } else { HOME }, other)]));
+            run_until_started(sim, task, 2 * (nth + 1))?;
+        }
+        finish_and_mend(sim)
+    });
+}
+
+#[test]
+fn a_link_that_is_soon_mended_is_used_again_with_no_warning() {
+    stage(errands, |sim, task| {
+        sim.strike(Fault::BreakLinks(vec![Cut::link(HOME, AWAY)]));
+        run_until_started(sim, task, 1)?;
+        sim.strike(Fault::MendLinks);
+        sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+        assert_eq!(warnings(sim), 0);
+        Ok(())
+    });
+}
