@@ -42,6 +42,9 @@ node in clusters too small to spare one. Two faults of the coordinator were amon
 - **A leader that could commit nothing stayed in office.** It counted the pre-votes of voters that could not hear it towards its
   majority, and its remaining followers would vote for nobody else. Pre-votes no longer count.
 
+That moved a seed of the coordinator's own tests onto an older delay: a voter that woke from a freeze ignored its leader's pre-votes
+for 1.2 s, because it still followed that leader. It now takes them as a resignation.
+
 Now none of seeds 0..5000 fails: `cargo run --release -p upwell-sim -- --broken-links --seeds 0..5000`.
 `tests/deployment/test_broken_link.py` cuts one link between real processes.
 

@@ -114,6 +114,9 @@ impl Seat {
         // A seat that stands for election cannot hear the leader, so it is no part of the leader's majority.
         if message.kind != RaftKind::PreVote {
             self.last_heard[sender as usize - 1] = now;
+        } else if self.leader() == Some(from) && message.term > self.raft.raft.term {
+            // The leader itself has stepped down, so there is no need to wait for its silence.
+            self.forget_leader();
         }
         let kind = message.kind;
         // The library rejects only local kinds and unknown senders, and neither gets this far.
