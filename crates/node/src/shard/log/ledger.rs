@@ -15,6 +15,8 @@ use crate::shard::sessions::ReadId;
 
 /// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
 const LAZY_FLUSH: Duration = Duration::from_millis(16);
+/// The longest that a caller with time to spare waits for somebody else to start a save.
+const SHARING_WAIT: Duration = Duration::from_micros(600);
 
 pub(crate) struct Ledger {
     pub shard: ShardId,
@@ -27,6 +29,8 @@ pub(crate) struct Ledger {
     saved: Option<Lsn>,
     /// Somebody is waiting for the log to be saved this far.
     awaited: Lsn,
+    /// It will be awaited this far from the next flush on.
+    awaited_soon: Lsn,
     flush_at: Option<Time>,
     /// The shards that letters are in no hurry to reach, and where the last such letter ends.
     pooling: (BTreeSet<ShardId>, Lsn),
@@ -106,6 +110,7 @@ impl Ledger {
             flushed: end,
             saved: None,
             awaited: end,
+            awaited_soon: end,
             flush_at: None,
             pooling: Default::default(),
             snapshots,
@@ -156,6 +161,12 @@ impl Ledger {
     /// Starts saving the log this far without delay.
     pub fn hasten(&mut self, lsn: Lsn) {
         self.awaited = self.awaited.max(lsn);
+    }
+
+    /// Starts saving all so far, if nothing else does within [`SHARING_WAIT`].
+    pub fn hasten_soon(&mut self, now: Time) {
+        self.awaited_soon = self.appended;
+        self.flush_at = earliest([self.flush_at, Some(now + SHARING_WAIT)]);
     }
 
     pub fn after(&mut self, lsn: Lsn, deferred: Deferred) {
@@ -288,6 +299,7 @@ impl Ledger {
         }
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
+            self.hasten(self.awaited_soon);
             self.pooling.0.clear();
             cx.copies.flush(cx.now, self.shard);
             self.stopwatch.handle_flushed(cx.now, self.flushed);

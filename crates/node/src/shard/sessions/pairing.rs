@@ -4,6 +4,8 @@
 //! If a caller has a habit of reading a callee's results soon, their save starts before it asks. If it asks as soon as
 //! `remote()` returns, the submission's save is also held back until the result can share it. The caller still waits
 //! for that save, so only timing is at stake: a wrong guess costs it [`HOLD_LIMIT`], once.
+//!
+//! A caller that will soon wait for a result has time to spare until then, so its submissions can share others' saves.
 
 use std::collections::VecDeque;
 
@@ -19,7 +21,19 @@ const PROMPT: Duration = Duration::from_millis(1);
 const HABIT_READS: u8 = 2;
 /// A result is read soon if it is still among this many of its caller's latest.
 const RECENT_RESULTS: usize = 3;
+/// A caller has company if another has submitted this lately. Otherwise there is probably no save to share.
+const COMPANY: Duration = Duration::from_millis(2);
 const CALLEES_PER_SESSION: usize = 64;
+
+/// How soon a request that its caller waits for is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Urgent,
+    /// The caller would next be waiting for a result anyway, and others are starting saves.
+    Slack,
+    /// Something else will start the save.
+    Held,
+}
 
 #[derive(Default)]
 pub(crate) struct Pairing {
@@ -28,6 +42,8 @@ pub(crate) struct Pairing {
     expected: Set<ObjectId>,
     /// Until when a save is held back for one of those.
     held_until: Option<Time>,
+    /// The last two callers to submit, the latest first, and when they did.
+    submitters: [Option<(SessionId, Time)>; 2],
 }
 
 #[derive(Default)]
@@ -47,13 +63,15 @@ struct Unread {
 }
 
 impl Pairing {
-    /// For a submission whose caller is waiting for it to be saved. Returns whether that save is held back.
-    pub fn handle_submission(&mut self, now: Time, session: SessionId, spec: &Spec) -> bool {
-        let Some((callee, result)) = spec.callee().or(spec.code()).zip(spec.results().next()) else { return false };
-        self.expect(now, session, callee, result)
+    /// For a submission whose caller is waiting for it to be saved.
+    pub fn handle_submission(&mut self, now: Time, session: SessionId, spec: &Spec) -> Haste {
+        let call = spec.callee().or(spec.code()).zip(spec.results().next());
+        call.map_or(Haste::Urgent, |(callee, result)| self.expect(now, session, callee, result))
     }
 
-    fn expect(&mut self, now: Time, session: SessionId, callee: ObjectId, result: ObjectId) -> bool {
+    fn expect(&mut self, now: Time, session: SessionId, callee: ObjectId, result: ObjectId) -> Haste {
+        let other = self.submitters.into_iter().flatten().find(|(submitter, _)| *submitter != session);
+        self.submitters = [Some((session, now)), other];
         let Habits { read_soon, unread } = self.habits.entry(session).or_default();
         if let Some(earlier) = unread.back_mut() {
             earlier.is_latest = false;
@@ -66,12 +84,15 @@ impl Pairing {
             self.expected.remove(&ignored.result);
         }
         unread.push_back(Unread { callee, result, confirmed_at: None, is_latest: true });
-        let Some(&prompt_reads) = read_soon.get(&callee) else { return false };
-        self.expected.insert(result);
-        if prompt_reads >= HABIT_READS {
-            self.held_until.get_or_insert(now + HOLD_LIMIT);
+        if let Some(&prompt_reads) = read_soon.get(&callee) {
+            self.expected.insert(result);
+            if prompt_reads >= HABIT_READS {
+                self.held_until.get_or_insert(now + HOLD_LIMIT);
+                return Haste::Held;
+            }
         }
-        prompt_reads >= HABIT_READS
+        let will_wait = unread.iter().any(|it| self.expected.contains(&it.result));
+        if will_wait && other.is_some_and(|(_, at)| now - at <= COMPANY) { Haste::Slack } else { Haste::Urgent }
     }
 
     pub fn handle_confirmed(&mut self, now: Time, session: SessionId) {
@@ -134,7 +155,8 @@ mod tests {
     use super::*;
 
     /// Plays a caller: a capital submits to that callee, a small letter reads its last result, and a dot is a pause.
-    /// Each submission is reported as `held`, as `early` if its result will be saved unasked, or else as `plain`.
+    /// At a plus, another caller submits. Each submission is reported as `held`, as `slack`, as `early` if its result
+    /// will be saved unasked, or else as `plain`.
     fn play(script: &str) -> String {
         let id = |position| TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position };
         let (mut pairing, mut now, session) = (Pairing::default(), Time(0), SessionId(1));
@@ -142,17 +164,16 @@ mod tests {
         for (position, act) in (1_000..).zip(script.chars().filter(|act| *act != ' ')) {
             if act.is_uppercase() {
                 let result = id(position).result(0);
-                let is_held = pairing.expect(now, session, id(act.into()).result(0), result);
-                let is_early = pairing.expected.contains(&result);
-                report.push(if is_held {
-                    "held"
-                } else if is_early {
-                    "early"
-                } else {
-                    "plain"
+                report.push(match pairing.expect(now, session, id(act.into()).result(0), result) {
+                    Haste::Held => "held",
+                    Haste::Slack => "slack",
+                    Haste::Urgent if pairing.expected.contains(&result) => "early",
+                    Haste::Urgent => "plain",
                 });
                 pairing.handle_confirmed(now, session);
                 results.insert(act.to_ascii_lowercase(), result);
+            } else if act == '+' {
+                pairing.expect(now, SessionId(2), id(0).result(0), id(position).result(0));
             } else if act == '.' {
                 now = now + 2 * PROMPT;
             } else {
@@ -172,5 +193,11 @@ mod tests {
         assert_eq!(play("A.a A.a A.a"), "plain early early");
         assert_eq!(play("ABba ABba ABba"), "plain plain early early early held");
         assert_eq!(play("ABa ABa ABa"), "plain plain early plain early plain");
+    }
+
+    #[test]
+    fn a_caller_in_company_shares_saves_only_while_a_result_that_it_will_read_is_near() {
+        assert_eq!(play("+A.a +A B B B B"), "plain slack slack slack plain plain");
+        assert_eq!(play("A.a +..A B"), "plain early plain");
     }
 }

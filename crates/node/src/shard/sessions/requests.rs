@@ -7,7 +7,7 @@ use upwell_protocol::{CallerId, Digest, Duration, Failure, Kind, ObjectId, Sessi
 use upwell_store::tables::{Answer, By, Job, Record, is_news};
 
 use super::long_history::warn_if_long;
-use super::pairing::Pairing;
+use super::pairing::{Haste, Pairing};
 use super::reads::{ReadId, Reader, Reads, Wait};
 use crate::context::Context;
 use crate::shard::execution::{Executor, Interruptions, Verdict, hotline};
@@ -52,17 +52,21 @@ impl Desk<'_> {
         };
         let is_repeat =
             driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
-        let is_hurried = match &op {
-            Op::Submit { spec, .. } if confirm => !self.pairing.handle_submission(cx.now, session, spec),
-            Op::Direct { .. } => false,
-            _ => true,
+        let haste = match &op {
+            Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
+            Op::Direct { .. } => Haste::Held,
+            _ => Haste::Urgent,
         };
         if !is_repeat {
             self.carry_out(cx, asker, lease, op);
         }
         if confirm {
-            let after = if is_hurried { Ledger::after } else { Ledger::eventually_after };
-            after(self.ledger, self.ledger.appended(), Deferred::Saved(session, number));
+            match haste {
+                Haste::Urgent => self.ledger.hasten(self.ledger.appended()),
+                Haste::Slack => self.ledger.hasten_soon(cx.now),
+                Haste::Held => {}
+            }
+            self.ledger.eventually_after(self.ledger.appended(), Deferred::Saved(session, number));
         }
     }
 
