@@ -44,7 +44,6 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
             }
             state.notices.push_back(notice);
         }
-        Reply::Previews(previews) if previews.is_empty() => *crate::threads::exchange::WARNED_AT.lock() = Some(std::time::Instant::now()),
         Reply::Previews(previews) => state.readiness.handle_previews(previews),
         Reply::Brief { code, value, takes, allowance } => state.nursery.handle_brief(code, value, takes, allowance),
         Reply::Run(run) => state.work.push(Order::Run(run, deliveries)),

@@ -47,9 +47,7 @@ impl Spinner {
         }
         let load = self.load.get_or_insert_with(|| Load::new(now));
         load.look(now);
-        if self.credit > Duration::ZERO { upwell_protocol::lab::note(6, Duration::from_micros((load.mean * 100.0) as u64)); }
-        if self.credit >= CREDIT_TO_BE_BUSY { upwell_protocol::lab::note(7, Duration::ZERO); }
-        let is_worthwhile = load.is_light() || (upwell_protocol::lab::knob(18) == 0 && self.credit >= CREDIT_TO_BE_BUSY && load.spares_a_core());
+        let is_worthwhile = load.is_light() || (self.credit >= CREDIT_TO_BE_BUSY && load.spares_a_core());
         is_worthwhile.then_some(now + self.window)
     }
 

@@ -1,7 +1,6 @@
 //! The vocabulary that every other crate shares: identities, submissions, messages, errors and the codec.
 
 pub mod codec;
-pub mod lab;
 pub mod coordination;
 pub mod hotline;
 pub mod replication;

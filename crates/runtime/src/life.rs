@@ -9,7 +9,6 @@ use mio::{Events, Poll};
 use upwell_link::Spinner;
 use upwell_node::{Config, Input, Legacy, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
-use upwell_protocol::lab;
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
     Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
@@ -21,7 +20,6 @@ use crate::host::Host;
 use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, Peers, Transfers};
-use crate::os::disk_core::DiskCore;
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
 use crate::sessions::{Sessions, Template};
@@ -80,7 +78,6 @@ pub struct Life<C> {
     alarm: Alarm,
     heap: HeapTrimmer,
     spinner: Spinner,
-    disk_core: Option<DiskCore>,
     mailbox: Mailbox,
     mail: Receiver<Event>,
     inbox: Inbox,
@@ -139,7 +136,6 @@ impl<C: Core> Life<C> {
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
             spinner: Spinner::new(SPIN_WINDOW),
-            disk_core: volumes.as_ref().and_then(|_| DiskCore::find()),
             blobs,
             volumes,
             poll,
@@ -163,7 +159,6 @@ impl<C: Core> Life<C> {
                 return Ok(ending);
             }
             self.write(clock::now());
-            lab::note(3, woke_at.elapsed());
             self.spinner.handle_work(woke_at.elapsed());
             self.wait(&mut events)?;
             woke_at = Instant::now();
@@ -185,10 +180,7 @@ impl<C: Core> Life<C> {
             self.alarm.ring_by(deadline)?;
         }
         let began = Instant::now();
-        let awake_until = if lab::knob(3) > 0 { Some(began + Duration::from_micros(lab::knob(3))) } else { self.spinner.until(began) };
-        if let (Some(_), Some(core), 1) = (awake_until, &self.disk_core, lab::knob(19)) {
-            core.step_off();
-        }
+        let awake_until = self.spinner.until(began);
         loop {
             let is_spinning = awake_until.is_some_and(|until| Instant::now() < until);
             self.listen(events, is_spinning.then_some(Duration::ZERO))?;
@@ -197,7 +189,7 @@ impl<C: Core> Life<C> {
                 return Ok(());
             }
             // What the loop is waiting for may need this very core, as the end of a write does.
-            if lab::knob(4) == 0 { thread::yield_now(); }
+            thread::yield_now();
         }
     }
 
@@ -331,7 +323,6 @@ impl<C: Core> Life<C> {
         let inbox = &mut self.inbox;
         match output {
             Output::Send { to, message } => self.peers.send(now, to, &message, inbox),
-            Output::Disk(volume @ Volume::Log, DiskOp::Sync { ticket }) if lab::knob(1) == 2 => inbox.push(Input::Synced { volume, ticket }),
             Output::Disk(volume, op) if self.volumes.is_some() => writer(&mut self.volumes, volume).push(op),
             Output::Disk(volume, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
             Output::Disk(..) => {}
@@ -347,7 +338,6 @@ impl<C: Core> Life<C> {
                     self.transfers.send(to, blob, content);
                 }
             }
-            Output::PersistBlob(blob) if lab::knob(2) == 1 => inbox.push(Input::BlobPersisted(blob)),
             Output::PersistBlob(blob) => self.blobs.persist(blob, inbox),
             Output::CopyBlob { from, to } => {
                 if let Some(content) = self.blobs.expect(from, inbox) {
@@ -376,11 +366,9 @@ impl<C: Core> Life<C> {
 
     /// Replies go first: they are the cheapest to write, and each ends a wait, while a packet has a disk ahead of it.
     fn write(&mut self, now: Time) {
-        if lab::knob(12) & 1 == 0 { self.sessions.flush(now, &self.blobs, &mut self.inbox); }
-        if lab::knob(12) & 2 == 2 { self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush); }
+        self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
-        if lab::knob(12) & 1 == 1 { self.sessions.flush(now, &self.blobs, &mut self.inbox); }
         self.blobs.scrub(now);
         self.blobs.trim(now);
         self.heap.poll(now, || self.blobs.janitor());

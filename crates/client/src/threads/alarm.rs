@@ -61,7 +61,7 @@ impl Bell {
     pub fn sleep(&self, interest: Option<&Interest>, hotline: Option<BorrowedFd>, timeout: Option<Duration>) -> Woken {
         let bell = || PollFd::new(&self.0, PollFlags::IN);
         let socket = interest.map(|interest| match &interest.relay {
-            Some(relay) if upwell_protocol::lab::knob(13) == 0 && interest.events == PollFlags::IN => PollFd::new(&relay.0, PollFlags::IN),
+            Some(relay) if interest.events == PollFlags::IN => PollFd::new(&relay.0, PollFlags::IN),
             _ => PollFd::new(&*interest.socket, interest.events),
         });
         let hotline = hotline.map(|end| PollFd::from_borrowed_fd(end, PollFlags::IN));

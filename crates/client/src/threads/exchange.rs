@@ -19,8 +19,6 @@ use crate::{Ending, Error, Host};
 /// The longest that an interrupt goes unnoticed, if its signal does not end the sleep by itself.
 pub const INTERRUPT_TICK: Duration = Duration::from_millis(100);
 
-pub static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
-
 pub type Locked<'a> = MutexGuard<'a, State>;
 
 pub struct Exchange {
@@ -117,9 +115,7 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
     let asked_at = matches!(want, Want::Saved(_) | Want::Answer(_)).then(Instant::now);
-    let awake_until = state.work.expects_call_by().or_else(|| match upwell_protocol::lab::knob(16) { 0 => state.spinner.until(asked_at?), 1 => None, us => Some(asked_at? + Duration::from_micros(us)) });
-    let warned_for = Duration::from_micros(upwell_protocol::lab::knob(if want == Want::Order { 21 } else { 20 }));
-    let awake_until = awake_until.max(WARNED_AT.lock().take().map(|at| at + warned_for));
+    let awake_until = state.work.expects_call_by().or_else(|| state.spinner.until(asked_at?));
     let hotline = state.answering.as_ref().and_then(|answering| answering.end.clone());
     let hotline = hotline.as_ref().map(|end| end.as_fd());
     let woken = MutexGuard::unlocked(state, || bell.doze(interest, hotline, awake_until, timeout));

@@ -41,7 +41,6 @@ impl Vigil {
     }
 
     pub fn until(&self) -> Option<Instant> {
-        if let us @ 1.. = upwell_protocol::lab::knob(5) { return self.idle_since.map(|since| since + Duration::from_micros(us)); }
         self.idle_since.filter(|_| self.misses < MAX_MISSES).map(|since| since + self.length)
     }
 }

@@ -78,7 +78,7 @@ impl Shelf {
     pub fn commit(self: &Arc<Self>, drafts: Vec<Draft>) -> io::Result<Vec<BlobFile>> {
         drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
         drafts.iter().try_for_each(|draft| fs::rename(&draft.written_as, &draft.path))?;
-        if upwell_protocol::lab::knob(17) == 0 { disk::sync_folder(&self.folder)?; }
+        disk::sync_folder(&self.folder)?;
         Ok(drafts.into_iter().map(|draft| self.file(draft.path, draft.size_bytes)).collect())
     }
 
@@ -113,7 +113,7 @@ impl Shelf {
 impl Drop for BlobFile {
     fn drop(&mut self) {
         let (shelf, path, size_bytes) = (self.shelf.clone(), mem::take(&mut self.path), self.size_bytes);
-        let has_room = shelf.spare_bytes.fetch_add(size_bytes, Relaxed) + size_bytes <= SPARES_LIMIT_BYTES && upwell_protocol::lab::knob(14) == 0;
+        let has_room = shelf.spare_bytes.fetch_add(size_bytes, Relaxed) + size_bytes <= SPARES_LIMIT_BYTES;
         self.shelf.janitor.add(move || {
             let spare = as_draft(&path);
             if has_room && fs::rename(&path, &spare).is_ok() {

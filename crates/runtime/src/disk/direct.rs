@@ -27,13 +27,8 @@ pub fn open(path: &Path) -> io::Result<File> {
 pub fn write(file: &File, start: u64, end: u64, mut parts: [&[u8]; 2]) -> io::Result<()> {
     STAGE.with_borrow_mut(|stage| {
         let aligned = stage.as_ptr().align_offset(BLOCK_BYTES);
-        let is_blob = parts[0].len() == 16;
-        let piece_bytes = match upwell_protocol::lab::knob(6) { kb @ 1.. if is_blob => kb as usize * 1024, _ => PIECE_BYTES };
-        for offset in (start..end).step_by(piece_bytes) {
-            if is_blob && offset > start + (128 << 10) && upwell_protocol::lab::knob(7) > 0 {
-                std::thread::sleep(std::time::Duration::from_micros(upwell_protocol::lab::knob(7)));
-            }
-            let piece = &mut stage[aligned..][..piece_bytes.min((end - offset) as usize)];
+        for offset in (start..end).step_by(PIECE_BYTES) {
+            let piece = &mut stage[aligned..][..PIECE_BYTES.min((end - offset) as usize)];
             let mut filled = 0;
             for part in &mut parts {
                 filled += part.read(&mut piece[filled..])?;

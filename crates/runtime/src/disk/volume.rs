@@ -10,7 +10,7 @@ use std::{io, mem};
 
 use mio::Registry;
 use upwell_node::Input;
-use upwell_protocol::{DiskOp, Volume, lab};
+use upwell_protocol::{DiskOp, Volume};
 
 use super::At;
 use super::writer::Writer;
@@ -30,10 +30,6 @@ pub struct VolumeWriter {
     batch: Vec<DiskOp>,
     held_bytes: usize,
     due: bool,
-    /// For measuring only: overlapping writes of one block may land in the wrong order.
-    spare: Vec<Aio>,
-    overlapping: std::collections::VecDeque<(Aio, u64, bool, std::time::Instant)>,
-    began: std::time::Instant,
     state: State,
     /// Never contended, since the loop leaves it alone while the thread has a batch.
     writer: Arc<Mutex<Writer>>,
@@ -56,9 +52,6 @@ impl VolumeWriter {
             batch: Vec::new(),
             held_bytes: 0,
             due: false,
-            spare: Vec::new(),
-            overlapping: Default::default(),
-            began: std::time::Instant::now(),
             state: State::Idle,
             writer: Arc::new(Mutex::new(Writer::new(folder, janitor))),
             aio: None,
@@ -71,8 +64,6 @@ impl VolumeWriter {
     pub fn with_own_writes(mut self, registry: &Registry) -> Self {
         let aio = Aio::new(OWN_WRITE_LIMIT_BYTES).ok();
         self.aio = aio.filter(|aio| os::watch(registry, aio, tokens::LOG_WRITTEN).is_ok());
-        self.spare.extend((0..4).map(|_| Aio::new(OWN_WRITE_LIMIT_BYTES).unwrap()));
-        self.spare.iter().for_each(|aio| os::watch(registry, aio, tokens::LOG_WRITTEN).unwrap());
         self
     }
 
@@ -86,27 +77,8 @@ impl VolumeWriter {
 
     /// Starts on the batch, if it is worth starting on and the last one is done.
     pub fn flush(&mut self) {
-        if matches!(self.state, State::Idle) && self.due && self.overlapping.len() < lab::knob(9) as usize && !self.spare.is_empty()
-            && let Some((name, ticket)) = as_one_write(&self.batch)
-            && let Some(file) = self.writer.lock().unwrap().sole_concern(&name).filter(|file| file.has_room(self.held_bytes, OWN_WRITE_LIMIT_BYTES))
-        {
-            for op in self.batch.drain(..) {
-                if let DiskOp::Append { bytes, .. } = op {
-                    file.append(&bytes);
-                }
-            }
-            let (mut aio, began) = (self.spare.pop().unwrap(), std::time::Instant::now());
-            _ = file.start_write(&mut aio);
-            file.finish_write();
-            self.overlapping.push_back((aio, ticket, false, began));
-            (self.due, self.held_bytes) = (false, 0);
-        }
-        if !self.overlapping.is_empty() {
-            return;
-        }
         if matches!(self.state, State::Idle) && (self.due || self.held_bytes >= HELD_LIMIT_BYTES) {
-            self.began = std::time::Instant::now();
-            if lab::knob(0) == 1 || self.write_itself().is_none() {
+            if self.write_itself().is_none() {
                 self.hand_to_thread();
             }
             (self.due, self.held_bytes) = (false, 0);
@@ -144,14 +116,6 @@ impl VolumeWriter {
     }
 
     pub fn handle_kernel_done(&mut self, inbox: &mut Inbox) -> Result<(), Error> {
-        for (aio, _, done, _) in &mut self.overlapping {
-            *done = *done || !aio.is_writing() || aio.finish().is_some();
-        }
-        while let Some((aio, ticket, _, began)) = self.overlapping.pop_front_if(|it| it.2) {
-            lab::note(1, began.elapsed());
-            self.spare.push(aio);
-            inbox.push(Input::Synced { volume: self.volume, ticket });
-        }
         let Some(outcome) = self.aio.as_mut().and_then(Aio::finish) else { return Ok(()) };
         let State::WithKernel { file, ticket } = mem::replace(&mut self.state, State::Idle) else {
             unreachable!("only a write that was started can end")
@@ -165,7 +129,6 @@ impl VolumeWriter {
         }
         outcome.at(&file.path)?;
         file.finish_write();
-        lab::note(1, self.began.elapsed());
         inbox.push(Input::Synced { volume: self.volume, ticket });
         Ok(())
     }
@@ -173,7 +136,6 @@ impl VolumeWriter {
     /// Follows [`Event::Written`].
     pub fn handle_thread_done(&mut self, ticket: Option<u64>, inbox: &mut Inbox) {
         self.state = State::Idle;
-        lab::note(2, self.began.elapsed());
         if let Some(ticket) = ticket {
             inbox.push(Input::Synced { volume: self.volume, ticket });
         }

@@ -65,7 +65,7 @@ impl Aio {
         self.stage[..bytes.len()].copy_from_slice(bytes);
         self.stage[bytes.len()..size_bytes].fill(0);
         let mut request = Request {
-            write_flags: if upwell_protocol::lab::knob(1) == 1 { libc::RWF_NOWAIT } else { libc::RWF_DSYNC | libc::RWF_NOWAIT },
+            write_flags: libc::RWF_DSYNC | libc::RWF_NOWAIT,
             command: COMMAND_WRITE,
             file: file.as_raw_fd() as u32,
             buffer: self.stage.as_ptr() as u64,
@@ -81,10 +81,6 @@ impl Aio {
         check(unsafe { libc::syscall(libc::SYS_io_submit, self.context, 1, requests.as_ptr()) })?;
         self.writing_bytes = Some(size_bytes);
         Ok(())
-    }
-
-    pub fn is_writing(&self) -> bool {
-        self.writing_bytes.is_some()
     }
 
     /// How the write ended, if it has.

@@ -2,7 +2,6 @@
 
 pub mod aio;
 pub mod clock;
-pub mod disk_core;
 pub mod heap;
 pub mod process;
 pub mod signals;

@@ -25,7 +25,6 @@ pub(crate) struct Ledger {
     inherited: Lsn,
     appended: Lsn,
     flushed: Lsn,
-    unsaved: Vec<Lsn>,
     /// `None` until the shard has enough copies to save anything.
     saved: Option<Lsn>,
     /// Somebody is waiting for the log to be saved this far.
@@ -109,7 +108,6 @@ impl Ledger {
             inherited: end,
             appended: end,
             flushed: end,
-            unsaved: Vec::new(),
             saved: None,
             awaited: end,
             awaited_soon: end,
@@ -167,11 +165,8 @@ impl Ledger {
 
     /// Starts saving all so far, if nothing else does within [`SHARING_WAIT`].
     pub fn hasten_soon(&mut self, now: Time) {
-        if upwell_protocol::lab::knob(22) == 1 || (upwell_protocol::lab::knob(22) == 2 && self.is_saved(self.flushed)) {
-            return self.hasten(self.appended);
-        }
         self.awaited_soon = self.appended;
-        self.flush_at = earliest([self.flush_at, Some(now + match upwell_protocol::lab::knob(11) { 0 => SHARING_WAIT, us => Duration::from_micros(us) })]);
+        self.flush_at = earliest([self.flush_at, Some(now + SHARING_WAIT)]);
     }
 
     pub fn after(&mut self, lsn: Lsn, deferred: Deferred) {
@@ -302,14 +297,10 @@ impl Ledger {
         if let Some(took) = self.stopwatch.poll(cx.now, self.saved) {
             cx.chronicle.totals.saves.note(took);
         }
-        let limit = upwell_protocol::lab::knob(10) as usize;
-        self.unsaved.retain(|lsn| self.saved < Some(*lsn));
-        if (self.awaited > self.flushed && (limit == 0 || self.unsaved.len() < limit)) || self.flush_at.is_some_and(|at| at <= cx.now) {
+        if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
             (self.flushed, self.flush_at) = (self.appended, None);
             self.hasten(self.awaited_soon);
             self.pooling.0.clear();
-            self.unsaved.push(self.flushed);
-            upwell_protocol::lab::note(5, Duration::ZERO);
             cx.copies.flush(cx.now, self.shard);
             self.stopwatch.handle_flushed(cx.now, self.flushed);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);

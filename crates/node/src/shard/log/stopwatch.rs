@@ -21,7 +21,6 @@ impl Stopwatch {
     pub fn poll(&mut self, now: Time, saved: Option<Lsn>) -> Option<Duration> {
         let (_, since) = self.running.take_if(|(lsn, _)| saved >= Some(*lsn))?;
         self.mean = (self.mean * 15 + (now - since).min(LONGEST_SAMPLE)) / 16;
-        upwell_protocol::lab::note(0, now - since);
         Some(now - since)
     }
 

@@ -176,10 +176,7 @@ impl Reads {
                     Err(Lack::Value(index)) => *sealed = index,
                     Err(Lack::Blob) => *sealed = read.objects.len(),
                     // A save is over sooner than another task could make use of the core.
-                    Err(Lack::Save) => {
-                        if upwell_protocol::lab::knob(20) > 0 { cx.reply(id.session, Reply::Previews(Vec::new())); }
-                        return *sealed = read.objects.len();
-                    }
+                    Err(Lack::Save) => return *sealed = read.objects.len(),
                 }
             }
             Kind::Wait { lacking, timeout_at, .. } if *lacking == 0 || timeout_at.is_some_and(|at| at <= cx.now) => {

@@ -52,7 +52,6 @@ impl Desk<'_> {
         };
         let is_repeat =
             driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
-        if matches!(op, Op::Submit { .. }) { upwell_protocol::lab::note(4, Duration::ZERO); }
         let haste = match &op {
             Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
             Op::Direct { .. } => Haste::Held,
@@ -130,9 +129,6 @@ impl Desk<'_> {
             Op::Finish(finish) => {
                 if let Some(task) = reader.task {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
-                    if upwell_protocol::lab::knob(21) > 0 && self.executor.actor_on(id.session).is_some() {
-                        self.ledger.eventually_after(self.ledger.appended(), Deferred::Reply(id.session, Reply::Previews(Vec::new()).into()));
-                    }
                 }
             }
             Op::Yield(yielded) => {
