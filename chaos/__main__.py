@@ -25,6 +25,7 @@ def parse() -> argparse.Namespace:
     for verb in (client, read, check):
         verb.add_argument("--records", type=Path, required=True, help="the folder")
     run.add_argument("--records", type=Path, help="a new folder; by default one that is kept only on failure")
+    run.add_argument("--cpus", type=int, default=2, help="of each node; with one, brief tasks move in parcels")
     run.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="to narrow down a failure")
     client.add_argument("--name", required=True, help="unique in the run, without spaces")
     return parser.parse_args()
@@ -39,7 +40,7 @@ def main() -> bool:
         sandbox.enter()
         folder = (args.records or Path(tempfile.mkdtemp(prefix="upwell-chaos-"))).absolute()
         print(f"Seed {args.seed}, for {args.seconds:g} s. Records and logs are in {folder}", flush=True)
-        run.run(folder, args.seed, args.seconds, args.only)
+        run.run(folder, args.seed, args.seconds, args.only, args.cpus)
         passed = judge(folder)
         if passed and not args.records:
             shutil.rmtree(folder)

@@ -9,6 +9,8 @@ import pytest
 from chaos.checker import check
 from chaos.checker.history import History, digest
 
+ENDED_SPRINT = {"f": "end-a-sprint", "name": "s", "how": "cancel"}
+
 
 class Run:
     """The record of a small run in which all went well. Tests change it before it is written."""
@@ -46,7 +48,11 @@ class Run:
         self.cancel_calls(["c 1 a 7"])
         self.op({"f": "cancel-tasks"}, result={"error": "TaskCancelledError"})
         self.sight(digest("child"), "parent", twist=None)
-        self.op({"f": "end-a-sprint"}, entries=["s 0 a 7", "s 1 a 7"])
+        self.op(ENDED_SPRINT, entries=["s 0 a 7", "s 1 a 7"])
+        self.sight([1, "0000", "s 1 a 7"], "task", name="s#1")
+        self.op({"f": "outrun", "name": "quick"}, raised="quick")
+        self.submit("heckle", "call", ledger="shared", caller="heckler", step=0, action="a", cancelled=True)
+        self.fail("heckle", "TaskCancelledError")
         self.op({"f": "reuse-a-name"}, rounds=[["1", ["1", "1"]], [None, [None, None]]])
 
     def sight(self, value, by, **more):
@@ -137,7 +143,9 @@ DOCTORED = {
     "a value changed after it had escaped": lambda run: run.sight("0000", "actor"),
     "a parent was shown a wrong value": lambda run: run.shown.append({"is": "litter", "wrong": ["child"]}),
     "an ID that was written down gave nothing": lambda run: run.sight(digest("child"), "writer", id="1"),
-    "a cancelled rollout stepped twice or out of order": lambda run: run.op({"f": "end-a-sprint"}, entries=["s 1 a"]),
+    "a cancelled rollout stepped twice or out of order": lambda run: run.op(ENDED_SPRINT, entries=["s 1 a"]),
+    "a cancellation undid a reply that had escaped": lambda run: run.sight([2, "0000", "s 2 a 7"], "actor", name="s#2"),
+    "a list raised the wrong error": lambda run: run.op({"f": "outrun", "name": "quick"}, raised="none"),
     "a lookup was out of date": lambda run: run.op({"f": "reuse-a-name"}, rounds=[[None, [None, "1"]]]),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
@@ -172,6 +180,12 @@ def test_a_reply_that_only_a_dead_attempt_saw_must_be_in_the_history(tmp_path):
     run = Run()
     run.shown[1]["reply"][1] = "0000"
     assert run.broken_rules(tmp_path) == {"the state forgot what a reply showed"}
+
+
+def test_only_a_call_that_was_cancelled_may_say_so(tmp_path):
+    run = Run()
+    run.answer("call2").update({"is": "fail", "error": "TaskCancelledError", "message": ""})
+    assert run.broken_rules(tmp_path) == {"an error that the code did not cause"}
 
 
 def test_only_a_killed_worker_excuses_a_used_retry(tmp_path):

@@ -102,9 +102,10 @@ def _entries_are_the_calls(ledger: str, entries: list[str], ops: dict, history: 
 
 
 def _calls_applied_once_in_order(ledger: str, sent: list[Op], applied: Applied) -> Iterator[Violation]:
-    """Calls whose outcome is unknown may be missing, but only from the end."""
+    """Calls whose outcome is unknown may be missing, but only from the end. So may one that was cancelled."""
     due = [(op.asked["step"], op.asked["action"]) for op in sent]
-    acknowledged = max((index + 1 for index, op in enumerate(sent) if op.outcome == "ok"), default=0)
+    owed = [op.outcome == "ok" and not op.asked.get("cancelled") for op in sent]
+    acknowledged = max((index + 1 for index, is_owed in enumerate(owed) if is_owed), default=0)
     evidence = f"{sent[0].asked['caller']} sent {due}, of which {acknowledged} acknowledged; {ledger} applied {applied}"
     if len(set(applied)) < len(applied):
         yield Violation("P3", "a call applied twice", evidence)

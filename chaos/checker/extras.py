@@ -8,7 +8,12 @@ CANCELLED = {"TaskCancelledError", "RayTaskError(TaskCancelledError)", "TaskAbor
 
 
 def check(history: History) -> Iterator[Violation]:
-    judges = {"stream": _stream_is_one_run, "cancel-tasks": _task_stopped, "cancel-calls": _calls_kept_their_places}
+    judges = {
+        "stream": _stream_is_one_run,
+        "cancel-tasks": _task_stopped,
+        "cancel-calls": _calls_kept_their_places,
+        "outrun": _error_came_first,
+    }
     for op in history.ops:
         if op.asked["f"] in judges and op.outcome == "ok":
             yield from judges[op.asked["f"]](op)
@@ -27,6 +32,11 @@ def _stream_is_one_run(op: Op) -> Iterator[Violation]:
     has_diverged = first[len(values) :] == [{"error": "StreamingGeneratorReplayInconsistentError"}]
     if not is_whole and (asked["is_seeded"] or not has_diverged):
         yield Violation("P1", "a stream ended early", str(op))
+
+
+def _error_came_first(op: Op) -> Iterator[Violation]:
+    if op.answer["raised"] != op.asked["name"]:
+        yield Violation("P2", "a list raised the wrong error", str(op))
 
 
 def _task_stopped(op: Op) -> Iterator[Violation]:

@@ -7,7 +7,7 @@ from chaos.checker import check
 from chaos.checker.history import History
 
 SHOWN_PER_RULE = 3
-SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name"}
+SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart"}
 
 
 def judge(folder: Path) -> bool:
@@ -38,6 +38,7 @@ def _figures(history: History) -> dict[str, Counter]:
         "Whole scenarios": Counter(_extras(history)),
         "Children that ran inside their parents": Counter(kept=sum(note["kept"] for note in history.noted("litter"))),
         "Sightings of values shown unsaved": Counter(note["by"] for note in history.noted("saw")),
+        "Restored with calls behind them": Counter(note["kind"] for note in history.noted("restored") if note["calls"]),
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
@@ -54,7 +55,7 @@ def _extras(history: History):
 
 def _rerun_rollouts(history: History):
     for name, shown in history.shown.items():
-        if len({note["attempt"] for note in shown}) > 1:
+        if len({note["step"] for note in shown}) < len(shown):
             yield "declared" if history.submissions[name].asked["deterministic"] else "undeclared"
 
 

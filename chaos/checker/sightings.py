@@ -21,6 +21,19 @@ def check(history: History) -> Iterator[Violation]:
     for op in history.ops:
         if op.asked["f"] in judges and op.outcome == "ok":
             yield from judges[op.asked["f"]](op)
+    yield from _escaped_replies_stand(history)
+
+
+def _escaped_replies_stand(history: History) -> Iterator[Violation]:
+    """A cancelled rollout's actor keeps each step whose reply reached another task or actor."""
+    ended = (op for op in history.ops if op.asked["f"] == "end-a-sprint" and op.outcome == "ok")
+    histories = {op.asked["name"]: op.answer["entries"] for op in ended if op.asked["how"] != "kill"}
+    for note in history.noted("saw"):
+        entries = histories.get(note["name"].partition("#")[0])
+        if entries is not None and note["by"] in ("task", "actor"):
+            position, _, entry = note["value"]
+            if entries[position : position + 1] != [entry]:
+                yield Violation("P3", "a cancellation undid a reply that had escaped", str(note))
 
 
 def _steps_stand(op: Op) -> Iterator[Violation]:

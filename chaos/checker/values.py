@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from chaos.checker.extras import CANCELLED
 from chaos.checker.history import History, Op, Violation, digest
 
 TREE_WIDTH = 3
@@ -81,7 +82,7 @@ def _error_is_due(spec: dict, read: Op, history: History) -> Iterator[Violation]
     elif kind == "fragile":
         due = error == "WorkerCrashedError" and _worker_was_killed(history, spec["t"], read.answer["t"])
     else:
-        due = False
+        due = spec.get("cancelled") and error in CANCELLED
     if not due:
         yield Violation("P1", "an error that the code did not cause", f"{spec}: {read}")
 
@@ -110,7 +111,7 @@ def _seeded_values_are_right(specs: dict[str, dict], heads: dict[str, set[str]])
     known = {}
     for name, spec in specs.items():
         seen, inputs = heads.get(name, set()), [known.get(source) for source in spec.get("inputs", [])]
-        if spec["kind"] in ("seeded", "fragile", "put", "tree", "brood") and None not in inputs:
+        if spec["kind"] in ("seeded", "fragile", "put", "tree", "brood", "swarm") and None not in inputs:
             known[name] = digest(name, *inputs)
             if seen - {known[name]}:
                 yield Violation("P2", "a wrong value", f"{name} should be {known[name]}, and was {sorted(seen)}")

@@ -101,7 +101,7 @@ def rollout(name, size, ledger, folder, steps, seeded_steps, races):
 
     Each attempt writes down the replies that it is shown, since one that dies could tell nobody through the engine.
     """
-    actions, replies, chain, attempt = [], [], "", noise()
+    actions, replies, chain = [], [], ""
     for step in range(steps):
         if step >= seeded_steps:
             action = noise()
@@ -112,7 +112,7 @@ def rollout(name, size, ledger, folder, steps, seeded_steps, races):
         else:
             action = digest(name, chain)
         reply = upwell.get(ledger.apply.remote(name, step, action))
-        diary(folder).note("shown", rollout=name, attempt=attempt, step=step, action=action, reply=reply)
+        diary(folder).note("shown", rollout=name, step=step, action=action, reply=reply)
         actions.append(action)
         replies.append(reply)
         chain = reply[1]

@@ -160,7 +160,7 @@ def sprint(name, size, ledger, folder, steps, may_end):
 
     If it `may_end`, the ledger is killed or the sprint cancelled. A dead attempt may then have seen more.
     """
-    dice, escapes, attempt = random.Random(name), Escapes(folder), noise()
+    dice, escapes = random.Random(name), Escapes(folder)
     actions, replies, chain, latest = [], [], "", {}
     for step in range(steps):
         action = digest(name, chain)
@@ -171,7 +171,7 @@ def sprint(name, size, ledger, folder, steps, may_end):
         except ActorDiedError:
             break
         if not may_end:
-            diary(folder).note("shown", rollout=name, attempt=attempt, step=step, action=action, reply=reply)
+            diary(folder).note("shown", rollout=name, step=step, action=action, reply=reply)
         latest = {f"{name}#{step}": (reply, ref)}
         if dice.random() < 0.03:
             escapes.let_out(dice.choice(ESCAPES), f"{name}#{step}", ref, reply)

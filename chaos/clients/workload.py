@@ -4,13 +4,15 @@ A scenario holds each ref until it has read it, unless the submission is marked 
 another driver must be able to read the rest by ID.
 """
 
+import collections
 import functools
 import itertools
 import random
 import time
 
 import upwell
-from chaos.clients import extras, programs, shortcuts
+from chaos.clients import extras, programs, races, shortcuts
+from chaos.clients.maker import Maker
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -18,8 +20,6 @@ from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 NAMESPACE = "chaos"
 SHARED_LEDGERS = {"shared-plain": False, "shared-declared": True}
 
-# Either side of the size at which a value leaves the log, and well beyond it.
-SIZES_BYTES = {0: 50, 1_000: 25, 30_000: 5, 40_000: 10, 300_000: 8, 3_000_000: 2}
 LARGE_BYTES = 100_000
 # How many refs a thread keeps, to read them again after later faults.
 KEPT_REFS = 40
@@ -32,6 +32,10 @@ INTERRUPTION_GAP_S = (0.05, 0.5)
 SPRINT_STEPS = (40, 400)
 SPRINT_ENDINGS = ["kill", "kill", "cancel", "force"]
 LITTERS = (10, 60)
+# Children and seconds of pause. The long one holds more than fits in a letter, and lasts until a fault may find it.
+SWARMS = {(400, 0): 4, (7_000, 1.5): 1}
+# A busy actor is kept so for longer than the gap between its checkpoints, with this many calls open.
+BUSY_S, BUSY_CALLS = 4, 4
 
 
 def open_shared_ledger(recorder: Recorder, name: str):
@@ -52,7 +56,7 @@ class Workload:
     def __init__(self, recorder: Recorder, prefix: str, seed: int) -> None:
         self.recorder = recorder
         self.random = random.Random(f"{seed} {prefix}")
-        self._names = (f"{prefix}.{number}" for number in itertools.count())
+        self.make = Maker(recorder, prefix, self.random)
         self._kept: list[tuple[Named, bool]] = []
         self._publish_after = 0.0
         recorder.do("open", shortcuts.open_onlooker, _actor_id, actor=shortcuts.ONLOOKER)
@@ -78,31 +82,36 @@ class Workload:
             self.sprint: 1.5,
             self.ended_sprint: 0.7,
             self.reused_name: 0.3,
+            self.racing_errors: 0.6,
+            self.heckled_rollout: 1,
+            self.busy_actor: 0.25,
+            self.viewed_actor: 0.5,
+            self.swarm: 0.6,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
     def tasks(self) -> None:
         def submit():
-            makers = [self._seeded, self._unseeded, self._put, self._fragile]
+            makers = [self.make.seeded, self.make.unseeded, self.make.put, self.make.fragile]
             return [self.random.choice(makers)() for _ in range(self.random.randint(1, 12))]
 
-        for named in self._maybe_batched(submit):
+        for named in self.make.maybe_batched(submit):
             self._read_and_keep(named)
 
     def chain(self) -> None:
         """Only the last link is held, so rebuilding it needs lineage that nothing else keeps."""
 
         def submit():
-            link = self.random.choice([self._seeded, self._unseeded, self._put])(dropped=True)
+            link = self.random.choice([self.make.seeded, self.make.unseeded, self.make.put])(dropped=True)
             for _ in range(self.random.randint(1, 8)):
-                link = self._seeded(link, dropped=True)
-            return self._seeded(link)
+                link = self.make.seeded(link, dropped=True)
+            return self.make.seeded(link)
 
-        self._read_and_keep(self._maybe_batched(submit))
+        self._read_and_keep(self.make.maybe_batched(submit))
 
     def nested(self) -> None:
-        name, depth, options = next(self._names), self.random.randint(1, 2), self._options()
-        size = min(self._size(), 3 * LARGE_BYTES)
+        name, depth, options = self.make.name(), self.random.randint(1, 2), self.make.options()
+        size = min(self.make.size(), 3 * LARGE_BYTES)
         send = programs.tree.options(**options).remote
         root = self.recorder.submit(name, "tree", lambda: send(name, size, depth), size=size, depth=depth, **options)
         value = self.recorder.read(root)
@@ -110,8 +119,8 @@ class Workload:
             self._read_and_keep(Named(*child))
 
     def many_readers(self) -> None:
-        source = self._unseeded()
-        readers = [self._seeded(source, scheduling_strategy="SPREAD") for _ in range(3)]
+        source = self.make.unseeded()
+        readers = [self.make.seeded(source, scheduling_strategy="SPREAD") for _ in range(3)]
         for named in [source, *readers]:
             self._read_and_keep(named)
 
@@ -120,27 +129,27 @@ class Workload:
             if may_be_input:
                 fragile = self.random.random() < 0.3
                 self.recorder.read(
-                    self._fragile(named) if fragile else self._seeded(named, scheduling_strategy="SPREAD")
+                    self.make.fragile(named) if fragile else self.make.seeded(named, scheduling_strategy="SPREAD")
                 )
             self.recorder.read(named)
 
     def false_declaration(self) -> None:
-        name, send = next(self._names), programs.unseeded.options(deterministic=True, scheduling_strategy="SPREAD")
+        name, send = self.make.name(), programs.unseeded.options(deterministic=True, scheduling_strategy="SPREAD")
         named = self.recorder.submit(name, "liar", lambda: send.remote(name, LARGE_BYTES, 0), size=LARGE_BYTES)
         self._read_and_keep(named, may_be_input=False)
 
     def errors(self) -> None:
-        name, kind = next(self._names), self.random.choice(["raises", "crashes"])
+        name, kind = self.make.name(), self.random.choice(["raises", "crashes"])
         named = self.recorder.submit(name, kind, lambda: getattr(programs, kind).remote(name))
         self._read_and_keep(named, may_be_input=False)
 
     def private_actor(self) -> None:
-        name, options = next(self._names), self._options()
+        name, options = self.make.name(), self.make.options()
         checkpoint = self.random.choice(["auto", "auto", "every_call"])
         ledger = self.recorder.do("create", Ledger.options(checkpoint=checkpoint, **options).remote, actor=name)
         for _ in range(self.random.randint(1, 3)):
             self._use_ledger(name, ledger)
-        read_history(self.recorder, next(self._names), name, ledger)
+        read_history(self.recorder, self.make.name(), name, ledger)
 
     def shared_actor(self) -> None:
         name = self.random.choice(list(SHARED_LEDGERS))
@@ -151,45 +160,43 @@ class Workload:
 
         The driver's calls come now and then, so that some are on their way when the actor's machine fails.
         """
-        name, send = next(self._names), Ledger.options(deterministic=True, scheduling_strategy="SPREAD").remote
+        name, send = self.make.name(), Ledger.options(deterministic=True, scheduling_strategy="SPREAD").remote
         ledger = self.recorder.do("create", send, actor=name)
         steps = self.random.randint(*LOCK_STEPS)
-        rollout = self._submit_rollout(name, ledger, {"deterministic": True}, steps, steps, races=False)
+        rollout = self.make.planned_rollout(name, ledger, {"deterministic": True}, steps, steps, races=False)
         self._interrupt(rollout, name, ledger)
 
     def sprint(self) -> None:
         """As in lock step, but quicker, and with replies that escape from the rollout."""
-        ledger_name, name, size, folder = (
-            next(self._names),
-            next(self._names),
-            self._size(),
-            self.recorder.writer.folder,
+        name, send = self.make.name(), shortcuts.QuickLedger.options(deterministic=True, scheduling_strategy="SPREAD")
+        ledger, steps = self.recorder.do("create", send.remote, actor=name), self.random.randint(*SPRINT_STEPS)
+        rollout = self.make.seeded_rollout(
+            shortcuts.sprint, name, ledger, steps, False, races=False, deterministic=True
         )
-        send = shortcuts.QuickLedger.options(deterministic=True, scheduling_strategy="SPREAD").remote
-        ledger, steps = self.recorder.do("create", send, actor=ledger_name), self.random.randint(*SPRINT_STEPS)
-        arguments = name, size, ledger, folder, steps, False
-        spec = {"ledger": ledger_name, "steps": steps, "seeded_steps": steps, "races": False, "deterministic": True}
-        rollout = self.recorder.submit(name, "rollout", lambda: shortcuts.sprint.remote(*arguments), size=size, **spec)
-        self._interrupt(rollout, ledger_name, ledger)
+        self._interrupt(rollout, name, ledger)
         self._follow_escapes(rollout)
 
     def ended_sprint(self) -> None:
-        name, folder = next(self._names), self.recorder.writer.folder
+        name, folder = self.make.name(), self.recorder.writer.folder
         plan = {"name": name, "pause_s": self.random.uniform(0, 0.3), "how": self.random.choice(SPRINT_ENDINGS)}
         act = functools.partial(shortcuts.end_a_sprint, folder=folder, **plan)
         self.recorder.do("end-a-sprint", act, dict, **plan)
 
     def brood(self) -> None:
-        name, size, send = next(self._names), self._size(), shortcuts.brood.options(scheduling_strategy="SPREAD").remote
+        name, size, send = (
+            self.make.name(),
+            self.make.size(),
+            shortcuts.brood.options(scheduling_strategy="SPREAD").remote,
+        )
         arguments = name, size, self.recorder.writer.folder, self.random.randint(*LITTERS)
         self._follow_escapes(self.recorder.submit(name, "brood", lambda: send(*arguments), size=size))
 
     def reused_name(self) -> None:
-        name = next(self._names)
+        name = self.make.name()
         self.recorder.do("reuse-a-name", lambda: shortcuts.reuse_a_name(name), dict, name=name)
 
     def names(self) -> None:
-        name, do = next(self._names), self.recorder.do
+        name, do = self.make.name(), self.recorder.do
         create = Ledger.options(name=name).remote
         ledger = do("open", create, _actor_id, actor=name)
         do("claim-taken-name", create, actor=name)
@@ -199,15 +206,15 @@ class Workload:
 
     def placement_group(self) -> None:
         """An actor and some tasks, whose bundles must be made anew whenever a fault takes their nodes."""
-        name, bundles = next(self._names), [{"desk": 1}] * 3
+        name, bundles = self.make.name(), [{"desk": 1}] * 3
         group = self.recorder.do("reserve", lambda: upwell.util.placement_group(bundles, "STRICT_SPREAD"), group=name)
 
         def seat(index: int) -> dict:
             place = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group, index)}
-            return self._options() | place | {"num_cpus": 0, "resources": {"desk": 1}}
+            return self.make.options() | place | {"num_cpus": 0, "resources": {"desk": 1}}
 
         def submit() -> Named:
-            task, size, folder = next(self._names), self._size(), self.recorder.writer.folder
+            task, size, folder = self.make.name(), self.make.size(), self.recorder.writer.folder
             options = seat(self.random.choice([-1, 1, 2])) | {"runtime_env": {"env_vars": {"GROUP": name}}}
             send = programs.seated.options(**options).remote
             return self.recorder.submit(task, "seeded", lambda: send(task, size, name, folder), size=size, inputs=[])
@@ -217,13 +224,13 @@ class Workload:
         self._use_ledger(name, ledger)
         for named in tasks:
             self._read_and_keep(named)
-        read_history(self.recorder, next(self._names), name, ledger)
+        read_history(self.recorder, self.make.name(), name, ledger)
         self.recorder.do("remove", lambda: upwell.util.remove_placement_group(group), group=name)
 
     def stream(self) -> None:
         plan = {
-            "name": next(self._names),
-            "size": min(self._size(), 3 * LARGE_BYTES),
+            "name": self.make.name(),
+            "size": min(self.make.size(), 3 * LARGE_BYTES),
             "length": self.random.randint(5, 30),
             "is_seeded": self.random.random() < 0.7,
             "backpressure": self.random.choice([-1, 1, 4]),
@@ -233,27 +240,83 @@ class Workload:
     def cancellation(self) -> None:
         pause_s, force = self.random.uniform(0, 0.2), self.random.random() < 0.3
         self.recorder.do("cancel-tasks", lambda: extras.cancel_tasks(pause_s, force), lambda it: {"result": it})
-        name, cancelled = next(self._names), [self.random.random() < 0.4 for _ in range(20)]
+        name, cancelled = self.make.name(), [self.random.random() < 0.4 for _ in range(20)]
         self.recorder.do("cancel-calls", lambda: extras.cancel_calls(name, cancelled), dict, cancelled=cancelled)
 
     def overlapping_calls(self) -> None:
         """Each call has its own caller, since they keep no order. Threads that overlap would not replay exactly."""
-        name, is_async = next(self._names), self.random.random() < 0.75
+        name, is_async = self.make.name(), self.random.random() < 0.75
         kind = extras.AsyncLedger if is_async else extras.ThreadedLedger.options(max_concurrency=4)
         ledger = self.recorder.do("create", kind.options(scheduling_strategy="SPREAD").remote, actor=name)
         for _ in range(self.random.randint(2, 8)):
-            wave = [self._calls(name, ledger, at_most=1) for _ in range(8 if is_async else 1)]
+            wave = [self.make.calls(name, ledger, at_most=1) for _ in range(8 if is_async else 1)]
             for (named,) in wave:
                 self.recorder.read(named)
-        read_history(self.recorder, next(self._names), name, ledger)
+        read_history(self.recorder, self.make.name(), name, ledger)
 
-    def _interrupt(self, rollout: Named, name: str, ledger) -> None:
+    def racing_errors(self) -> None:
+        name = self.make.name()
+        self.recorder.do("outrun", lambda: races.outrun_a_straggler(name), dict, name=name)
+        ledger = self.recorder.do("create", Ledger.options(**self.make.options()).remote, actor=name)
+        options, steps = self.make.options(), self.random.randint(3, 8)
+        self._interrupt(
+            self.make.seeded_rollout(races.gambler, name, ledger, steps, races=True, **options), name, ledger
+        )
+
+    def heckled_rollout(self) -> None:
+        """Cancellations and restarts meet the hotlines and bookings of one task, or of a row of them."""
+        name, send = self.make.name(), shortcuts.QuickLedger.options(deterministic=True, scheduling_strategy="SPREAD")
+        ledger, steps = self.recorder.do("create", send.remote, actor=name), self.random.randint(*SPRINT_STEPS)
+        program, more = self.random.choice([(races.relay_race, []), (shortcuts.sprint, [False])])
+        rollout = self.make.seeded_rollout(program, name, ledger, steps, *more, races=False, deterministic=True)
+
+        def heckle() -> list[Named]:
+            if self.random.random() < 0.2:
+                self.recorder.do("restart", lambda: upwell.kill(ledger, no_restart=False), actor=name)
+            call = self.make.call(name, ledger, self.make.name(), 0, cancelled=True)
+            self.recorder.do("cancel", lambda: upwell.cancel(call.ref), name=call.name)
+            return [call]
+
+        self._interrupt(rollout, name, ledger, heckle)
+
+    def busy_actor(self) -> None:
+        name, caller, send = (
+            self.make.name(),
+            self.make.name(),
+            races.BusyLedger.options(scheduling_strategy="SPREAD"),
+        )
+        ledger = self.recorder.do("create", lambda: send.remote(self.recorder.writer.folder), actor=name)
+        calls, steps, deadline = collections.deque(), itertools.count(), time.monotonic() + BUSY_S
+        while time.monotonic() < deadline:
+            calls.append(self.make.call(name, ledger, caller, next(steps)))
+            if len(calls) > BUSY_CALLS:
+                self.recorder.read(calls.popleft())
+        for named in calls:
+            self.recorder.read(named)
+        read_history(self.recorder, self.make.name(), name, ledger)
+
+    def viewed_actor(self) -> None:
+        name, checkpoint = self.make.name(), self.random.choice(["auto", "every_call"])
+        send = races.ViewLedger.options(checkpoint=checkpoint, **self.make.options()).remote
+        ledger = self.recorder.do("create", lambda: send(self.recorder.writer.folder), actor=name)
+        for _ in range(2):
+            self._use_ledger(name, ledger)
+            self.recorder.do("restart", lambda: upwell.kill(ledger, no_restart=False), actor=name)
+        read_history(self.recorder, self.make.name(), name, ledger)
+
+    def swarm(self) -> None:
+        name, send = self.make.name(), races.swarm.options(**self.make.options()).remote
+        (plan,) = self.random.choices(list(SWARMS), list(SWARMS.values()))
+        folder = self.recorder.writer.folder
+        self._follow_escapes(self.recorder.submit(name, "swarm", lambda: send(name, 0, folder, *plan), size=0))
+
+    def _interrupt(self, rollout: Named, name: str, ledger, heckle=list) -> None:
         calls = []
         while not upwell.wait([rollout.ref], timeout=self.random.uniform(*INTERRUPTION_GAP_S))[0]:
-            calls += self._calls(name, ledger, at_most=1)
+            calls += heckle() + self.make.calls(name, ledger, at_most=1)
         for named in [rollout, *calls]:
             self.recorder.read(named)
-        read_history(self.recorder, next(self._names), name, ledger)
+        read_history(self.recorder, self.make.name(), name, ledger)
 
     def _follow_escapes(self, named: Named) -> None:
         if value := self.recorder.read(named):
@@ -263,66 +326,16 @@ class Workload:
 
     def _use_ledger(self, name: str, ledger) -> None:
         """Rollouts, this driver and perhaps another actor all call it at once."""
-        rollouts = [self._rollout(name, ledger) for _ in range(self.random.randint(0, 2))]
-        calls = self._calls(name, ledger)
+        rollouts = [self.make.rollout(name, ledger) for _ in range(self.random.randint(0, 2))]
+        calls = self.make.calls(name, ledger)
         if self.random.random() < 0.3:
-            send = Relay.options(**self._options()).remote
-            calls += self._calls(name, self.recorder.do("create", lambda: send(ledger), actor=next(self._names)))
+            send = Relay.options(**self.make.options()).remote
+            calls += self.make.calls(name, self.recorder.do("create", lambda: send(ledger), actor=self.make.name()))
         for named in calls:
             self.recorder.read(named)
         for named in rollouts:
             if self.recorder.read(named):
                 self._keep(named, may_be_input=True)
-
-    def _calls(self, ledger_name: str, callee, at_most: int = 12) -> list[Named]:
-        caller = next(self._names)
-
-        def call(step):
-            spec = {"caller": caller, "step": step, "action": f"{self.random.getrandbits(32):x}"}
-            send = callee.apply.remote
-            return self.recorder.submit(
-                f"{caller}#{step}", "call", lambda: send(*spec.values()), ledger=ledger_name, **spec
-            )
-
-        return self._maybe_batched(lambda: [call(step) for step in range(self.random.randint(1, at_most))])
-
-    def _rollout(self, ledger_name: str, ledger) -> Named:
-        options, steps = self._options(), self.random.randint(4, 24)
-        seeded_steps = steps if options["deterministic"] else self.random.choice([0, steps // 2, steps])
-        return self._submit_rollout(ledger_name, ledger, options, steps, seeded_steps, self.random.random() < 0.25)
-
-    def _submit_rollout(
-        self, ledger_name: str, ledger, options: dict, steps: int, seeded_steps: int, races: bool
-    ) -> Named:
-        name, size, folder = next(self._names), self._size(), self.recorder.writer.folder
-        plan = {"steps": steps, "seeded_steps": seeded_steps, "races": races}
-        send, spec = (
-            programs.rollout.options(**options).remote,
-            {"ledger": ledger_name, "size": size, **plan, **options},
-        )
-        return self.recorder.submit(name, "rollout", lambda: send(name, size, ledger, folder, **plan), **spec)
-
-    def _seeded(self, *inputs: Named, dropped: bool = False, **options) -> Named:
-        name, size, pause_s, options = next(self._names), self._size(), self._pause_s(), self._options() | options
-        send, refs = programs.seeded.options(**options).remote, [one.ref for one in inputs]
-        spec = {"size": size, "inputs": [one.name for one in inputs], "dropped": dropped, **options}
-        return self.recorder.submit(name, "seeded", lambda: send(name, size, pause_s, *refs), **spec)
-
-    def _fragile(self, *inputs: Named) -> Named:
-        """It has no retries, and losing a machine or a disk must not use one."""
-        name, send = next(self._names), programs.seeded.options(max_retries=0, scheduling_strategy="SPREAD").remote
-        refs, sources = [one.ref for one in inputs], [one.name for one in inputs]
-        return self.recorder.submit(name, "fragile", lambda: send(name, 0, 0.02, *refs), size=0, inputs=sources)
-
-    def _unseeded(self, dropped: bool = False) -> Named:
-        name, size, pause_s = next(self._names), self._size(), self._pause_s()
-        send = programs.unseeded.options(**self._options() | {"deterministic": False}).remote
-        return self.recorder.submit(name, "unseeded", lambda: send(name, size, pause_s), size=size, dropped=dropped)
-
-    def _put(self, dropped: bool = False) -> Named:
-        name, size = next(self._names), self._size()
-        value = programs.make(name, programs.digest(name), size)
-        return self.recorder.submit(name, "put", lambda: upwell.put(value), size=size, dropped=dropped)
 
     def _read_and_keep(self, named: Named, may_be_input: bool = True) -> None:
         value = self.recorder.read(named)
@@ -343,21 +356,3 @@ class Workload:
         open_board = Board.options(name="board", lifetime="detached", get_if_exists=True).remote
         board = self.recorder.do("open", open_board, _actor_id, actor="board")
         self.recorder.read_by_id(*self.recorder.do("swap", lambda: upwell.get(board.swap.remote(post, pick))))
-
-    def _maybe_batched(self, submit):
-        if self.random.random() < 0.7:
-            return submit()
-        with self.recorder.batch():
-            return submit()
-
-    def _options(self) -> dict:
-        return {
-            "deterministic": self.random.random() < 0.5,
-            "scheduling_strategy": self.random.choice(["DEFAULT", "SPREAD"]),
-        }
-
-    def _size(self) -> int:
-        return self.random.choices(list(SIZES_BYTES), list(SIZES_BYTES.values()))[0]
-
-    def _pause_s(self) -> float:
-        return self.random.choice([0, 0, 0.002, 0.02])

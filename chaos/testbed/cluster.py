@@ -41,7 +41,7 @@ def send(processes: list[psutil.Process], which: signal.Signals) -> None:
 
 
 class Node:
-    def __init__(self, number: int, network: Network, folder: Path, notes: record.Writer) -> None:
+    def __init__(self, number: int, cpus: int, network: Network, folder: Path, notes: record.Writer) -> None:
         self.id = f"{number + 1:08x}"
         self.name = f"node{number + 1}"
         self.machine = f"machine{number % MACHINES + 1}"
@@ -49,7 +49,7 @@ class Node:
         self.disk = Disk(SCRATCH / self.name)
         # A node may stop when its disk fails or it is asked to, but for no other reason.
         self.may_stop = False
-        self._log, self._notes = folder / f"{self.name}.log", notes
+        self._cpus, self._log, self._notes = cpus, folder / f"{self.name}.log", notes
         self._process: subprocess.Popen | None = None
 
     def __repr__(self) -> str:
@@ -59,7 +59,7 @@ class Node:
         if self.running():
             return
         place = ["--id", self.id, "--machine", self.machine, "--listen", f"{self.host.ip}:{PORT}"]
-        size = ["--cpus", 2, "--store-bytes", STORE_BYTES, "--resources", RESOURCES]
+        size = ["--cpus", self._cpus, "--store-bytes", STORE_BYTES, "--resources", RESOURCES]
         command = [*UPWELL, "node", "--dir", self.disk.folder, "--key-file", KEY_FILE, *place, *size, *flags]
         self._process = _spawn(self.host.command(*command), self._log)
         self._notes.note("started", node=self.name)
@@ -119,11 +119,11 @@ class Client:
 
 
 class Cluster:
-    def __init__(self, folder: Path, seed: int) -> None:
+    def __init__(self, folder: Path, seed: int, cpus: int) -> None:
         self.folder, self.seed = folder, seed
         self.notes = record.Writer(folder, record.FAULTS)
         self.network = Network()
-        self.nodes = [Node(number, self.network, folder, self.notes) for number in range(NODES)]
+        self.nodes = [Node(number, cpus, self.network, folder, self.notes) for number in range(NODES)]
         self.address = ",".join(f"{node.host.ip}:{PORT}" for node in self.nodes)
         # Two share a node's host, and so its memory. Two have only TCP.
         hosts = [self.nodes[1].host, self.nodes[-1].host, self.network.add_host("far1"), self.network.add_host("far2")]
