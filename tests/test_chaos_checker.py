@@ -150,6 +150,7 @@ DOCTORED = {
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),
+    "no way round a broken link": lambda run: run.faults.append({"is": "stalled"}),
     "a node ended by itself": lambda run: run.faults.append({"is": "node-died"}),
     "a panic": lambda run: setattr(run, "log", "thread 'main' panicked at src/lib.rs:1:1"),
     "too little was done to judge": lambda run: run.ops.clear(),

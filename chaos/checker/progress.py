@@ -13,6 +13,7 @@ REQUIRED_KINDS = {"seeded", "unseeded", "put", "tree", "call", "rollout", "histo
 # What the test bed's notes mean.
 TROUBLES = {
     "stuck": ("progress", "no recovery after the faults had stopped"),
+    "stalled": ("progress", "no way round a broken link"),
     "node-died": ("robustness", "a node ended by itself"),
     "client-died": ("robustness", "a client ended by itself"),
 }

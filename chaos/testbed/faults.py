@@ -14,6 +14,8 @@ from chaos.testbed.cluster import Cluster, Node, send
 LEAVE_LIMIT_S = 60
 # How long a fault waits for a worker to take its cue.
 CUE_LIMIT_S = 2
+# What clients ask in the first seconds of a broken link must be answered within the limit, with the link still broken.
+BROKEN_LINK_S, BYPASS_LIMIT_S = 4, 60
 
 
 class Faults:
@@ -37,6 +39,10 @@ class Faults:
             *(self.empty_disk, self.old_disk, self.torn_tails, self.flipped_bits, self.full_disk, self.failing_disk),
             *(self.power_loss, self.power_loss_everywhere),
         ]
+
+    def needing_calm(self) -> list:
+        """Each opens a storm, when the cluster is known to be whole."""
+        return [*self.touching_disks(), self.broken_link]
 
     def kill_workers(self):
         nodes, since = self.random.sample(self.cluster.nodes, 3), time.time()
@@ -156,6 +162,21 @@ class Faults:
         other_side = self.random.sample(self.network.others(side), self.random.randint(1, 4))
         with self.network.between(side, other_side):
             yield [side, other_side]
+
+    def broken_link(self):
+        """One node loses its links to one or two others, and work must go on. No driver loses any of its own."""
+        with_drivers = {client.host for client in self.cluster.clients}
+        hosts = [node.host for node in self.cluster.nodes if node.host not in with_drivers]
+        one, *others = self.random.sample(hosts, self.random.randint(2, 3))
+        sides, cut = self.random.sample([[one], others], 2), self.random.choice(["between", "one_way"])
+        with getattr(self.network, cut)(*sides):
+            since = time.time()
+            while waiting := [it.name for it in self.cluster.clients if it.complete_until() < since + BROKEN_LINK_S]:
+                if time.time() > since + BYPASS_LIMIT_S:
+                    self.cluster.notes.note("stalled", waiting=waiting, status=self.cluster.status())
+                    break
+                time.sleep(0.1)
+            yield {cut: sides, "answered after": round(time.time() - since, 1)}
 
     def flapping_partition(self):
         side = self._minority()

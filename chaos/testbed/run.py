@@ -39,15 +39,14 @@ def run(folder: Path, seed: int, seconds: float, only: list[str], cpus: int) -> 
 
 def _storms(faults: Faults, rng: random.Random, only: list[str]) -> Iterator[list]:
     """Faults are dealt from a shuffled deck, so that even a short run sees nearly all of them."""
-    touching_disks = faults.touching_disks()
-    deck = [fault for fault in faults.harmless_to_disks() + touching_disks if not only or fault.__name__ in only]
+    needing_calm = faults.needing_calm()
+    deck = [fault for fault in faults.harmless_to_disks() + needing_calm if not only or fault.__name__ in only]
     if len(deck) < len(set(only)):
         raise SystemExit(f"Not all of {only} are faults: see chaos/testbed/faults.py.")
     while True:
         storm = []
         for fault in rng.sample(deck, len(deck)):
-            # A disk's fault opens a storm, when the cluster is known to be whole.
-            if storm and (fault in touching_disks or len(storm) == 3 or rng.random() < 0.35):
+            if storm and (fault in needing_calm or len(storm) == 3 or rng.random() < 0.35):
                 yield storm
                 storm = []
             storm.append(fault)
