@@ -34,8 +34,8 @@ SPRINT_ENDINGS = ["kill", "kill", "cancel", "force"]
 LITTERS = (10, 60)
 # Children and seconds of pause. The long one holds more than fits in a letter, and lasts until a fault may find it.
 SWARMS = {(400, 0): 4, (7_000, 1.5): 1}
-# A busy actor is kept so for longer than the gap between its checkpoints, with this many calls open.
-BUSY_S, BUSY_CALLS = 4, 4
+# A busy actor has this many calls open. It is restarted after each span, of which the first outlasts a checkpoint.
+BUSY_CALLS, BUSY_S = 4, (3.5, 0.5)
 
 
 def open_shared_ledger(recorder: Recorder, name: str):
@@ -272,7 +272,7 @@ class Workload:
 
         def heckle() -> list[Named]:
             if self.random.random() < 0.2:
-                self.recorder.do("restart", lambda: upwell.kill(ledger, no_restart=False), actor=name)
+                self._restart(name, ledger)
             call = self.make.call(name, ledger, self.make.name(), 0, cancelled=True)
             self.recorder.do("cancel", lambda: upwell.cancel(call.ref), name=call.name)
             return [call]
@@ -286,11 +286,14 @@ class Workload:
             races.BusyLedger.options(scheduling_strategy="SPREAD"),
         )
         ledger = self.recorder.do("create", lambda: send.remote(self.recorder.writer.folder), actor=name)
-        calls, steps, deadline = collections.deque(), itertools.count(), time.monotonic() + BUSY_S
-        while time.monotonic() < deadline:
-            calls.append(self.make.call(name, ledger, caller, next(steps)))
-            if len(calls) > BUSY_CALLS:
-                self.recorder.read(calls.popleft())
+        calls, steps = collections.deque(), itertools.count()
+        for span_s in BUSY_S:
+            deadline = time.monotonic() + span_s
+            while time.monotonic() < deadline:
+                calls.append(self.make.call(name, ledger, caller, next(steps)))
+                if len(calls) > BUSY_CALLS:
+                    self.recorder.read(calls.popleft())
+            self._restart(name, ledger)
         for named in calls:
             self.recorder.read(named)
         read_history(self.recorder, self.make.name(), name, ledger)
@@ -301,7 +304,7 @@ class Workload:
         ledger = self.recorder.do("create", lambda: send(self.recorder.writer.folder), actor=name)
         for _ in range(2):
             self._use_ledger(name, ledger)
-            self.recorder.do("restart", lambda: upwell.kill(ledger, no_restart=False), actor=name)
+            self._restart(name, ledger)
         read_history(self.recorder, self.make.name(), name, ledger)
 
     def swarm(self) -> None:
@@ -309,6 +312,9 @@ class Workload:
         (plan,) = self.random.choices(list(SWARMS), list(SWARMS.values()))
         folder = self.recorder.writer.folder
         self._follow_escapes(self.recorder.submit(name, "swarm", lambda: send(name, 0, folder, *plan), size=0))
+
+    def _restart(self, name: str, ledger) -> None:
+        self.recorder.do("restart", lambda: upwell.kill(ledger, no_restart=False), actor=name)
 
     def _interrupt(self, rollout: Named, name: str, ledger, heckle=list) -> None:
         calls = []

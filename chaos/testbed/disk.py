@@ -94,7 +94,8 @@ class Disk:
 
 
 def _has_data(path: Path) -> bool:
-    return path.is_file() and path.stat().st_size > 0
+    """Damage to a draft, such as the spare file of a removed value, would be wasted."""
+    return path.is_file() and path.stat().st_size > 0 and path.suffix != ".draft"
 
 
 def _written(path: Path) -> bytes:
