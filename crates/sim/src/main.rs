@@ -3,7 +3,7 @@
 use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 
 use clap::{Parser, ValueEnum};
-use upwell_sim::{Detail, Report, run_broken_links, run_seed, run_seeds};
+use upwell_sim::{Detail, Report, run_broken_links, run_dense, run_seed, run_seeds};
 
 /// Runs simulated clusters through random faults, and checks every promise.
 #[derive(Parser)]
@@ -20,6 +20,9 @@ struct Options {
     /// In place of the usual faults, break links and leave them broken until all work is done.
     #[arg(long)]
     broken_links: bool,
+    /// Strike many more times, with partitions, deaths and damaged disks.
+    #[arg(long, conflicts_with = "broken_links")]
+    dense: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -55,8 +58,14 @@ fn tell(seed: u64, level: Level, run: fn(u64, Detail) -> Report) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, trace, threads, broken_links } = Options::parse();
-    let run = if broken_links { run_broken_links } else { run_seed };
+    let Options { seeds, trace, threads, broken_links, dense } = Options::parse();
+    let run = if broken_links {
+        run_broken_links
+    } else if dense {
+        run_dense
+    } else {
+        run_seed
+    };
     let failures = if let Some(level) = trace {
         seeds.filter(|seed| !tell(*seed, level, run)).count()
     } else {

@@ -56,6 +56,7 @@ pub struct Nemesis {
     kinds: Vec<Kind>,
     /// A disk has been damaged, and the cluster has not been seen whole since.
     is_wounded: bool,
+    is_dense: bool,
 }
 
 impl Kind {
@@ -89,7 +90,20 @@ impl Nemesis {
             (0..Kind::LENGTH).map(Kind::from_usize).filter(|kind| kind.is_survivable(setup)).collect();
         let mut kinds: Vec<_> = (0..rng.pick(&[1, 2, 3, 5, 8])).map(|_| rng.pick(&possible)).collect();
         kinds.extend(Some(Kind::KillNode).filter(|kind| possible.contains(kind) && rng.percent(40)));
-        Nemesis { rng, kinds, is_wounded: false }
+        Nemesis { rng, kinds, is_wounded: false, is_dense: false }
+    }
+
+    /// Many more faults, all of kinds that make shards move, and mostly with damage to disks among them.
+    pub fn draw_dense(setup: &Setup) -> Self {
+        use Kind::*;
+        let cuts = [Isolate, Isolate, CutOneWay, CutOneLink, Flap, Noise, Freeze, StallDisk];
+        let stops = [KillNode, KillSeveral, Drain, PowerOffMachine, PowerOffEverything];
+        let possible: Vec<_> = cuts.into_iter().chain(stops).filter(|kind| kind.is_survivable(setup)).collect();
+        let mut rng = Rng::new(setup.seed, "dense faults");
+        let mut kinds: Vec<_> = (0..rng.within(1..=4)).map(|_| rng.pick(&possible)).collect();
+        let damage = rng.pick(&[DamageDisk, DamageDisk, WipeLonePrimary]);
+        kinds.extend(Some(damage).filter(|kind| kind.is_survivable(setup) && rng.percent(70)));
+        Nemesis { rng, kinds, is_wounded: false, is_dense: true }
     }
 
     pub fn crashes_workers(&self) -> bool {
@@ -102,7 +116,7 @@ impl Nemesis {
         let nodes = sim.setup.machines.len();
         let mut latecomers = nodes - sim.setup.latecomers..nodes;
         scripts.iter().for_each(|script| _ = sim.start_driver(*script, self.rng.below(nodes)));
-        for _ in 0..self.rng.pick(&[1, 2, 4, 8, 16]) {
+        for _ in 0..self.rng.pick(if self.is_dense { &[16, 24, 32] } else { &[1, 2, 4, 8, 16] }) {
             let kind = self.rng.pick(&self.kinds);
             if kind.destroys_data(&sim.setup) && (self.is_wounded || kind == Kind::DestroyMachine) {
                 self.let_heal(sim)?;
@@ -146,7 +160,9 @@ impl Nemesis {
 
     /// Waits for a busy moment, for the middle of a recovery, or for no particular time.
     fn bide(&mut self, sim: &mut Simulation) -> Result<(), Violation> {
-        if self.rng.percent(60) {
+        if self.is_dense && self.rng.percent(50) {
+            sim.run_for(self.rng.span_ms(1..=1_500))
+        } else if self.rng.percent(60) {
             let requests = sim.activity().requests + self.rng.within(1..=40) as u64;
             sim.run_until(Duration::from_secs(3), |sim| sim.activity().requests >= requests)?;
             sim.run_for(self.rng.around(sim.setup.costs.latency + sim.setup.costs.sync) * self.rng.pick(&[0, 1, 2, 4]))

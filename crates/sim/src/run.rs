@@ -21,8 +21,17 @@ pub struct Report {
 
 /// Draws a cluster, a workload and faults from the seed, and judges what happens.
 pub fn run_seed(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against(Nemesis::draw, seed, trace.into())
+}
+
+/// The same, with faults so dense that recoveries are struck in their turn.
+pub fn run_dense(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against(Nemesis::draw_dense, seed, trace.into())
+}
+
+fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, seed: u64, trace: Trace) -> Report {
     let setup = Setup::draw(seed);
-    let (nodes, mut nemesis) = (setup.machines.len(), Nemesis::draw(&setup));
+    let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));
     let Workload { library, scripts } = Workload::draw(seed, nodes, nemesis.crashes_workers());
     let mut simulation = Simulation::new(setup, library, trace);
     let verdict = catching_panics(|| {
