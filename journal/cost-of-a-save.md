@@ -72,4 +72,5 @@ task's median overhead from 4.9 to 4.2 ms. Holding submissions back, without als
 One write and flush takes 284 µs at the median and 387 on average, and each node's log is writing nearly all the time. So
 a record first waits for the write before it, at each of three copies, and the slowest counts. Letting writes overlap was
 not built: it needs a block for each write, and in C eight writers took 310 to 340 µs each where four took 220 to 260, so
-the one disk would take back most of the gain. With no disk at all the job keeps 61%.
+the one disk would take back most of the gain. With no disk at all the job keeps 61%. Overlapping writes have since been
+tried, and spinning has been made to pay: see [a-busy-node.md](a-busy-node.md).
