@@ -5,9 +5,10 @@
 use upwell_protocol::session::Reply;
 use upwell_protocol::{Duration, Map, SessionId, Time};
 
-use super::template::WORKER_NICENESS;
 use crate::os::process::Process;
 
+/// In steps of niceness: this outweighs thirty other workers, and still gives way to the node.
+const FAVOUR: i32 = 15;
 /// How long a favour outlasts the last sign of a replay.
 const AFTERGLOW: Duration = Duration::from_secs(1);
 
@@ -33,7 +34,7 @@ impl Favours {
         if let Some((until, _)) = self.0.get_mut(&id) {
             *until = now + AFTERGLOW;
         } else if let Some(usual) = worker.niceness() {
-            worker.set_niceness(usual - WORKER_NICENESS);
+            worker.set_niceness(usual - FAVOUR);
             self.0.insert(id, (now + AFTERGLOW, usual));
         }
     }

@@ -21,7 +21,7 @@ use crate::os::threads::{self, Joined, Priority};
 
 const FORK: u8 = b'F';
 /// Workers give way to the node, but are not starved by whatever else the machine runs.
-pub(super) const WORKER_NICENESS: i32 = 10;
+const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets, and a worker has one core however many the machine has.
 /// The worker sets `OMP_NUM_THREADS` itself, by the cores of its job.
 const DEFAULT_ENVIRONMENT: [(&str, &str); 3] =
