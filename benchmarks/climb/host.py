@@ -116,8 +116,8 @@ def _age_at_start(process: psutil.Process) -> int:
 
 
 def _running(pid_file: Path) -> psutil.Process | None:
-    pid, started_s = map(int, pid_file.read_text().split())
-    with contextlib.suppress(psutil.NoSuchProcess):
+    with contextlib.suppress(psutil.NoSuchProcess, ValueError):  # a loss of power may have emptied the file
+        pid, started_s = map(int, pid_file.read_text().split())
         process = psutil.Process(pid)
         if abs(_age_at_start(process) - started_s) <= 1 and process.status() != psutil.STATUS_ZOMBIE:
             return process

@@ -57,6 +57,8 @@ pub(crate) struct Host {
     interrupted: Option<u64>,
     /// The next checkpoint is due at the second time, or from the first if the log is long.
     window: (Time, Time),
+    /// How long the last checkpoint took its worker.
+    last_pause: Duration,
     /// How many steps make the log long.
     max_uncovered: u64,
     pub warned: bool,
@@ -112,6 +114,7 @@ impl Host {
             disowned: 0,
             interrupted: None,
             window: (now, now),
+            last_pause: Duration::ZERO,
             max_uncovered: MAX_STEPS_BETWEEN_CHECKPOINTS,
             warned: false,
             is_unsure: false,
@@ -269,7 +272,9 @@ impl Host {
         if state.is_some() {
             self.vitals.note_checkpoint(now);
         }
-        self.plan_checkpoint(now, took + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
+        // One slow checkpoint may only have waited for a core, and must not put off the next for fifty times as long.
+        let pause = took.min(std::mem::replace(&mut self.last_pause, took));
+        self.plan_checkpoint(now, pause + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }
 
