@@ -47,6 +47,11 @@ compute for a millisecond or more, and the machine has 0.85 runnable threads for
 between its steps is woken behind other long slices. The rollout is confined only while it sleeps, so no code of a user's ever runs
 pinned. With 40 simulators on the 32 cores, an earlier form of this changed utilisation from 85.6 to 85.4%, and the p99 of calls from 21 to 23 ms.
 
+As landed, in `e4d6acb6`, it took the whole job from 85.9 to 86.9% and the p99 of calls from 5.2 to 4.7 ms (medians of three runs in
+turn: [performance.md](../docs/performance.md)). On a busy host the `simulators` load had a median of 78% with it and 83% for an earlier
+commit, but those runs also lost more time to the host, so the cause is not known. Starting all four nodes in one session,
+and so one scheduling group, gave 79 to 83% against 76 to 83% there, which shows nothing.
+
 **`SCHED_IDLE` with pinning has the best tail**, and met both p99 targets in most runs on quiet hosts. It is left out. Without the
 pin, the kernel takes a simulator's core for an idle one and stacks another on it. With it, any busy neighbour starves the actor: on
 eight cores shared with compilers, unpinned, a step's mean overhead was 20 ms. Its threads and subprocesses would inherit both, and only a
