@@ -6,8 +6,8 @@ time. Full size is eight million calls a simulated second, and a node that costs
 
 **Threads.** Nothing reaches another machine sooner than the network's latency, so for that long each machine runs alone.
 Arrivals are sorted by sender, and a test holds that one thread and four give the same report. A simulated second at full
-size takes 25 to 40 s on eight cores. Each node is visited once in a window and finds its caches cold, so a short round
-trip is slow to simulate. The default, 2 ms, is about what a save took between virtual machines.
+size takes about 45 s on twelve cores. Each node is visited once in a window and finds its caches cold, so a short round
+trip is slow to simulate.
 
 **No judge.** An actor mixes each call into one word, and its rollout does the same sum. So each answer is checked where it
 is read, and memory does not grow. Two planted bugs, forgetting a step's history and skipping a call after a restore, each
@@ -19,25 +19,50 @@ failed the first small disaster that they were tried on.
 |---|---|---|
 | A wake-up | 40 | Fitted, as below. [Another measurement](cost-of-a-step.md) gave about 50 |
 | A read or write of a session | 8 | Fitted |
-| A request; a message | 14; 3 | Fitted |
-| A packet | 8 on loopback; 40 otherwise | Fitted; measured between virtual machines with a bare C program |
-| A sync | 600 | Fitted to the number of messages |
+| The first request of a write; any other input | 14; 3 | Fitted |
+| A packet | 8 on loopback; 20 otherwise | Fitted, the second on separate machines |
+| A sync | 200; 600 on a disk that four nodes share | Fitted. [A bare C program](log-writes-and-syncs.md) took 95 to 180 alone |
+| A round trip; a link's mean pause | 1,000; 500 | Fitted to the bare round trips of separate machines |
+| Python's part of a request | 40 | Fitted to the overhead of a kept child |
 | Applying 1 KB of records | 15 | Measured: 15 to 20 in replays of 50 to 500 MB. It was a guess of 30 until `6715f9e` |
-| Handling 1 KB; Python's part of a request; the link; the disk | 1; 20; 10 Gbit; 500 MB/s | Assumed |
+| Handling 1 KB; the link; the disk | 1; 10 Gbit; 500 MB/s | Assumed |
 
 `python -m benchmarks.simulated.calibrate` gives four real nodes and four simulated ones the same steps. This run came after
-the fitting, on eight cores of a machine that was busy with other work:
+the first fitting, on eight cores of a machine that was busy with other work. The simulated columns were run again at
+`3a501cdc`:
 
 | Actors on a node | Loop, % busy: measured | simulated | Messages a second | simulated | Steps | simulated |
 |---|---|---|---|---|---|---|
-| 2, declared | 5 | 4 | 658 | 645 | 314 | 325 |
-| 8, declared | 12 | 8 | 975 | 835 | 1241 | 1302 |
-| 20, declared | 20 | 16 | 1415 | 1069 | 3095 | 3257 |
-| 2, undeclared | 25 | 24 | 5183 | 5510 | 252 | 266 |
-| 8, undeclared | 35 | 51 | 9725 | 14168 | 684 | 1049 |
-| 20, undeclared | 65 | 78 | 24164 | 25553 | 2302 | 2580 |
+| 2, declared | 5 | 4 | 658 | 637 | 314 | 323 |
+| 8, declared | 12 | 8 | 975 | 850 | 1241 | 1291 |
+| 20, declared | 20 | 16 | 1415 | 1150 | 3095 | 3228 |
+| 2, undeclared | 25 | 24 | 5183 | 5524 | 252 | 264 |
+| 8, undeclared | 35 | 51 | 9725 | 14108 | 684 | 1041 |
+| 20, undeclared | 65 | 77 | 24164 | 25424 | 2302 | 2564 |
 
-For each step, the model charges declared code a fifth to a third too little, and undeclared code within a tenth of what it took.
+For each step, the model charges declared code a fifth to a third too little, and undeclared code within a tenth of what it
+took.
+
+**Separate machines disagreed with it**, and [docs/scale.md](../docs/scale.md#the-model-against-real-machines) has the figures
+before and after. Four things changed, in `2bc0f6d4` and `3a501cdc`.
+
+- *Workers keep children*, by the engine's own nursery. Without that a declared producer cost its node fifty times too much.
+  `--keep-none` gives the old load, which the tests of scaling still use, since a task that no node sees would prove nothing.
+- *A packet costs the node 20 µs, not 40, and a sync 200 µs, not 600.* The 40 came from a C program, and charged a node 0.48
+  of a core where it took 0.35. The 600 was of a shared disk. Four settings were tried against one run on 20 machines, whose
+  median overhead was 1.95 ms: round trips of 1.1, 1.0, 0.8 and 1.0 ms with syncs of 250, 200, 200 and 100 µs gave 2.19,
+  2.01, 1.81 and 1.89. The second was taken. The last is as near, but its sync is about the best that C did.
+- *A link pauses*, about seventy times a second, for a time with a Pareto tail. That makes a bare round trip 1.0 ms at the
+  median, 2.6 at p99 and 8.7 at p99.9. A delay drawn for each packet was weighed on paper: a connection keeps its order, so
+  its tail would have grown with its traffic.
+- *Rollouts can make rewards and batches* (`--rewards`), as the main job's do. A batch names every reward, so the node hears
+  of them all in the end, a hundred in one write. That is why only the first request of a write pays for cold caches.
+
+**Not corrected: threads that wait for a core.** A virtual machine spends about 60 µs outside its node on each packet that
+it sends or receives, on the cores that the workers need. The tables count that, but nobody waits for it. Giving each piece
+of work the first free core was weighed on paper, and would have put the node behind 10 ms steps, which the real one
+preempts. Anything better is a model of Linux's scheduler. So the model is too hopeful wherever cores are short, and is no
+guide to machines of two cores.
 
 **Counts, or the host's clock?** Charging what the node's code really took would show scans that no count reflects. But
 the run would differ each time, and the host's caches are colder than a real node's. Both are there. The figures use
@@ -51,6 +76,6 @@ promotions, which a node does on its own thread, are charged only in that way.
   move 50% too much. The real runtime has a lane for each peer and drops such repeats, so that storm was the model's own.
   A smaller one was [real](failures-of-scale.md).
 
-**Left out.** Workers never wait for a core that the scheduler has given them, the store never spills, the switch is never
-full, and the dead stay dead. Declared tasks do not [keep their children](kept-children.md), so every task costs its node
-in full. Rollouts only step: they make no rewards and call no learner.
+**Left out.** The store never spills, the switch is never full, no packet is lost, every machine is as fast as the next, and
+the dead stay dead. Rollouts call no learner or replay shard, and fetch no weights: a scenario of its own spreads those over
+an idle cluster.

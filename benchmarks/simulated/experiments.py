@@ -21,10 +21,11 @@ DEPTHS = [50, 500, 5000]
 RATES = [0, 750, 3000]
 FORECASTS = {
     "declared": "--seconds 2.5",
-    "declared-skewed": "--seconds 1 --skewed",
+    "declared-skewed": "--seconds 2.5 --skewed",
+    # Too short for a checkpoint, to spare memory.
     "declared-48-actors": "--seconds 0.5 --actors 48",
-    "undeclared": "--seconds 0.5 --undeclared",
-    "undeclared-skewed": "--seconds 0.5 --undeclared --skewed",
+    "undeclared": "--seconds 2.5 --undeclared",
+    "undeclared-skewed": "--seconds 2.5 --undeclared --skewed",
 }
 
 
@@ -52,7 +53,9 @@ def _forecast(size: Size) -> Iterator[Run]:
     main_job = f"--nodes {size.nodes[-1]} --rewards --share-memory"
     for name, options in FORECASTS.items():
         yield Run("forecast", name, f"steady {main_job} {options}")
-    yield Run("forecast-disaster", "random", f"disaster {main_job} --deaths {size.deaths}")
+    disaster = f"disaster {main_job} --deaths {size.deaths}"
+    yield Run("forecast-disaster", "declared", disaster)
+    yield Run("forecast-disaster", "undeclared", f"{disaster} --undeclared")
 
 
 def _nothing_sees_every_task(size: Size) -> Iterator[Run]:

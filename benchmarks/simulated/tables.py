@@ -12,6 +12,7 @@ TUNNEL_PACKET_US = 60
 HEADING = """# Simulated figures
 
 Written by `make scale`. **Every figure here is simulated.** [reports/](reports) has each run's command and counts.
+They need not be of one commit, or of one model: for those that are checked in, `docs/scale.md` says which.
 Where a cell has two numbers, they are the median node's and the busiest node's."""
 
 
@@ -144,7 +145,7 @@ OLD_ACTORS: Rows = {
 SECTIONS: list[str | tuple[str, str, Rows]] = [
     "## The main job at the largest size",
     ("forecast", "With rewards, and the tasks on top", FORECAST),
-    ("forecast-disaster", "Declared, by choice of victims", DISASTER),
+    ("forecast-disaster", "Machines die, at random", DISASTER),
     "## Nothing sees every task\n\n![Costs of a node](nodes.svg)",
     ("steady", "Full load, by nodes", LOAD),
     ("steady-top-down", "Undefended: one scheduler places every task", LOAD),
