@@ -8,12 +8,13 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use upwell_protocol::coordination::{Body, State};
 use upwell_protocol::{Duration, Peer, Time};
 
+use crate::patience::{self, Patience};
 use crate::{outbox::Outbox, topology};
 
-const PING_INTERVAL: Duration = Duration::from_millis(50);
-const DEAD_AFTER: Duration = Duration::from_millis(600);
-/// A suspect that is this slow has probably died, and then nobody is left to report its neighbours.
-const WIDEN_AFTER: Duration = Duration::from_millis(150);
+/// How often a suspect is asked before the leader's patience ends.
+const PINGS: u32 = 12;
+/// A suspect that has used up this part of it has probably died, and then nobody is left to report its neighbours.
+const WIDEN_AFTER_ONE_IN: u32 = 4;
 /// How long a verdict waits for other open cases, so that deaths that came together are committed together.
 const GATHER_FOR: Duration = Duration::from_millis(100);
 /// How long an answer counts as evidence that a node is fit for a seat.
@@ -30,6 +31,9 @@ struct Case {
 pub(crate) struct Inquest {
     cases: BTreeMap<Peer, Case>,
     answered: BTreeMap<Peer, Time>,
+    /// When the cases were opened of those that were lately declared dead. Their answers may yet come.
+    closed: BTreeMap<Peer, Time>,
+    patience: Patience,
 }
 
 impl Inquest {
@@ -42,7 +46,9 @@ impl Inquest {
     }
 
     pub fn acquit(&mut self, now: Time, peer: Peer) {
-        self.cases.remove(&peer);
+        if let Some(opened) = self.cases.remove(&peer).map(|case| case.opened).or_else(|| self.closed.remove(&peer)) {
+            self.patience.note_answer(now, peer.node, now - opened);
+        }
         self.answered.insert(peer, now);
     }
 
@@ -72,20 +78,23 @@ impl Inquest {
 
     pub fn poll(&mut self, now: Time, me: Peer, state: &State, outbox: &mut Outbox) {
         self.answered.retain(|_, at| now - *at < VOUCH_FOR);
+        self.closed.retain(|_, opened| now - *opened < patience::MOST);
+        let patience = self.patience.at(now);
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
-            if now - case.opened >= DEAD_AFTER {
+            if now - case.opened >= patience {
                 case.convicted.get_or_insert(now);
             }
-            if !case.widened && (case.convicted.is_some() || now - case.opened >= WIDEN_AFTER) {
+            if !case.widened && (case.convicted.is_some() || now - case.opened >= patience / WIDEN_AFTER_ONE_IN) {
                 case.widened = true;
                 unwatched.extend(topology::neighbours(state, peer.node));
             }
         }
         unwatched.into_iter().for_each(|peer| self.open(now, peer));
-        self.cases.retain(|peer, _| *peer != me && topology::is_living(&state.view, *peer));
+        let over = self.cases.extract_if(.., |peer, _| *peer == me || !topology::is_living(&state.view, *peer));
+        self.closed.extend(over.map(|(peer, case)| (peer, case.opened)));
         for (peer, case) in self.cases.iter_mut().filter(|(_, case)| now >= case.next_ping) {
-            case.next_ping = now + PING_INTERVAL;
+            case.next_ping = now + patience / PINGS;
             outbox.send(peer.address, Body::Ping);
         }
     }

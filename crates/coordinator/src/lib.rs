@@ -19,6 +19,7 @@ mod leader;
 mod ledger;
 mod office;
 mod outbox;
+mod patience;
 mod petitions;
 mod plan;
 mod random;

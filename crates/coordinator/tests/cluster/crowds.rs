@@ -117,3 +117,15 @@ fn a_death_leaves_the_rest_of_the_tree_as_it_was() {
     });
     assert!(second.difference(&first).count() <= 20);
 }
+
+#[test]
+fn deaths_on_a_slow_network_do_not_spread_round_the_ring() {
+    let mut cluster = Cluster::of(100, 1);
+    cluster.slowest_message = ms(1400);
+    let dead = [20, 40, 60, 80, 90];
+    dead.into_iter().for_each(|index| cluster.isolate(index));
+    cluster.run_for(ms(20_000));
+    assert!(dead.into_iter().all(|index| !cluster.is_listed(index)));
+    let wrongly: u32 = cluster.nodes.iter().map(|node| node.expulsions).sum();
+    assert!(wrongly <= 5, "{wrongly} living nodes were declared dead");
+}
