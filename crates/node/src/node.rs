@@ -75,6 +75,7 @@ impl Node {
             Input::BlobDamaged(blob) => {
                 self.commons.blobs.handle_damaged(now, blob, &mut self.commons.outbox);
                 self.commons.copies.handle_blob_damaged(now, blob);
+                self.shards.handle_blob_damaged(now, &mut self.commons, blob);
             }
 
             Input::Command(Command::Drain) => _ = self.departure.get_or_insert(Departure::new(now)),

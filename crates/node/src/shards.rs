@@ -1,10 +1,10 @@
 //! The shards of which a node is the primary, how it comes by them and loses them, and which session is with which.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{BlobId, CallerId, Epoch, Lsn, Map, SessionId, ShardId, Time};
+use upwell_protocol::{BlobId, CallerId, Epoch, Lsn, Map, SessionId, ShardId, Time, Value};
 use upwell_store::copies::Contents;
 
 use crate::context::{Commons, Context};
@@ -144,6 +144,23 @@ impl Shards {
     pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {
         if let Some(id) = self.sessions.remove(&session) {
             self.with(now, commons, id, |shard, cx| shard.reception().handle_closed(cx, session, for_good));
+        }
+    }
+
+    /// Takes back the replies of this turn that would lend a blob which has just been found damaged, and all behind them.
+    pub fn handle_blob_damaged(&mut self, now: Time, commons: &mut Commons, blob: BlobId) {
+        let mut broken = BTreeSet::new();
+        commons.outbox.outputs.retain(|output| {
+            let Output::Reply { session, reply } = output else { return true };
+            if reply.values().filter_map(Value::blob).any(|lent| lent.id == blob) {
+                broken.insert(*session);
+            }
+            !broken.contains(session)
+        });
+        for session in broken {
+            if let Some(&id) = self.sessions.get(&session) {
+                self.with(now, commons, id, |shard, cx| shard.reception().break_off(cx, session));
+            }
         }
     }
 

@@ -135,6 +135,14 @@ impl Reception<'_> {
         }
     }
 
+    /// Ends a session whose replies could not all be sent. A worker is heard out, and a driver will come back.
+    pub fn break_off(&mut self, cx: &mut Context, session: SessionId) {
+        match self.callers.get(session) {
+            Some(caller) if !caller.driver => cx.outbox.push(Output::Dismiss(session)),
+            _ => self.close(cx, session),
+        }
+    }
+
     /// Ends a session through no fault of its client.
     pub fn close(&mut self, cx: &mut Context, session: SessionId) {
         cx.outbox.push(Output::Close(session));
