@@ -29,6 +29,7 @@ nav:
       - docs/fuzzing.md
       - docs/performance.md
       - docs/scale.md
+      - docs/climb.md
       - docs/long-runs.md
       - ARCHITECTURE.md
       - docs/glossary.md

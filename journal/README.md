@@ -41,7 +41,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md)
 
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
-[what every node wants at once](popular-things.md) · [nodes that tipped over](parcels.md) · [replaying on a crowded machine](crowded-replays.md)
+[what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [nodes that tipped over](parcels.md) · [replaying on a crowded machine](crowded-replays.md)
 
 **What users meet.** [`import ray`](ray-under-its-own-name.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·

@@ -347,3 +347,13 @@ Five such inputs, none of which a stranger could send. Found by [fuzzing](fuzzin
 
 Found on 260 real machines. Letters and blobs were only ever tried on the direct link. Leaving links broken in the simulator then
 found two hangs in the coordinator. See [broken links](broken-links.md). Guarded by `crates/sim/tests/hard_cases/links.rs` and `seeds.rs`.
+
+## On a full network, deaths spread round the ring
+
+Found with 39,360 simulators on 246 machines. See [congestion](congestion.md). Guarded by
+`deaths_on_a_slow_network_do_not_spread_round_the_ring`. **Open:** the job makes no progress on such a network even so.
+
+## A reply could lend a blob that was found damaged in the same turn
+
+No value was wrong, and the real runtime would have waited for the repair. The reply is now taken back and its session ended, at no
+cost in retries. Found by `upwell-sim --dense --seeds 3164359`, and checked only on that seed.

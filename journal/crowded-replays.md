@@ -9,8 +9,12 @@ One run each, *measured*, with `benchmarks.climb`'s `fault`:
 | | Longest stall, s | A replayed step, ms |
 |---|---|---|
 | Before | 11.4; 13.0 | 50 to 120 |
-| A worker that is replaying is as nice as its node's other programs, not ten more | 8.6; 6.6 | 25 to 60 |
+| A worker that is replaying is ten steps less nice | 8.6; 6.6 | 25 to 60 |
 | A job that starts asks at once for all the results that its history holds | 3.9 | 10 to 20 |
+
+On other, slower machines it was then 6.6 s among 20 nodes and 11.0 among 100. With fifteen steps it was 5.5 and 7.1. The trace of that run
+showed actors replaying from their first call: their first checkpoint had waited for a core, and so seemed too dear to repeat.
+A checkpoint now counts as slow only if two in a row are. That change was not measured by itself.
 
 **The first guess** was that the replay merely had a twentieth of a core. That was half of it. The other half was that a job
 [moves whole](jobs-move-whole.md) but its results do not: they stay in the shard that owns them, and each `get` of the replay

@@ -4,7 +4,8 @@
 broken link kills a healthy node, which restarts, rejoins and is killed again.
 
 **Choice.** Each node beats to two neighbours on a hashed ring, four times a second, and reports a second of silence
-or a refused connection. The leader pings the suspect, and declares it dead after 600 ms or its own refusal.
+or a refused connection. The leader pings the suspect, and declares it dead after 600 ms or its own refusal. It waits longer
+[when the living are slow too](congestion.md).
 
 - Joining needs a round trip with the leader too, so a node that was declared dead stays out until the fault heals.
 - A beat says whether the other side's beats are arriving, or a node that can send but not hear would live for ever.

@@ -27,6 +27,8 @@ def draw_rates(folder: Path) -> Figure:
         for shape, name, line in ("even", "rate", "o-"), ("skewed", "skewed-rate", "s--"):
             runs, label = results(folder, f"{engine}-{name}", "fleet"), f"{engine.title()}, {shape}"
             nodes = [run["nodes"] for run in runs]
+            if not runs:
+                continue
             rate.plot(nodes, [run["per_s"] / run["nodes"] for run in runs], line, color=colour, label=label)
             overhead.plot(nodes, [run["overhead"]["p99_ms"] for run in runs], line, color=colour)
     runs = results(folder, "upwell-rate", "fleet")

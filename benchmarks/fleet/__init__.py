@@ -1,1 +1,1 @@
-"""The customer's task rate on every node of a running cluster, and what losing machines does to it."""
+"""A steady rate of tasks on every node of a running cluster, and what losing machines does to it."""
