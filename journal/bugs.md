@@ -357,3 +357,8 @@ Found with 39,360 simulators on 246 machines. See [congestion](congestion.md). G
 
 No value was wrong, and the real runtime would have waited for the repair. The reply is now taken back and its session ended, at no
 cost in retries. Found by `upwell-sim --dense --seeds 3164359`, and checked only on that seed.
+
+## A starting node could keep the damaged one of two files of a blob
+
+It kept whichever it listed last, and so lost its copy. Found by reading, in the audit. Guarded by
+`of_several_files_of_a_blob_the_sound_one_is_kept`.

@@ -72,6 +72,10 @@ impl Blobs {
             let shelf = Shelf::new(folder, blobs.janitor());
             for (blob, file) in shelf.find().at(&shelf.folder)? {
                 let (size_bytes, disk) = (file.size_bytes, Arc::new(OnDisk::Persisted(file)));
+                // A power cut can leave a damaged file beside the good one.
+                if blobs.table.contains_key(&blob) && !disk.is_intact().at(&shelf.folder)? {
+                    continue;
+                }
                 let content = blobs.store.on_disk(size_bytes, disk.clone());
                 blobs.table.insert(blob, Stored { content, file: FileState::Written(disk) });
             }

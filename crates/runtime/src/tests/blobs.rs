@@ -182,6 +182,18 @@ fn a_blob_that_was_damaged_while_the_node_was_down_is_not_found() {
 }
 
 #[test]
+fn of_several_files_of_a_blob_the_sound_one_is_kept() {
+    let (dir, key) = (tempdir().unwrap(), Key::generate());
+    persist(&Rig::new(dir.path(), &key), 1, 100_000);
+    let folder = Folder::open(dir.path()).unwrap().blobs();
+    // A power cut can bring back the old name of a file that has since been written over.
+    for suffix in (0..30).flat_map(|n| [n, u64::MAX - n]) {
+        fs::write(folder.join(format!("{}-{suffix:016x}", blob(1))), [0; 4096]).unwrap();
+    }
+    assert_eq!(Rig::new(dir.path(), &key).restart().1.blobs, [blob(1)]);
+}
+
+#[test]
 fn damage_that_nobody_reads_is_found_in_the_background() {
     let dir = tempdir().unwrap();
     persist(&Rig::new(dir.path(), &Key::generate()), 1, 3 * MB);
