@@ -361,4 +361,5 @@ cost in retries. Found by `upwell-sim --dense --seeds 3164359`, and checked only
 ## A starting node could keep the damaged one of two files of a blob
 
 It kept whichever it listed last, and so lost its copy. Found by reading, in the audit. Guarded by
-`of_several_files_of_a_blob_the_sound_one_is_kept`.
+`of_several_files_of_a_blob_the_sound_one_is_kept`. The first fix gave up on an error in reading a duplicate, which discarded
+the files that it had yet to look at. The repeat of the audit found that.

@@ -72,8 +72,8 @@ impl Blobs {
             let shelf = Shelf::new(folder, blobs.janitor());
             for (blob, file) in shelf.find().at(&shelf.folder)? {
                 let (size_bytes, disk) = (file.size_bytes, Arc::new(OnDisk::Persisted(file)));
-                // A power cut can leave a damaged file beside the good one.
-                if blobs.table.contains_key(&blob) && !disk.is_intact().at(&shelf.folder)? {
+                // A power cut can leave a damaged file beside the good one. To fail here would drop all that are still to come.
+                if blobs.table.contains_key(&blob) && !disk.is_intact().unwrap_or(false) {
                     continue;
                 }
                 let content = blobs.store.on_disk(size_bytes, disk.clone());
