@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::ops::Range;
 
-use upwell_protocol::BlobId;
+use upwell_protocol::{BlobId, ObjectId};
 
 /// In a size, says that a [`Stripe`] follows.
 const STRIPED: u64 = 1 << 63;
@@ -28,11 +28,12 @@ impl Header {
     pub fn encode(self) -> Vec<u8> {
         let size = self.size_bytes | if self.stripe.is_some() { STRIPED } else { 0 };
         let stripe = self.stripe.map(|it| [&it.transfer.to_le_bytes()[..], &[it.index, it.count]].concat());
-        [&self.blob.to_bytes()[..], &size.to_le_bytes(), &stripe.unwrap_or_default()].concat()
+        [&self.blob.object().to_bytes()[..], &size.to_le_bytes(), &stripe.unwrap_or_default()].concat()
     }
 
     pub fn read(stream: &mut impl Read) -> io::Result<Self> {
-        let (blob, size) = (BlobId::from_bytes(take(stream)?), u64::from_le_bytes(take(stream)?));
+        let blob = ObjectId::from_bytes(take(stream)?).as_blob().ok_or(io::ErrorKind::InvalidData)?;
+        let size = u64::from_le_bytes(take(stream)?);
         let mut header = Header { blob, size_bytes: size & !STRIPED, stripe: None };
         if size & STRIPED != 0 {
             let (transfer, [index, count]) = (u64::from_le_bytes(take(stream)?), take(stream)?);

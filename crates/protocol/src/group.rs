@@ -5,11 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, NodeId, Resources, Selector, UNIT};
+use crate::{GroupId, NodeId, ObjectId, Resources, Selector, UNIT};
 
-/// A group is an actor that has no worker, and so it is named, held and killed like one. A call to it is answered with
-/// its [`Layout`].
-pub type GroupId = ActorId;
 /// The node of each bundle, where it has one.
 pub type Layout = Vec<Option<NodeId>>;
 
@@ -52,7 +49,7 @@ pub struct Seat {
 impl Resources {
     /// Without those that are offered to placement groups' jobs alone.
     pub fn unreserved(&self) -> Resources {
-        let is_plain = |name: &str| name.len() <= 2 * GroupId::BYTES || !name.contains(INFIX);
+        let is_plain = |name: &str| name.len() <= 2 * ObjectId::BYTES || !name.contains(INFIX);
         let other = self.other.iter().filter(|(name, _)| is_plain(name));
         Resources { cpu: self.cpu, other: other.map(|(name, amount)| (name.clone(), *amount)).collect() }
     }

@@ -72,10 +72,53 @@ pub struct ObjectId {
     pub index: u32,
 }
 
-/// An actor is an object, so a handle keeps it alive just as a ref keeps a value. See [`TaskId::actor`].
-pub type ActorId = ObjectId;
-/// The bytes of a large value are an object of the shard where they were made. See [`TaskId::blob`].
-pub type BlobId = ObjectId;
+/// An object of one kind. It has no index to get wrong, so whatever bytes it was decoded from, it is of that kind.
+macro_rules! object {
+    ($(#[$doc:meta])* $name:ident, $index:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name {
+            pub task: TaskId,
+        }
+
+        impl $name {
+            pub fn owner(self) -> ShardId {
+                self.task.owner()
+            }
+
+            /// The ID under which it is held.
+            pub fn object(self) -> ObjectId {
+                self.task.result($index)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(&self.object(), f)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Debug::fmt(&self.object(), f)
+            }
+        }
+    };
+}
+
+object! {
+    /// An actor is an object, so a handle keeps it alive just as a ref keeps a value. See [`TaskId::actor`].
+    ActorId, ACTOR_INDEX
+}
+object! {
+    /// A placement group is an actor that has no worker, and so it is named, held and killed like one. A call to it is
+    /// answered with its [`crate::Layout`].
+    GroupId, ACTOR_INDEX
+}
+object! {
+    /// The bytes of a large value are an object of the shard where they were made. See [`TaskId::blob`].
+    BlobId, BLOB_INDEX
+}
 
 const ACTOR_INDEX: u32 = u32::MAX;
 const BLOB_INDEX: u32 = u32::MAX - 1;
@@ -92,16 +135,26 @@ impl TaskId {
     }
 
     pub fn actor(self) -> ActorId {
-        self.result(ACTOR_INDEX)
+        ActorId { task: self }
+    }
+
+    pub fn group(self) -> GroupId {
+        GroupId { task: self }
     }
 
     pub fn blob(self) -> BlobId {
-        self.result(BLOB_INDEX)
+        BlobId { task: self }
     }
 
     /// An object that is sealed when this call finishes. It exists only if something must wait for that.
     pub fn completion(self) -> ObjectId {
         self.result(COMPLETION_INDEX)
+    }
+}
+
+impl GroupId {
+    pub fn actor(self) -> ActorId {
+        self.task.actor()
     }
 }
 
@@ -118,6 +171,14 @@ impl ObjectId {
 
     pub fn is_blob(self) -> bool {
         self.index == BLOB_INDEX
+    }
+
+    pub fn as_actor(self) -> Option<ActorId> {
+        self.is_actor().then(|| self.task.actor())
+    }
+
+    pub fn as_blob(self) -> Option<BlobId> {
+        self.is_blob().then(|| self.task.blob())
     }
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {

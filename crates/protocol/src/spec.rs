@@ -92,7 +92,7 @@ impl Spec {
 
     /// The objects that this submission brings into being.
     pub fn creates(&self) -> impl Iterator<Item = ObjectId> + Clone + use<> {
-        let actor = matches!(self.kind, Kind::Actor(..)).then(|| self.id.actor());
+        let actor = matches!(self.kind, Kind::Actor(..)).then(|| self.id.actor().object());
         self.results().chain(actor.or(self.stream().map(|_| self.id.link(0))))
     }
 
@@ -114,7 +114,7 @@ impl Spec {
 
     /// Every object that must live for as long as this might run.
     pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
-        self.needs.iter().chain(&self.refs).copied().chain(self.group())
+        self.needs.iter().chain(&self.refs).copied().chain(self.group().map(GroupId::object))
     }
 
     /// The placement group in which this runs.

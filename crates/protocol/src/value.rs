@@ -90,7 +90,7 @@ impl Value {
 
     /// Every object that must live while this value does.
     pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
-        self.refs.iter().copied().chain(self.blob().map(|blob| blob.id))
+        self.refs.iter().copied().chain(self.blob().map(|blob| blob.id.object()))
     }
 }
 

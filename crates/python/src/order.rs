@@ -64,8 +64,8 @@ impl Run {
     #[getter]
     fn actor_id<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyBytes>> {
         match self.run.spec.kind {
-            Kind::Actor(..) => Some(id_bytes(py, self.run.spec.id.actor())),
-            Kind::Call(actor) => Some(id_bytes(py, actor)),
+            Kind::Actor(..) => Some(id_bytes(py, self.run.spec.id.actor().object())),
+            Kind::Call(actor) => Some(id_bytes(py, actor.object())),
             _ => None,
         }
     }
@@ -129,7 +129,7 @@ pub struct Restore {
 impl Restore {
     #[getter]
     fn actor_id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
-        id_bytes(py, self.spec.id.actor())
+        id_bytes(py, self.spec.id.actor().object())
     }
 
     #[getter]

@@ -45,7 +45,8 @@ impl Wishes {
             (true, true) => WhenBusy::Leave,
             (true, false) => WhenBusy::Fail,
         };
-        let seat = group.as_deref().map(parse_id::<ObjectId>).transpose()?.map(|group| Seat { group, bundle });
+        let seat =
+            group.as_deref().map(parse_id::<ObjectId>).transpose()?.map(|id| Seat { group: id.task.group(), bundle });
         let selectors = selectors.into_iter().map(selector).collect();
         let terms = Conditions { priority: Reverse(priority), seat, selectors, environment, when_busy }.into();
         Ok(Demand { placement, terms, ..Demand::default() })

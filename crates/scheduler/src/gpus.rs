@@ -124,7 +124,7 @@ mod tests {
 
     #[test]
     fn jobs_in_different_bundles_get_different_devices() {
-        let (mut gpus, seat) = (Gpus::new(2 * UNIT), |index| Seat { group: job(9).actor(), bundle: Some(index) });
+        let (mut gpus, seat) = (Gpus::new(2 * UNIT), |index| Seat { group: job(9).group(), bundle: Some(index) });
         for index in 0..2 {
             assert!(gpus.reserve(seat(index), UNIT));
             gpus.take(job(index.into()), Some(seat(index)), UNIT / 4);

@@ -108,7 +108,7 @@ pub fn read(objects: &[ObjectId]) -> Function {
 pub fn kill(actors: BTreeSet<ActorId>, names: Vec<String>) -> Function {
     let mut body = Vec::new();
     let mut slots = 0;
-    let by_id = actors.into_iter().map(|actor| (Recall(actor), false));
+    let by_id = actors.into_iter().map(|actor| (Recall(actor.object()), false));
     for (find, is_wrapped) in by_id.chain(names.into_iter().map(|name| (Lookup(name), true))) {
         body.extend([find].into_iter().chain(is_wrapped.then_some(Open(slots))));
         let actor = slots + usize::from(is_wrapped);

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use upwell_protocol::watch::{JobReport, Outcome, Query, State};
-use upwell_protocol::{NodeId, ObjectId, View};
+use upwell_protocol::{ActorId, NodeId, ObjectId, View};
 
 use crate::line::{Error, Line, Sighting, unix_s};
 use crate::words;
@@ -65,7 +65,7 @@ fn awaited_by(job: &JobReport) -> Option<ObjectId> {
     match job.state {
         State::AwaitingArgument(on) | State::Blocked { on, .. } => Some(on),
         State::Behind(Some(call)) | State::Serving(call) => Some(call.result(0)),
-        State::Behind(None) => job.callee,
+        State::Behind(None) => job.callee.map(ActorId::object),
         _ => None,
     }
 }

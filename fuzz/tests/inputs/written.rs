@@ -7,7 +7,7 @@ use upwell_link::blob::{Header, Stripe};
 use upwell_link::frame;
 use upwell_protocol::watch::{Account, Observation, Usage};
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{BlobId, Command, Counts, Peer, Status, codec::encode};
+use upwell_protocol::{BlobId, Command, Counts, ObjectId, Peer, Status, codec::encode};
 
 use crate::Seeds;
 
@@ -17,7 +17,7 @@ const PICKLE: &[u8] = b"\x80\x05\x95J\x00\x00\x00\x00\x00\x00\x00]\x94(K\x01G@\x
     \x8c\x05range\x94\x93\x94K\x00K\x03K\x01\x87\x94R\x94h\x00e.";
 
 pub fn add(seeds: &mut Seeds) {
-    let blob = BlobId::from_bytes([1; BlobId::BYTES]);
+    let blob = ObjectId::from_bytes([1; ObjectId::BYTES]).task.blob();
     add_frames(blob, seeds);
     add_handshake(seeds);
     for stripe in [None, Some(Stripe { transfer: 7, index: 1, count: 3 })] {

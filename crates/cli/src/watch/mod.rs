@@ -125,7 +125,8 @@ fn stop(Stop { job, target }: &Stop, python: &Path) -> Result<(), Error> {
     let Some(found) = explanation.job else {
         return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
     };
-    let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor)).transpose()?.and_then(|it| it.job);
+    let host =
+        found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?.and_then(|it| it.job);
     let arguments = match host {
         Some(host) if host.label == SCRIPT_CLASS => vec!["script".into(), found.id.to_string(), host.id.to_string()],
         _ if found.id.is_actor() => vec!["actor".into(), found.id.to_string()],

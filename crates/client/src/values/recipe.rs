@@ -27,11 +27,11 @@ impl Recipe {
     }
 
     pub fn call(label: String, actor: Ref, returns: u32, declared: bool) -> Self {
-        Self::new(label, Kind::Call(actor.id()), Some(actor), returns, declared)
+        Self::new(label, Kind::Call(actor.id().task.actor()), Some(actor), returns, declared)
     }
 
     pub fn kill(actor: Ref, restart: bool) -> Self {
-        Self::new("kill".into(), Kind::Kill { actor: actor.id(), restart }, Some(actor), 1, false)
+        Self::new("kill".into(), Kind::Kill { actor: actor.id().task.actor(), restart }, Some(actor), 1, false)
     }
 
     pub(crate) fn lookup(key: String) -> Self {
@@ -109,7 +109,7 @@ impl Recipe {
 
     /// The results, and then the actor or the first link of the stream, if it makes one.
     pub(crate) fn creates(&self, id: TaskId) -> impl Iterator<Item = ObjectId> {
-        let last = self.is_actor().then(|| id.actor()).or(self.stream().map(|_| id.link(0)));
+        let last = self.is_actor().then(|| id.actor().object()).or(self.stream().map(|_| id.link(0)));
         (0..self.returns).map(move |index| id.result(index)).chain(last)
     }
 }

@@ -87,7 +87,7 @@ impl Worker<'_> {
         if let Some(Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. }) = &order
             && matches!(spec.kind, Kind::Actor(..))
         {
-            self.0.lease.become_actor(spec.id.actor());
+            self.0.lease.become_actor(spec.id.actor().object());
         }
         if let Some(Order::Run(run, _)) = &order {
             if state.work.is_unwanted(run) {

@@ -244,7 +244,7 @@ pub fn blob(id: BlobId, bytes: &[u8]) -> Value {
 }
 
 pub fn call(session: &Session, args: &[u8]) -> Result<Ref, upwell_client::Error> {
-    let recipe = Recipe::call("method".into(), session.adopt(object(0).task.actor()), 1, false);
+    let recipe = Recipe::call("method".into(), session.adopt(object(0).task.actor().object()), 1, false);
     Ok(session.submit(&Plain, &recipe, &Outgoing::plain(args), &[])?.remove(0))
 }
 

@@ -38,7 +38,7 @@ pub fn actor() -> Spec {
 }
 
 pub fn task() -> Spec {
-    Spec { refs: vec![ACTOR.actor()], ..spec(TASK, Kind::Task(demand()), 0) }
+    Spec { refs: vec![ACTOR.actor().object()], ..spec(TASK, Kind::Task(demand()), 0) }
 }
 
 pub fn call(id: TaskId, name: u8) -> Spec {

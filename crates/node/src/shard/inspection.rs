@@ -99,7 +99,7 @@ impl Inspection<'_> {
         let objects = self.ledger.tables().objects();
         let is_being_fetched = |id: &&ObjectId| {
             let blob = objects.value(**id).and_then(|(value, _)| value.blob());
-            blob.is_some_and(|it| !self.blobs.is_present(it.id) && self.ledger.is_waited_for(it.id))
+            blob.is_some_and(|it| !self.blobs.is_present(it.id) && self.ledger.is_waited_for(it.id.object()))
         };
         match spec.needs.iter().find(|id| objects.is_pending(**id)) {
             Some(argument) => State::AwaitingArgument(*argument),
@@ -132,7 +132,7 @@ impl Inspection<'_> {
                 None => State::Idle,
             };
         }
-        JobReport { id: id.actor(), vitals: Some(vitals), ..report }
+        JobReport { id: id.actor().object(), vitals: Some(vitals), ..report }
     }
 }
 

@@ -172,7 +172,7 @@ impl Shard {
     fn place(&mut self, cx: &mut Context, id: TaskId) {
         let Some(job) = self.ledger.tables().job(id) else { return };
         if job.group().is_some() {
-            return self.planner.consider(cx.now, &self.ledger, id.actor());
+            return self.planner.consider(cx.now, &self.ledger, id.group());
         }
         if let Some(group) = job.spec().group() {
             self.seats.watch(cx, &mut self.ledger, group);
@@ -334,7 +334,7 @@ impl Shard {
     }
 
     pub fn handle_blob_settled(&mut self, blob: BlobId) {
-        self.ledger.wake(blob);
+        self.ledger.wake(blob.object());
     }
 
     pub fn rebuild(&mut self, cx: &mut Context, blob: BlobId) {
@@ -342,7 +342,7 @@ impl Shard {
     }
 
     pub fn holds(&self, blob: BlobId) -> bool {
-        self.ledger.tables().objects().contains(blob)
+        self.ledger.tables().objects().contains(blob.object())
     }
 
     /// Whether the client that wrote the blob is still attached.

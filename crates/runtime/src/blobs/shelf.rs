@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::{io, mem};
 
-use upwell_protocol::BlobId;
+use upwell_protocol::{BlobId, ObjectId};
 
 use super::files;
 use crate::disk::{self, DRAFT_SUFFIX, direct};
@@ -54,7 +54,7 @@ impl Shelf {
     pub fn find(self: &Arc<Self>) -> io::Result<Vec<(BlobId, BlobFile)>> {
         let mut found = Vec::new();
         for name in disk::list(&self.folder)? {
-            if let Some(blob) = name.split_once('-').and_then(|(blob, _)| blob.parse().ok()) {
+            if let Some(blob) = name.split_once('-').and_then(|(blob, _)| blob.parse::<ObjectId>().ok()?.as_blob()) {
                 let path = self.folder.join(name);
                 found.push((blob, path.metadata()?.len(), path));
             }

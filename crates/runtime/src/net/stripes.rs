@@ -137,7 +137,7 @@ mod tests {
 
     /// Sends three stripes, of which the last may break off. Returns what each of their threads ends with.
     fn assemble(bytes: &[u8], cut_bytes: usize) -> Vec<io::Result<Option<Buffer>>> {
-        let (assemblies, blob) = (Assemblies::default(), BlobId::from_bytes([1; BlobId::BYTES]));
+        let (assemblies, blob) = (Assemblies::default(), upwell_protocol::ObjectId::from_bytes([1; 24]).task.blob());
         let stripe = |index| Stripe { transfer: 7, index, count: 3 };
         let header = |index| Header { blob, size_bytes: bytes.len() as u64, stripe: Some(stripe(index)) };
         let _begun = assemblies.join(header(0), stripe(0));

@@ -233,7 +233,7 @@ fn a_blob_from_each_of_more_nodes_than_there_may_be_lanes_is_taken() {
         stream.sock.set_nodelay(true).unwrap();
         stream.write_all(&frame::encode(&Hello::Blobs)).unwrap();
         FrameReader::default().read_frame::<Hello>(&mut stream).unwrap();
-        stream.write_all(&[&blob(number).to_bytes()[..], &1u64.to_le_bytes(), &[7]].concat()).unwrap();
+        stream.write_all(&[&blob(number).object().to_bytes()[..], &1u64.to_le_bytes(), &[7]].concat()).unwrap();
         hear!(rig, Input::BlobStored(stored) if stored == blob(number));
         senders.push(stream);
     }

@@ -28,11 +28,11 @@ pub async fn age(port: Port, machine: usize, seed: u64, calls: u64, length_us: u
         }
         port.release(replies).await;
     }
-    Datum { refs: vec![actor], ..state.into() }
+    Datum { refs: vec![actor.object()], ..state.into() }
 }
 
 pub async fn visit(port: Port, actor: ActorId, state: u64) -> Datum {
-    port.hold(actor).await;
+    port.hold(actor.object()).await;
     let reply = port.submit(Order::call(actor, Function::Step { action: 0, length_us: 0 })).await.result(0);
     port.check("a restored actor's reply", port.get(reply).await.word, mix(state, 0)).await;
     Datum::default()

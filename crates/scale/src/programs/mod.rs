@@ -116,9 +116,13 @@ impl Function {
                 Box::pin(compute(port, length_us, result))
             }
             Function::Batch => Box::pin(assemble(port, value)),
-            Function::Rollout(episode) => Box::pin(episode.play(port, handle.expect("it is given one"), value, work)),
+            Function::Rollout(episode) => {
+                Box::pin(episode.play(port, handle.and_then(ObjectId::as_actor).expect("it is given one"), value, work))
+            }
             Function::Source(round) => Box::pin(round.play(port, machine, work)),
-            Function::HandDown(branch) => Box::pin(branch.visit(port, handle.expect("it is given one"))),
+            Function::HandDown(branch) => {
+                Box::pin(branch.visit(port, handle.and_then(ObjectId::as_actor).expect("it is given one").object()))
+            }
             Function::Forge(chain) => Box::pin(chain.forge(port)),
             Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value)),
         }

@@ -79,12 +79,12 @@ impl Branch {
 pub async fn register(port: Port) -> Datum {
     let actor = port.submit(Order::new(Function::Registered)).await;
     port.get(actor.result(0)).await;
-    Datum { refs: vec![actor.actor()], ..Datum::default() }
+    Datum { refs: vec![actor.actor().object()], ..Datum::default() }
 }
 
 pub async fn look_up(port: Port, actor: ActorId) -> Datum {
     let found = port.get(port.look_up(NAME).await).await;
-    port.check("a named actor's ID", found.word, word_of(&actor.to_bytes())).await;
+    port.check("a named actor's ID", found.word, word_of(&actor.object().to_bytes())).await;
     Datum::default()
 }
 

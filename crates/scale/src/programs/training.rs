@@ -25,7 +25,8 @@ pub async fn train(port: Port, machine: usize, work: Work) -> Datum {
         for simulator in (0..work.actors).map(|nth| machine as u32 * work.actors + nth) {
             let state = simulator.into();
             let actor = port.submit(Order::new(Function::Simulator { seed: state }).on(machine)).await.actor();
-            port.submit(Order::new(Function::Rollout(Episode { simulator, number: 0, state })).holding(actor)).await;
+            port.submit(Order::new(Function::Rollout(Episode { simulator, number: 0, state })).holding(actor.object()))
+                .await;
         }
         for source in 0..work.sources_at(machine) {
             let begins_at_us = port.now().0 + ROUND_US / 2 + mix(source.into(), machine as u64) % (ROUND_US / 2);
@@ -83,7 +84,7 @@ impl Episode {
             state = mix(state, action);
             if steps_left == 0 {
                 let next = Function::Rollout(Episode { simulator, number: number + 1, state });
-                port.submit(Order::new(next).holding(actor).needing([reply])).await;
+                port.submit(Order::new(next).holding(actor.object()).needing([reply])).await;
             }
             port.check("a simulator's reply", port.get(reply).await.word, state).await;
             if is_new {

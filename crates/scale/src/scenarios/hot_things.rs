@@ -47,7 +47,7 @@ impl HotThings {
         Ok(Report {
             weights: observe(cluster, everyone.clone(), move |port| read(port, weights, WORD))?,
             reference: observe(cluster, everyone.clone(), move |port| read(port, small, WORD))?,
-            name: observe(cluster, everyone, move |port| look_up(port, actor))?,
+            name: observe(cluster, everyone, move |port| look_up(port, actor.task.actor()))?,
             handed_down: observe(cluster, source.clone(), move |port| broadcast(port, WORD, machines))?,
             code: observe(cluster, source, move |port| run_everywhere(port, machines))?,
         })

@@ -40,7 +40,7 @@ impl OldActors {
         let (life, died_at) = (cluster.read(), cluster.now());
         cluster.kill(victim);
         for (nth, (_, actor)) in aged.into_iter().enumerate() {
-            cluster.launch(nth % victim, move |port| visit(port, actor.refs[0], actor.word));
+            cluster.launch(nth % victim, move |port| visit(port, actor.refs[0].task.actor(), actor.word));
         }
         let answered_at = cluster.finish_scripts()?.into_iter().map(|(at, _)| at).max().unwrap_or(died_at);
         Ok(Report { life, return_s: (answered_at - died_at).as_secs_f64(), recovery: cluster.read() })

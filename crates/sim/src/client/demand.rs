@@ -26,7 +26,7 @@ pub fn demand(
         function if function.retried => AMPLE_RETRIES,
         _ => cx.library.max_retries,
     };
-    let seat = wish.seat.and_then(|(group, bundle)| Some(Seat { group: memory.slots[group]?, bundle }));
+    let seat = wish.seat.and_then(|(group, bundle)| Some(Seat { group: memory.slots[group]?.task.group(), bundle }));
     let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
     let (priority, selectors) = (Reverse(wish.priority), wish.selectors());
     let terms = Conditions { priority, seat, selectors, ..Conditions::default() }.into();

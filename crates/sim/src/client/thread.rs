@@ -117,11 +117,11 @@ impl Thread {
                 self.invoke(Some(kind), invocation, returns, caller, cx);
             }
             Instruction::Call(actor, invocation) => {
-                let kind = memory.slots[*actor].map(Kind::Call);
+                let kind = memory.slots[*actor].map(|handle| Kind::Call(handle.task.actor()));
                 self.invoke(kind, invocation, 1, caller, cx);
             }
             Instruction::Kill { actor, restart } => match memory.slots[*actor] {
-                Some(actor) => self.order(Kind::Kill { actor, restart: *restart }, caller, cx),
+                Some(handle) => self.order(Kind::Kill { actor: handle.task.actor(), restart: *restart }, caller, cx),
                 None => memory.slots.push(None),
             },
             Instruction::Group(spec) => {
@@ -276,7 +276,7 @@ impl Thread {
     }
 
     fn submit(&mut self, spec: Spec, origin: Origin, caller: &mut Caller, cx: &mut Context) {
-        let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor());
+        let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor().object());
         let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
         let (id, digest) = (spec.id, origin.digest);
         cx.oracle.submitted(spec.clone(), origin);

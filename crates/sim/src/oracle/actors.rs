@@ -147,7 +147,7 @@ impl Actors {
     fn may_be_dead(&self, actor: ActorId) -> bool {
         self.all_doomed
             || self.doomed.contains_key(&actor)
-            || self.groups.get(&actor).is_some_and(|group| self.doomed.contains_key(group))
+            || self.groups.get(&actor).is_some_and(|group| self.doomed.contains_key(&group.actor()))
     }
 
     pub fn is_doomed(&self, actor: ActorId) -> bool {

@@ -194,13 +194,13 @@ impl Oracle {
         let Some(seat) = spec.demand().and_then(|demand| demand.terms.seat) else { return };
         let Some(Kind::Actor(_, options)) = self.ledger.kind(seat.group.task) else { return };
         let is_spread = options.group.as_ref().is_some_and(|group| group.strategy == Strategy::StrictSpread);
-        let counts = |stay: &Stay| !self.actors.is_doomed(stay.seat.group);
+        let counts = |stay: &Stay| !self.actors.is_doomed(stay.seat.group.actor());
         let verdict = self.seats.admit(life, Stay { task: spec.id, seat, during }, is_spread, counts);
         self.judge(verdict);
     }
 
     fn has_doomed_group(&self, kind: &Kind) -> bool {
-        matches!(kind, Kind::Task(demand) if demand.terms.seat.is_some_and(|seat| self.actors.is_doomed(seat.group)))
+        matches!(kind, Kind::Task(demand) if demand.terms.seat.is_some_and(|seat| self.actors.is_doomed(seat.group.actor())))
     }
 
     pub(crate) fn cancelled(&mut self, cancel: Cancel) {
@@ -343,7 +343,9 @@ impl Oracle {
                 (_, _, Err(Failure::Cancelled { .. })) if self.is_cancelled(object.task) => Ok(()),
                 (Some(Kind::Call(actor)), [_, ..], _) => self.actors.acknowledge_any(*actor, &pasts),
                 (Some(Kind::Actor(..)), _, Ok(_)) => self.actors.won_name(object.task.actor()),
-                (Some(Kind::Lookup(name)), _, Ok(datum)) => self.actors.found(object.task, name, datum.inner),
+                (Some(Kind::Lookup(name)), _, Ok(datum)) => {
+                    self.actors.found(object.task, name, datum.inner.and_then(ObjectId::as_actor))
+                }
                 (Some(&Kind::Kill { actor, restart: false }), _, Ok(_)) => {
                     self.actors.was_killed(actor);
                     Ok(())

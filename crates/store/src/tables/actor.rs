@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorOptions, Failure, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
+use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::booking::Service;
 use super::record::Errand;
@@ -111,7 +111,7 @@ impl Actor {
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
         // A detached actor outlives its handles by being one of them.
-        let own = self.options().detached.then(|| self.spec.id.actor());
-        self.checkpoint.iter().flat_map(Value::holds).chain(own).chain(self.spec.group())
+        let own = self.options().detached.then(|| self.spec.id.actor().object());
+        self.checkpoint.iter().flat_map(Value::holds).chain(own).chain(self.spec.group().map(GroupId::object))
     }
 }

@@ -39,7 +39,7 @@ impl Delivery<'_> {
         let values = needs.into_iter().filter_map(|id| Some((id, objects.value(id)?.0.clone()))).collect();
         let mut envelope = Envelope { letter, values, hosts: Vec::new(), unsure: Vec::new() };
         let holds = envelope.holds();
-        envelope.hosts = holds.iter().filter(|id| id.is_actor()).map(|id| (*id, self.tables.host(*id))).collect();
+        envelope.hosts = holds.iter().filter_map(|id| id.as_actor()).map(|id| (id, self.tables.host(id))).collect();
         envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
         let written = self.tables.post.write(to, codec::encode(&envelope));
         let posted =
@@ -54,7 +54,8 @@ impl Delivery<'_> {
         let (holds, objects) = (envelope.holds(), &mut self.tables.objects);
         let is_sure = |id: &ObjectId| envelope.unsure.binary_search(id).is_err();
         let new: Vec<_> = holds.iter().copied().filter(|id| objects.receive(*id, from, is_sure(id))).collect();
-        for (actor, host) in envelope.hosts.into_iter().filter(|(actor, _)| new.binary_search(actor).is_ok()) {
+        for (actor, host) in envelope.hosts.into_iter().filter(|(actor, _)| new.binary_search(&actor.object()).is_ok())
+        {
             objects.set_host(actor, host);
         }
         for (id, value) in envelope.values {
@@ -169,7 +170,7 @@ impl Delivery<'_> {
         if let Some(actor) = self.tables.lanes.finish(task) {
             objects.seal(task.completion(), Value::done(), Marks::at(self.lsn));
             objects.set_host(actor, from);
-            objects.release_all([actor]);
+            objects.release_all([actor.object()]);
         }
         if has_failed {
             streams::handle_failure(self, task);

@@ -45,7 +45,7 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             }
         }
         (errand, Some(death)) => turn_away(d, actor, errand, &death),
-        (Errand::Call(call), None) if job.group().is_some() => groups::describe(d, actor, call.spec.id),
+        (Errand::Call(call), None) if job.group().is_some() => groups::describe(d, actor.task.group(), call.spec.id),
         (Errand::Call(call), None) => {
             d.tables.objects.hold_all(call.spec.holds());
             job.accept(call, d.lsn);
@@ -92,7 +92,7 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
     d.tables.lacking.remove(&id);
     d.tables.objects.release_gradually(holds, d.tables.release_ration());
     d.effects.push(Effect::Stopped(id));
-    groups::disband(d, id.actor());
+    groups::disband(d, id.group());
     match key {
         Some(key) => d.send(id.owner(), Letter::Ended { actor: id.actor(), key, killer }),
         None if let Some(killer) = killer => d.answer(killer, Value::done()),

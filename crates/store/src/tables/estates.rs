@@ -73,7 +73,7 @@ pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool)
     if matches!(by, By::Lease { driver: true, .. }) {
         note_actor(d.tables, driver, actor);
     } else if is_group && !is_detached(d.tables, by) {
-        d.send(driver.shard, Letter::Estate(driver, Word::Keep(actor)));
+        d.send(driver.shard, Letter::Estate(driver, Word::Keep(actor.task.group())));
     }
 }
 
@@ -85,7 +85,7 @@ fn is_detached(tables: &Tables, maker: By) -> bool {
 fn note_actor(tables: &mut Tables, driver: CallerId, actor: ActorId) {
     let made = tables.estates.made.entry(driver).or_default();
     if made.len().is_power_of_two() {
-        made.retain(|earlier| tables.objects.contains(*earlier));
+        made.retain(|earlier| tables.objects.contains(earlier.object()));
     }
     made.insert(actor);
 }
@@ -100,7 +100,7 @@ pub fn open(tables: &Tables) -> impl Iterator<Item = CallerId> {
 }
 
 pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
-    tables.estates.made.get(&driver).into_iter().flatten().any(|actor| tables.objects.contains(*actor))
+    tables.estates.made.get(&driver).into_iter().flatten().any(|actor| tables.objects.contains(actor.object()))
 }
 
 /// Whether something that the driver itself submitted is still under way in another shard.
@@ -141,11 +141,11 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
         Ruling::Close(shards) => {
             let kept = kept.remove(&driver).unwrap_or_default();
             for actor in made.remove(&driver).unwrap_or_default() {
-                if d.tables.objects.contains(actor) {
+                if d.tables.objects.contains(actor.object()) {
                     errands::send(d, actor, Errand::Orphan);
                 }
             }
-            d.tables.objects.release_all(kept);
+            d.tables.objects.release_all(kept.into_iter().map(GroupId::object));
             (shards, Word::Closed)
         }
     };
@@ -160,9 +160,9 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word
         }
         Word::Keep(group) => {
             if d.tables.leases.get(driver).is_some_and(|lease| lease.driver) {
-                d.tables.objects.hold(group);
+                d.tables.objects.hold(group.object());
                 d.tables.estates.kept.entry(driver).or_default().push(group);
-                note_actor(d.tables, driver, group);
+                note_actor(d.tables, driver, group.actor());
             }
         }
         Word::Closed => _ = d.tables.estates.quiet.remove(&driver),

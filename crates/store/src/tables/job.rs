@@ -270,12 +270,12 @@ impl Step {
 
     fn holds(&self) -> impl Iterator<Item = ObjectId> {
         let disowned = self.spec.callee().filter(|_| self.is_disowned);
-        self.spec.holds().filter(move |id| Some(*id) != disowned).chain(self.held.iter().copied())
+        self.spec.holds().filter(move |id| Some(*id) != disowned.map(ActorId::object)).chain(self.held.iter().copied())
     }
 
     /// The holds that a call's arguments have on its own actor.
     pub fn holds_on_callee(&self) -> impl Iterator<Item = ObjectId> {
-        self.spec.holds().filter(|id| !self.is_disowned && Some(*id) == self.spec.callee())
+        self.spec.holds().filter(|id| !self.is_disowned && Some(*id) == self.spec.callee().map(ActorId::object))
     }
 
     /// Whether an earlier attempt left anything that the next must repeat.

@@ -182,7 +182,7 @@ pub(super) fn give_up(d: &mut Delivery, task: TaskId) {
     let tables = &mut *d.tables;
     if let Some((_, actor)) = tables.lanes.find(task) {
         // The call may yet arrive, so this shard must never forget the actor and begin a later series of calls.
-        tables.objects.hold(actor);
+        tables.objects.hold(actor.object());
     } else if !tables.expectations.abroad.contains_key(&task) && !tables.expectations.kills.contains_key(&task) {
         return;
     }

@@ -187,7 +187,7 @@ fn tell(d: &mut Delivery, key: &str, askers: Vec<Asker>) {
         let listing = d.tables.names.listings.get_mut(key);
         match asker {
             Asker::Task(task) => {
-                let found = listing.map(|it| [&it.holder.actor.to_bytes()[..], &it.holder.handle].concat());
+                let found = listing.map(|it| [&it.holder.actor.object().to_bytes()[..], &it.holder.handle].concat());
                 d.answer(task, found.map_or_else(|| Failure::NameUnknown(key.to_owned()).into(), Value::inline));
             }
             Asker::Shard(shard) => {

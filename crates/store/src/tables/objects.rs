@@ -170,7 +170,7 @@ impl Objects {
     }
 
     pub fn custody(&self, blob: BlobId) -> Option<&Custody> {
-        if let State::Blob(custody) = self.state(blob)? { Some(custody) } else { None }
+        if let State::Blob(custody) = self.state(blob.object())? { Some(custody) } else { None }
     }
 
     pub fn copied_blobs(&self) -> Vec<BlobId> {
@@ -178,7 +178,7 @@ impl Objects {
     }
 
     fn blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.entries.keys().copied().filter(|id| id.is_blob())
+        self.entries.keys().filter_map(|id| id.as_blob())
     }
 
     /// The blobs that are kept once, in the order of their IDs.
@@ -191,7 +191,7 @@ impl Objects {
 
     /// Where the actor was last heard of.
     pub fn host(&self, actor: ActorId) -> Option<ShardId> {
-        if let State::Actor { host, .. } = self.state(actor)? { Some(*host) } else { None }
+        if let State::Actor { host, .. } = self.state(actor.object())? { Some(*host) } else { None }
     }
 
     pub fn owes(&self) -> bool {
@@ -210,10 +210,10 @@ impl Objects {
 
     /// Takes one hold on a blob that a client has named. If it is new, `custody` says how it is kept.
     pub(super) fn admit_blob(&mut self, blob: BlobId, custody: impl FnOnce() -> Custody) {
-        if self.contains(blob) {
-            return self.hold(blob);
+        if self.contains(blob.object()) {
+            return self.hold(blob.object());
         }
-        self.create(blob);
+        self.create(blob.object());
         self.set_custody(blob, custody());
     }
 
@@ -221,7 +221,7 @@ impl Objects {
         if let Custody::Lineage { recipe, .. } = &custody {
             self.hold_all(recipe.holds());
         }
-        let state = self.state_mut(blob).expect("the blob is held");
+        let state = self.state_mut(blob.object()).expect("the blob is held");
         if let State::Blob(earlier) = std::mem::replace(state, State::Blob(custody.into()))
             && let Custody::Lineage { recipe, .. } = *earlier
         {
@@ -297,12 +297,14 @@ impl Objects {
         match state {
             State::Pending { .. } => {}
             State::Sealed(sealed) => inner.extend(sealed.value.holds()),
-            State::Actor { host, .. } => self.chores.extend(lender.is_none().then_some(Chore::EndActor(id, host))),
+            State::Actor { host, .. } => {
+                self.chores.extend(lender.is_none().then_some(Chore::EndActor(id.task.actor(), host)))
+            }
             State::Blob(custody) => {
                 if let Custody::Lineage { recipe, .. } = *custody {
                     inner.extend(recipe.holds());
                 }
-                self.chores.push_back(Chore::FreeBlob(id));
+                self.chores.push_back(Chore::FreeBlob(id.task.blob()));
             }
         }
     }
@@ -372,13 +374,13 @@ impl Objects {
     }
 
     pub(super) fn set_host(&mut self, actor: ActorId, shard: ShardId) {
-        if let Some(State::Actor { host, .. }) = self.state_mut(actor) {
+        if let Some(State::Actor { host, .. }) = self.state_mut(actor.object()) {
             *host = shard;
         }
     }
 
     pub(super) fn take_turn(&mut self, actor: ActorId) -> Turn {
-        let Some(Entry { state: State::Actor { next, .. }, .. }) = self.entries.get_mut(&actor) else {
+        let Some(Entry { state: State::Actor { next, .. }, .. }) = self.entries.get_mut(&actor.object()) else {
             panic!("a call holds its actor")
         };
         let next = next.get_or_insert_with(|| {

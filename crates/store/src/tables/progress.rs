@@ -34,7 +34,7 @@ pub(super) fn finish_step(
     for (index, &blob) in (0..).zip(&results).filter_map(|(index, value)| Some((index, value.blob()?))) {
         let lineage = || Custody::Lineage { recipe: step.spec.clone(), index, blob };
         tables.objects.admit_blob(blob.id, || if blob.rebuild_us == 0 { Custody::Copied } else { lineage() });
-        blobs.push(blob.id);
+        blobs.push(blob.id.object());
     }
     let (task, shard) = (step.spec.id, tables.shard);
     let is_implied = step.spec.deterministic && !is_overruled;

@@ -335,7 +335,7 @@ impl Envelope {
         let mut holds: Vec<_> = match &self.letter {
             Letter::Job(job) => job.holds().collect(),
             Letter::Luggage(bag) => bag.holds.clone(),
-            Letter::Estate(_, Word::Keep(group)) => vec![*group],
+            Letter::Estate(_, Word::Keep(group)) => vec![group.object()],
             Letter::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
             Letter::Yielded { piece, .. } => piece.holds().collect(),
             Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.holds().collect(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{CallerId, Cancel, Failure, Flow, ObjectId, Spec, TaskId, Value, Yield};
+use upwell_protocol::{BlobId, CallerId, Cancel, Failure, Flow, ObjectId, Spec, TaskId, Value, Yield};
 
 use super::annex::Yielded;
 use super::delivery::Delivery;
@@ -71,7 +71,7 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest 
                 d.tables.objects.admit_blob(blob, || Custody::Copied);
             }
             send(d, &spec, index, Piece::Item(item));
-            d.tables.objects.release_all(blob);
+            d.tables.objects.release_all(blob.map(BlobId::object));
         }
         None => {
             so_far.is_broken = true;

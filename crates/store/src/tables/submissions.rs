@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{BlobId, Failure, Kind, Lsn, ObjectId, Spec, TaskId, Value};
+use upwell_protocol::{Failure, Kind, Lsn, ObjectId, Spec, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job::{Answer, Job};
@@ -39,12 +39,12 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             if let Some(claim) = claim {
                 ask_registry(d, id, claim);
             }
-            d.tables.objects.release_all([id.actor()]);
+            d.tables.objects.release_all([id.actor().object()]);
         }
         &Kind::Call(actor) => {
             // The call takes over the job's barrier, with its hold. Later calls are behind this one.
             let barrier = tables.jobs.get_mut(&caller).and_then(|job| job.barriers.remove(&actor));
-            tables.objects.hold_all(spec.holds().chain([actor]));
+            tables.objects.hold_all(spec.holds().chain([actor.object()]));
             let call = Unsent { spec: spec.clone(), barrier };
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
             let goes_alone = !lacks_nothing && barrier.is_none() && spec.is_concurrent();
@@ -141,10 +141,10 @@ fn create(tables: &mut Tables, by: By, id: TaskId, objects: impl IntoIterator<It
 }
 
 /// Takes a hold on the value's blob, which the caller gives up once the value is stored.
-pub(super) fn admit_copied(tables: &mut Tables, value: &Value) -> Option<BlobId> {
+pub(super) fn admit_copied(tables: &mut Tables, value: &Value) -> Option<ObjectId> {
     let blob = value.blob()?.id;
     tables.objects.admit_blob(blob, || Custody::Copied);
-    Some(blob)
+    Some(blob.object())
 }
 
 /// Counts a request that holds nothing as applied, so that a driver does not repeat it.

@@ -100,7 +100,7 @@ pub(crate) fn follow(
         }
         None => hotline.is_broken = true,
     }
-    ledger.wake(actor);
+    ledger.wake(actor.object());
 }
 
 /// If the request is early, its session is tried again later.
@@ -118,8 +118,8 @@ pub(crate) fn standing(
     if hotline.is_broken || !hotline.has_caller(executor) {
         return Standing::Unfounded;
     }
-    ledger.unpark(actor.actor(), Waiter::Session(session));
-    ledger.park(actor.actor(), Waiter::Session(session));
+    ledger.unpark(actor.actor().object(), Waiter::Session(session));
+    ledger.park(actor.actor().object(), Waiter::Session(session));
     Standing::Early
 }
 
@@ -137,7 +137,7 @@ pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
         hotline.look_at = cx.now + MAX_PAUSE;
         executor.alarms.insert((hotline.look_at, actor));
         // An early request may have become unfounded.
-        ledger.wake(actor.actor());
+        ledger.wake(actor.actor().object());
     }
     match (queue, hotline.closing_for) {
         (_, Some(Queue::Killers)) => {}
@@ -189,7 +189,7 @@ pub(crate) fn close(cx: &mut Context, ledger: &mut Ledger, executor: &mut Execut
     if hotline.has_caller(executor) {
         executor.staffing.reclaim_cpu(&executor.attempts[&hotline.task], hotline.lent_cpu);
     }
-    ledger.wake(actor.actor());
+    ledger.wake(actor.actor().object());
     ledger.commit(cx, Record::HangUp(actor.actor()));
     Some(hotline.first)
 }

@@ -289,7 +289,7 @@ impl Ledger {
             }
         }
         let Some(blob) = absent else { return Ok(values) };
-        self.park(blob, waiter);
+        self.park(blob.object(), waiter);
         Err(Lack::Blob)
     }
 

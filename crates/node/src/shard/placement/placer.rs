@@ -172,8 +172,8 @@ impl Placer {
 
     /// The node of the first actor whose handle the task takes, or else that of its largest absent argument.
     fn attraction(&mut self, cx: &Context, tables: &Tables, job: &Job) -> Option<NodeId> {
-        if let Some(actor) = job.spec().refs.iter().find(|id| id.is_actor()) {
-            return Some(tables.host(*actor).home());
+        if let Some(actor) = job.spec().refs.iter().find_map(|id| id.as_actor()) {
+            return Some(tables.host(actor).home());
         }
         let blobs = job.spec().needs.iter().filter_map(|id| tables.objects().value(*id)?.0.blob());
         let largest =

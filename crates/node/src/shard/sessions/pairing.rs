@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::{Duration, Map, ObjectId, SessionId, Set, Spec, Time};
+use upwell_protocol::{ActorId, Duration, Map, ObjectId, SessionId, Set, Spec, Time};
 
 use crate::shard::log::Ledger;
 
@@ -65,7 +65,7 @@ struct Unread {
 impl Pairing {
     /// For a submission whose caller is waiting for it to be saved.
     pub fn handle_submission(&mut self, now: Time, session: SessionId, spec: &Spec) -> Haste {
-        let call = spec.callee().or(spec.code()).zip(spec.results().next());
+        let call = spec.callee().map(ActorId::object).or(spec.code()).zip(spec.results().next());
         call.map_or(Haste::Urgent, |(callee, result)| self.expect(now, session, callee, result))
     }
 

@@ -112,7 +112,8 @@ impl Reception<'_> {
                 Standing::Unfounded => return self.close(cx, session),
             }
             let blobs = blobs_of(request);
-            if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !ledger.tables().objects().contains(*blob)) {
+            let objects = ledger.tables().objects();
+            if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !objects.contains(blob.object())) {
                 // A driver writes the blob again when it comes back, and a worker's step is run again.
                 return self.close(cx, session);
             }

@@ -231,7 +231,7 @@ impl Desk<'_> {
             return;
         };
         self.ledger.hasten(call_lsn);
-        if child.refs.contains(&actor) {
+        if child.refs.contains(&actor.object()) {
             hotline::make_way(cx, self.executor, actor.task);
         }
     }

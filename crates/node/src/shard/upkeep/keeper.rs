@@ -23,13 +23,15 @@ impl Keeper {
 
     /// Returns whether a record may name this value now. Either way, [`Keeper::let_go`] must follow in the end.
     pub fn secure(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, value: &Value) -> bool {
-        let new = value.blob().filter(|blob| blob.rebuild_us == 0 && !ledger.tables().objects().contains(blob.id));
+        let new =
+            value.blob().filter(|blob| blob.rebuild_us == 0 && !ledger.tables().objects().contains(blob.id.object()));
         new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id))
     }
 
     /// The request that names this value must wait its turn, but its blob need not. [`Keeper::let_go`] must follow.
     pub fn copy_ahead(&mut self, cx: &mut Context, ledger: &Ledger, value: &Value) {
-        let is_new = |blob: &&Blob| cx.blobs.is_present(blob.id) && !ledger.tables().objects().contains(blob.id);
+        let is_new =
+            |blob: &&Blob| cx.blobs.is_present(blob.id) && !ledger.tables().objects().contains(blob.id.object());
         if let Some(blob) = value.blob().filter(is_new) {
             self.start_copying(cx, blob.id);
         }
@@ -38,8 +40,8 @@ impl Keeper {
     fn copy(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, blob: BlobId) -> bool {
         let copied = self.start_copying(cx, blob);
         if !copied {
-            ledger.unpark(blob, waiter);
-            ledger.park(blob, waiter);
+            ledger.unpark(blob.object(), waiter);
+            ledger.park(blob.object(), waiter);
         }
         copied
     }
@@ -71,25 +73,25 @@ impl Keeper {
 
     pub fn handle_copied(&mut self, ledger: &mut Ledger, blob: BlobId) {
         self.copying.entry(blob).and_modify(|copied| *copied = true);
-        ledger.wake(blob);
+        ledger.wake(blob.object());
     }
 
     /// The record that was to name this blob has been committed, or never will be.
     pub fn let_go(&mut self, ledger: &mut Ledger, blob: BlobId) {
         self.copying.remove(&blob);
-        if !ledger.tables().objects().contains(blob) {
+        if !ledger.tables().objects().contains(blob.object()) {
             self.handle_freed(ledger, blob);
         }
     }
 
     /// Until the record that freed it is saved, a new primary would still need the blob.
     pub fn handle_freed(&mut self, ledger: &mut Ledger, blob: BlobId) {
-        ledger.wake(blob);
+        ledger.wake(blob.object());
         ledger.eventually_after(ledger.appended(), Deferred::DropBlob(blob));
     }
 
     pub fn drop_blob(&mut self, cx: &mut Context, ledger: &Ledger, blob: BlobId) {
-        if ledger.tables().objects().contains(blob) || self.copying.contains_key(&blob) {
+        if ledger.tables().objects().contains(blob.object()) || self.copying.contains_key(&blob) {
             return;
         }
         if blob.owner() == ledger.shard {
@@ -127,7 +129,7 @@ impl Keeper {
             Body::Blob(Blob { id: from, digest, .. }) if digest == blob.digest => {
                 if !cx.blobs.is_present(id) {
                     cx.outbox.push(Output::CopyBlob { from, to: id });
-                    return ledger.park(id, waiter);
+                    return ledger.park(id.object(), waiter);
                 }
                 // What was lost once is copied this time.
                 if !self.copy(cx, ledger, waiter, id) {
@@ -135,7 +137,7 @@ impl Keeper {
                 }
                 ledger.commit(cx, Record::Copied(id));
                 self.rebuilt += 1;
-                cx.chronicle.note(cx.now, Subject::Blob(id), What::Rebuilt);
+                cx.chronicle.note(cx.now, Subject::Blob(id.object()), What::Rebuilt);
             }
             Body::Failure(failure) => ledger.commit(cx, Record::Broken { blob: id, failure }),
             _ => ledger.commit(cx, Record::Broken { blob: id, failure: Failure::Diverged { function } }),

@@ -35,7 +35,7 @@ pub(crate) fn price(ledger: &Ledger, step: StepId, took: Duration, results: &mut
     for value in results {
         let Body::Blob(blob) = &mut value.body else { continue };
         let cost = took + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
-        if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id) {
+        if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id.object()) {
             blob.rebuild_us = cost.as_micros() as u32;
         }
     }
