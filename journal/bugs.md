@@ -363,3 +363,10 @@ cost in retries. Found by `upwell-sim --dense --seeds 3164359`, and checked only
 It kept whichever it listed last, and so lost its copy. Found by reading, in the audit. Guarded by
 `of_several_files_of_a_blob_the_sound_one_is_kept`. The first fix gave up on an error in reading a duplicate, which discarded
 the files that it had yet to look at. The repeat of the audit found that.
+
+## A node that reached neither of its global schedulers was given no work
+
+A report of load is not answered, so the node never doubted those links, and the schedulers forgot it. The jobs of its bundles then
+waited for as long as the links stayed broken. Found by `upwell-sim --broken-links --seeds 3501538`. An answer to each report would have
+cost every node two more messages a second. Instead a scheduler probes a node that should report to it and does not, which costs
+nothing while all is well. Guarded by `a_node_that_reaches_neither_of_its_global_schedulers_is_still_given_the_work_that_only_it_can_do`.

@@ -8,7 +8,7 @@ use upwell_protocol::{
     BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Message, NodeId, Peer, PlacementMessage,
     Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
-use upwell_scheduler::Global;
+use upwell_scheduler::{Global, SilenceDetector};
 use upwell_store::copies::{self, Copies};
 
 use crate::blobs::{BlobEvent, Blobs};
@@ -23,6 +23,7 @@ use crate::{Config, Input, Legacy, Output, relaying, scheduling};
 pub struct Node {
     coordinator: Coordinator,
     global: Global,
+    silence: SilenceDetector,
     commons: Commons,
     shards: Shards,
     stage: Stage,
@@ -38,6 +39,7 @@ impl Node {
         Node {
             coordinator: Coordinator::new(info, found, contacts, disk.coordinator, seed, now),
             global: Global::default(),
+            silence: SilenceDetector::default(),
             commons: Commons {
                 view: None,
                 copies,
@@ -206,6 +208,11 @@ impl Node {
             message => {
                 if let Some(answer) = scheduling::answer(&mut self.global, now, view, from.node, message) {
                     self.commons.outbox.route(from, Relayable::Placement(answer));
+                }
+                // A probe that reaches such a node by way of a third makes it look for a way back.
+                let silent = self.silence.poll(now, self.id(), view, &self.global);
+                for info in silent.into_iter().filter_map(|node| view.living(node)) {
+                    self.commons.outbox.bypasses.doubt(info.peer);
                 }
             }
         }

@@ -63,6 +63,10 @@ impl Global {
         self.nodes.insert(node, account);
     }
 
+    pub fn has_heard_from(&self, now: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|account| now - account.reported_at < REPORT_LIFE)
+    }
+
     pub fn first_stuck(&mut self, now: Time, named: Option<GroupId>) -> Option<GroupId> {
         self.stuck.take_if(|(group, at)| now - *at >= STUCK_LIFE || named.is_some_and(|named| named <= *group));
         self.stuck = self.stuck.or(named.map(|group| (group, now)));

@@ -11,6 +11,7 @@ mod local;
 mod nursery;
 mod pool;
 mod recovery;
+mod silence;
 mod uplink;
 
 pub use bundles::RunTimes;
@@ -20,4 +21,5 @@ pub use local::{Local, Mobility};
 pub use nursery::{Newborn, News, Nursery};
 pub use pool::{Pool, Tenant};
 pub use recovery::{LaneLimits, RecoveryLane};
+pub use silence::SilenceDetector;
 pub use uplink::{Asker, Reach, Reporter, Schedulers};

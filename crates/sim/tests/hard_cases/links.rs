@@ -1,11 +1,12 @@
 //! A link that stays broken between two nodes that everyone else can reach.
 
-use upwell_protocol::NodeId;
+use upwell_protocol::{Bundle, GroupSpec, NodeId, Placement, Strategy};
+use upwell_sim::workload::groups::{Wish, desks};
 use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Function, Instruction::*, Library};
-use upwell_sim::{Cut, Fault, Promise, Simulation, finish_work};
+use upwell_sim::{Cut, Detail, Fault, Promise, Setup, Simulation, finish_work};
 
-use crate::{AWAY, GO_AWAY, HOME, Outcome, PATIENCE, PAUSE, run_until_started, stage};
+use crate::{AWAY, GO_AWAY, HOME, Outcome, PATIENCE, PAUSE, TIMINGS, run_until_started, stage};
 
 const ROUND_TRIPS: usize = 10;
 
@@ -64,4 +65,40 @@ fn a_link_that_is_soon_mended_is_used_again_with_no_warning() {
         assert_eq!(warnings(sim), 0);
         Ok(())
     });
+}
+
+/// After a pause the driver reserves a bundle on every node, and runs a task in each.
+fn work_for_every_node(library: &mut Library, nodes: usize) -> Scene {
+    let star = library.add(Function::default());
+    let bundles = vec![Bundle { resources: desks(1), ..Bundle::default() }; nodes];
+    let seat = |bundle: usize| Ask(Wish { seat: Some((0, Some(bundle as u32))), ..Wish::default() });
+    let mut body = vec![Group(GroupSpec { strategy: Strategy::StrictSpread, bundles }), Compute(PAUSE)];
+    body.extend((0..nodes).flat_map(|bundle| [seat(bundle), Task(star.with(&[], &[]), Placement::Anywhere)]));
+    body.push(Get((1..=nodes).collect()));
+    Scene { script: library.add(Function::of(body)), star }
+}
+
+#[test]
+fn a_node_that_reaches_neither_of_its_global_schedulers_is_still_given_the_work_that_only_it_can_do() {
+    const NODES: usize = 7;
+    for seed in 0..TIMINGS {
+        let mut library = Library::default();
+        let Scene { script, star } = work_for_every_node(&mut library, NODES);
+        let mut sim = Simulation::new(Setup::plain(seed, NODES), library, Detail::Faults);
+        let outcome = sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).and_then(|()| {
+            sim.run_for(PAUSE)?;
+            let schedulers: Vec<_> = sim.view().unwrap().schedulers.iter().map(|node| node.0 as usize).collect();
+            let leader = sim.statuses().find_map(|status| status.leader).unwrap().0 as usize;
+            let victim = (0..NODES).find(|host| *host != leader && !schedulers.contains(host)).unwrap();
+            sim.start_driver(script, leader);
+            sim.run_for(PAUSE / 8)?;
+            let outward = schedulers.iter().map(|scheduler| Cut::link(victim, *scheduler));
+            let inward = schedulers.iter().map(|scheduler| Cut::link(*scheduler, victim)).filter(|_| seed % 2 == 0);
+            sim.strike(Fault::BreakLinks(outward.chain(inward).collect()));
+            finish_work(&mut sim)?;
+            assert!(sim.oracle().starts_of(star).contains(&victim));
+            Ok(())
+        });
+        outcome.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", sim.trace().story()));
+    }
 }
