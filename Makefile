@@ -32,8 +32,11 @@ lint: .venv/dev-tools rust-tools
 test-rust: .venv/build-tools
 	cargo test --locked --workspace
 
+# The tests of recovery mostly wait for a death to be noticed, so they run side by side.
+TEST_PROCESSES ?= 4
 test-python: build .venv/dev-tools system-tools
-	$(BIN)/python -m pytest -ra
+	$(BIN)/python -m pytest -ra --ignore tests/recovery
+	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) tests/recovery
 
 # Slurm, and Kubernetes' manifests. It needs root, and installs Slurm if that is missing.
 test-deployment: build .venv/dev-tools

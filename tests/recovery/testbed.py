@@ -1,0 +1,68 @@
+"""A real cluster, and ways to kill what a program runs on that need no help from the program."""
+
+import contextlib
+import json
+
+import psutil
+
+import upwell
+from support import is_running, until
+from upwell._process import attached
+
+
+class Testbed:
+    __test__ = False
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.has_shown_warnings = False
+        self._nodes = {}
+
+    def start(self, nodes=3, cpus=2, flags=(), **init_options):
+        self.cluster.up(nodes, cpus, *flags)
+        self._nodes = {node["id"]: psutil.Process(node["pid"]) for node in self.cluster.nodes()}
+        upwell.init(self.cluster.address, **init_options)
+
+    def stop(self):
+        """Quicker than an orderly end."""
+        for node in self._nodes:
+            self.kill_node(node)
+
+    def listed(self, name):
+        """The rows of `upwell list` for the actors of this class, or else for the running tasks of this function."""
+        for kind in "actors", "tasks":
+            rows = json.loads(self.cluster.command("list", kind, "--json"))
+            rows = [row for row in rows if row["label"].rpartition(".")[2] == name]
+            if rows := [row for row in rows if kind == "actors" or row["state"] in ("running", "blocked")]:
+                return rows
+        return []
+
+    def node_of(self, name):
+        """Waits for an actor of this class or a running task of this function, and returns its node's ID."""
+        return until(lambda: self.listed(name))[0]["node"]
+
+    def kill_node(self, node):
+        """With its workers, as the loss of its machine would."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            _kill([self._nodes[node], *self._nodes[node].children(recursive=True)])
+
+    def kill_node_of(self, name):
+        self.kill_node(self.node_of(name))
+
+    def kill_worker_of(self, name):
+        """Kills every worker of that node, since nothing outside can tell them apart."""
+        templates = self._nodes[self.node_of(name)].children()
+        _kill([worker for template in templates for worker in template.children()])
+
+    def warnings(self):
+        """The text of each saved warning that the program has had. Call it after getting the results in question."""
+        self.has_shown_warnings = True
+        session = attached().session
+        return [text for _, text in session.list_warnings(session.caller_id)]
+
+
+def _kill(processes):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    until(lambda: not any(is_running(process.pid) for process in processes))
