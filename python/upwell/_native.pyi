@@ -299,6 +299,9 @@ class Performer:
     def note_turn(self, entry: bytes, is_urgent: bool) -> None: ...
     def report_restored(self) -> None: ...
     def report_unsure(self) -> None: ...
+    def report_divergence(self, reason: str) -> None:
+        """Says that the replay of this thread's step is not faithful. `reason` is a clause: "data.csv has changed"."""
+
     def report_error(self, function: str, cause: str, traceback: str) -> None:
         """Tells the node, for those who watch it."""
 
@@ -414,6 +417,12 @@ class Session:
 
         It waits for the node to hang up first, so that the exit is not taken for a crash.
         """
+
+    def warn_once(self, driver: str, key: str, text: str) -> None:
+        """Gives a program a warning that survives failures, unless any process has given it one with this key."""
+
+    def list_warnings(self, driver: str) -> list[tuple[str, str]] | Failure:
+        """The key and text of each such warning that the driver's program has had, oldest first."""
 
     def notify(self, driver: str, stream: Literal["stdout", "stderr", "warning"], source: str, text: str) -> None:
         """Sends a notice at once."""

@@ -1,6 +1,6 @@
 //! Passes each thing that the node says to the part of the session that it concerns.
 
-use upwell_protocol::session::{BUNDLE_LIFE, Op, Reply};
+use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply};
 
 use crate::Delivery;
 use crate::hotline::{answering, calling};
@@ -38,9 +38,12 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
         Reply::Values { number, .. } => state.ledger.answer(number, Answer::Values(deliveries)),
         Reply::Ready { number, indices } => state.ledger.answer(number, Answer::Ready(indices)),
         Reply::Cluster { number, nodes } => state.ledger.answer(number, Answer::Cluster(nodes)),
+        Reply::Notice(Notice::Saved(warning)) if !state.warned_of.insert(warning.key.clone()) => {}
         Reply::Notice(notice) => {
-            if state.notices.len() == NOTICE_LIMIT {
-                state.notices.pop_front();
+            if state.notices.len() >= NOTICE_LIMIT
+                && let Some(oldest) = state.notices.iter().position(|it| !matches!(it, Notice::Saved(_)))
+            {
+                state.notices.remove(oldest);
             }
             state.notices.push_back(notice);
         }

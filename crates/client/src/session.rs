@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use upwell_link::Address;
-use upwell_protocol::session::{NodeReport, Notice, Op};
+use upwell_protocol::session::{NodeReport, Notice, Op, Warning};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, ShardId, Spec};
 
@@ -310,6 +310,14 @@ impl Session {
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
         let mut state = self.author.exchange.open()?;
         state.queue(None, Op::Notify { driver, notice });
+        state.write();
+        Ok(())
+    }
+
+    /// The warning is saved no later than anything that this process sends after it.
+    pub fn warn_once(&self, driver: CallerId, warning: Warning) -> Result<(), Error> {
+        let mut state = self.author.exchange.open()?;
+        state.queue(None, Op::Warn { driver, warning });
         state.write();
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! All that the threads of a session share, under one lock. Nothing here blocks, or calls the host.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
@@ -77,6 +77,8 @@ pub struct State {
     origin: Instant,
     pub waiters: Waiters,
     pub notices: VecDeque<Notice>,
+    /// The keys of the saved warnings that this driver has had.
+    pub warned_of: BTreeSet<String>,
     pub allocations: Map<BlobId, Allocation>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
@@ -108,6 +110,7 @@ impl State {
             origin: Instant::now(),
             waiters: Waiters::new(bell),
             notices: VecDeque::new(),
+            warned_of: BTreeSet::new(),
             allocations: Map::default(),
             is_busy: false,
             spinner: Spinner::new(SPIN_WINDOW),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use upwell_protocol::session::Notice;
+use upwell_protocol::session::{Notice, Warning};
 use upwell_protocol::watch::{Account, ErrorGroup, Incident, Print, Query, Remark, Span, Subject, Totals, What};
 use upwell_protocol::{Duration, Duty, Map, NodeId, SessionId, ShardId, Spec, Time, View};
 use upwell_store::tables::{MoveReason, Record, Tables};
@@ -120,7 +120,7 @@ impl Chronicle {
     pub fn note_notice(&mut self, now: Time, notice: &Notice) {
         let (source, text) = match notice {
             Notice::Stdout { source, text } | Notice::Stderr { source, text } => (source.as_str(), text),
-            Notice::Warning(text) => ("upwell", text),
+            Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("upwell", text),
         };
         push(&mut self.prints, PRINTS, Print { at_us: now.0, source: source.into(), text: tail(text, PRINT_BYTES) });
     }

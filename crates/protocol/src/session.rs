@@ -136,6 +136,15 @@ pub enum Op {
         driver: CallerId,
         notice: Notice,
     },
+    /// Unlike a notice, this is saved, and a program is told once for each key.
+    Warn {
+        driver: CallerId,
+        warning: Warning,
+    },
+    /// The step `within` is being replayed, and its worker has found that it is not going as it did.
+    Diverge {
+        reason: String,
+    },
     Remark(Box<Remark>),
 }
 
@@ -184,6 +193,8 @@ impl Op {
             | Op::HangUp { .. }
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
+            | Op::Warn { .. }
+            | Op::Diverge { .. }
             | Op::Notify { .. } => {}
         }
     }
@@ -341,12 +352,29 @@ impl Run {
     }
 }
 
-/// Text for the person running a driver. It is not saved.
+/// Text for the person running a driver.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
-    Stdout { source: String, text: String },
-    Stderr { source: String, text: String },
+    Stdout {
+        source: String,
+        text: String,
+    },
+    Stderr {
+        source: String,
+        text: String,
+    },
+    /// Of a passing state of the cluster. Like a print, it is not saved.
     Warning(String),
+    /// A driver that reconnects is sent all of these again.
+    Saved(Warning),
+}
+
+/// Something that a program's author must hear of, even if a node dies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warning {
+    /// Of the warnings with one key a program gets only the first, whichever workers they come from.
+    pub key: String,
+    pub text: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

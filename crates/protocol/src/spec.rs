@@ -43,6 +43,8 @@ pub enum Kind {
     Lookup(String),
     /// Its one result is the keys of living actors that begin with this, encoded.
     ListNames(String),
+    /// Its one result is the [warnings](crate::session::Warning) that this driver's program has had, encoded.
+    ListWarnings(CallerId),
 }
 
 /// What a task or an actor asks of the node that runs it.
@@ -139,7 +141,7 @@ impl Spec {
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),
-            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) => None,
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => None,
         }
     }
 }

@@ -105,6 +105,10 @@ impl Performer {
         self.client().report_unsure().or_raise()
     }
 
+    fn report_divergence(&self, reason: String) -> PyResult<()> {
+        self.client().report_divergence(reason).or_raise()
+    }
+
     fn report_error(&self, function: String, cause: String, traceback: String) -> PyResult<()> {
         self.client().remark(Remark::Raised { function, cause, traceback }).or_raise()
     }

@@ -7,7 +7,7 @@ use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::types::{PyBytes, PyDict, PyList};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
-use upwell_protocol::session::NodeReport;
+use upwell_protocol::session::{NodeReport, Warning};
 use upwell_protocol::{Flow, Layout, Set, codec};
 
 use crate::host::{Interpreter, OrRaise};
@@ -240,6 +240,16 @@ impl Session {
         Worker(&self.client).exit(&self.host(py), reason);
         // SAFETY: it has no preconditions. Unlike `exit`, it runs no library's handlers under the other threads' feet.
         unsafe { libc::_exit(0) }
+    }
+
+    fn warn_once(&self, driver: &str, key: String, text: String) -> PyResult<()> {
+        self.client.warn_once(text::parse_id(driver)?, Warning { key, text }).or_raise()
+    }
+
+    fn list_warnings<'py>(&self, py: Python<'py>, driver: &str) -> PyResult<Bound<'py, PyAny>> {
+        let spell = |all: Vec<Warning>| all.into_iter().map(|it| (it.key, it.text)).collect::<Vec<_>>();
+        let question = client::Recipe::list_warnings(text::parse_id(driver)?);
+        self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
     }
 
     fn notify(&self, driver: &str, stream: &str, source: String, text: String) -> PyResult<()> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, str::FromStr, time::Duration};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use upwell_protocol::session::Notice;
+use upwell_protocol::session::{Notice, Warning};
 use upwell_protocol::{BadId, Resources, UNIT};
 
 const CPU: &str = "CPU";
@@ -48,6 +48,6 @@ pub fn parts_of(notice: Notice) -> NoticeParts {
     match notice {
         Notice::Stdout { source, text } => ("stdout", source, text),
         Notice::Stderr { source, text } => ("stderr", source, text),
-        Notice::Warning(text) => ("warning", String::new(), text),
+        Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("warning", String::new(), text),
     }
 }

@@ -113,7 +113,7 @@ class HostedActor:
                     f"The actor {name} cannot be checkpointed ({error}), so all its calls are kept, and would "
                     "be run again to recover it. Give it __upwell_save__ and __upwell_restore__ methods."
                 )
-                self._loaded.attachment.session.notify(self._driver, "warning", name, warning)
+                self._loaded.attachment.session.warn_once(self._driver, f"checkpoint:{name}", warning)
             return None
         if self.overlap:
             self.overlap.start_afresh()

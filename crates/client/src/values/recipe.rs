@@ -38,6 +38,10 @@ impl Recipe {
         Self::new("lookup".into(), Kind::Lookup(key), None, 1, false)
     }
 
+    pub fn list_warnings(driver: CallerId) -> Self {
+        Self::new("list_warnings".into(), Kind::ListWarnings(driver), None, 1, false)
+    }
+
     pub fn list_names(prefix: String) -> Self {
         Self::new("list_names".into(), Kind::ListNames(prefix), None, 1, false)
     }
@@ -54,7 +58,7 @@ impl Recipe {
             Kind::Actor(_, options) => {
                 codec::encode(&("actor", options.name.as_ref().map(|name| &name.key), options.detached))
             }
-            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) => {
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => {
                 codec::encode(&("other", &kind))
             }
         };

@@ -116,6 +116,16 @@ impl Performer<'_> {
         self.say(Op::Unsure)
     }
 
+    /// Says that the replay of the thread's step is not faithful. Does nothing if the thread acts for no step.
+    pub fn report_divergence(self, reason: String) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        if let Some(step) = self.0.author.step(&state) {
+            state.queue(Some(step.id), Op::Diverge { reason });
+            state.write();
+        }
+        Ok(())
+    }
+
     pub fn retire(self) -> Result<(), Error> {
         self.say(Op::Retire)
     }

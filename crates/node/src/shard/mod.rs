@@ -13,7 +13,7 @@ mod upkeep;
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
-use upwell_protocol::session::Reply;
+use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, NodeId, Resources, SessionId, TaskId, Time, earliest,
@@ -65,6 +65,10 @@ impl Shard {
         let resources = cx.view.living(id.home()).filter(|_| id.home() == cx.me()).map(|info| info.resources.clone());
         let mut callers = Callers::new(first);
         let mailer = Mailer::recover(&mut ledger);
+        // What the last primary had to show to watchers has gone with it.
+        for warning in ledger.tables().warnings().iter() {
+            cx.chronicle.note_notice(cx.now, &Notice::Saved(warning.clone()));
+        }
         ledger.commit(cx, Record::Resume);
         for (caller, driver) in leases {
             if driver {
@@ -164,6 +168,7 @@ impl Shard {
             Effect::Departed(driver) => self.census.begin(cx.now, driver),
             Effect::Polled(driver, poll) => Census::answer(cx, ledger, driver, poll),
             Effect::Answered(answer) => self.census.handle_answer(cx, ledger, answer),
+            Effect::Warned(driver, index) => self.reception().handle_warning(cx, driver, index),
             Effect::Reserved(group) => self.settle_seats(cx, group),
             Effect::Disbanded(group) => self.disband(cx, group),
         }

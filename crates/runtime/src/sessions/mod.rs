@@ -21,7 +21,7 @@ pub use template::Template;
 use trays::Trays;
 use upwell_link::unix;
 use upwell_node::Input;
-use upwell_protocol::session::Reply;
+use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, SessionId, Set, Time, Value, earliest};
 
@@ -199,7 +199,7 @@ impl Sessions {
         let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
         let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
             || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
-        if far_behind && matches!(reply, Reply::Notice(_)) {
+        if far_behind && matches!(reply, Reply::Notice(Notice::Stdout { .. } | Notice::Stderr { .. })) {
             return;
         }
         if let Some((process, slice)) = line.state.process.as_ref().zip(slice_for(line.state.role, &reply)) {

@@ -8,7 +8,7 @@ use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
-use super::{Effect, Tables, cancel, errands, estates, groups, loss, names, streams, succession};
+use super::{Effect, Tables, cancel, errands, estates, groups, loss, names, streams, succession, warnings};
 
 /// The tables, while the record at `lsn` is being applied.
 pub(super) struct Delivery<'a> {
@@ -121,6 +121,8 @@ impl Delivery<'_> {
             }
             Letter::Value(_) => {}
             Letter::Estate(driver, word) => estates::read(self, from, driver, word),
+            Letter::Warn(driver, warning) => warnings::receive(self, driver, warning),
+            Letter::ListWarnings { task, driver } => warnings::list(self, task, driver),
             Letter::Group(group, note) => groups::read(self, from, group, note),
             Letter::Won(actor) => {
                 succession::note_win(tables, actor);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{CallerId, ObjectId};
+use upwell_protocol::{CallerId, ObjectId, TaskId};
 
 use super::objects::Objects;
 
@@ -37,6 +37,12 @@ impl Leases {
 
     pub fn retains_any(&self) -> bool {
         !self.retained.is_empty()
+    }
+
+    /// Whether anything that this caller named is being retained.
+    pub(super) fn retains_any_of(&self, caller: CallerId) -> bool {
+        let first = TaskId { caller, position: 0 }.result(0);
+        self.retained.range(first..).next().is_some_and(|(id, _)| id.task.caller == caller)
     }
 
     pub(super) fn renew(&mut self, caller: CallerId, number: u64, driver: bool) -> &mut Lease {

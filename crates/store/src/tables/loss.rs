@@ -126,6 +126,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         Letter::ToActor { errand: Errand::Kill { task, .. }, .. }
         | Letter::Lookup { task, .. }
         | Letter::ListNames { task, .. }
+        | Letter::ListWarnings { task, .. }
         | Letter::Ended { killer: Some(task), .. }
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
@@ -153,6 +154,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Estate(..)
         | Letter::Lent(_)
         | Letter::Release(_)
+        | Letter::Warn(..)
         | Letter::Value(_) => {}
     }
 }

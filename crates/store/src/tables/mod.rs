@@ -32,6 +32,7 @@ mod streams;
 mod submissions;
 mod succession;
 mod transitions;
+mod warnings;
 
 use std::hash::Hash;
 
@@ -49,6 +50,7 @@ pub use record::{By, Envelope, MoveReason, Record, Slot};
 use serde::{Deserialize, Serialize};
 pub use streams::is_news;
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
+pub use warnings::Warnings;
 
 /// As many holds as fill this many parts of a letter take some milliseconds to give up.
 const PARTS_PER_RELEASE: usize = 8;
@@ -75,6 +77,7 @@ pub struct Tables {
     luggage: luggage::Luggage,
     expectations: loss::Expectations,
     streams: BTreeMap<TaskId, streams::Stream>,
+    warnings: Warnings,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -106,6 +109,8 @@ pub enum Effect {
     /// The driver's shard asks whether any of its program's work is here.
     Polled(CallerId, estates::Poll),
     Answered(estates::Answer),
+    /// The driver has a new warning, at this index among its own.
+    Warned(CallerId, usize),
 }
 
 /// A hash table never shrinks by itself, so one burst would set a node's memory for the rest of its life.
@@ -136,6 +141,7 @@ impl Tables {
             luggage: luggage::Luggage::default(),
             expectations: loss::Expectations::default(),
             streams: BTreeMap::new(),
+            warnings: Warnings::default(),
         }
     }
 
@@ -170,6 +176,10 @@ impl Tables {
 
     pub fn leases(&self) -> &Leases {
         &self.leases
+    }
+
+    pub fn warnings(&self) -> &Warnings {
+        &self.warnings
     }
 
     pub fn groups(&self) -> &Groups {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::Finish;
+use upwell_protocol::session::{Finish, Warning};
 use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
 };
@@ -123,6 +123,7 @@ pub enum Record {
 
     Group(GroupId, Decision),
     Estate(CallerId, Ruling),
+    Warn(CallerId, Warning),
 
     /// A blob that had only lineage now has copies.
     Copied(BlobId),
@@ -261,6 +262,12 @@ pub(super) enum Letter {
 
     Group(GroupId, Note),
     Estate(CallerId, Word),
+    /// These two go to the driver's shard.
+    Warn(CallerId, Warning),
+    ListWarnings {
+        task: TaskId,
+        driver: CallerId,
+    },
 
     Claim {
         actor: ActorId,

@@ -60,6 +60,10 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             errands::send(d, actor, Errand::Kill { task: id, restart });
         }
         Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
+        &Kind::ListWarnings(driver) => {
+            tables.expectations.expect(id, Leg { from: tables.shard, to: driver.shard, hops: 0 });
+            d.send(driver.shard, Letter::ListWarnings { task: id, driver });
+        }
         Kind::Lookup(key) => look_up(d, id, key),
     }
 }

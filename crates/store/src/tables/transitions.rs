@@ -63,6 +63,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Move { job, to, reason } => progress::move_job(d, job, to, reason),
 
         Record::Estate(driver, ruling) => estates::rule(d, driver, ruling),
+        Record::Warn(driver, warning) => d.send(driver.shard, Letter::Warn(driver, warning)),
         Record::Group(group, decision) => groups::decide(d, group, decision),
 
         Record::Copied(blob) => tables.objects.set_custody(blob, Custody::Copied),
@@ -87,7 +88,10 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Hung(actor) => booking::force_held(d, actor),
         Record::Unbook(task) => booking::end(d, task),
         Record::Settle => tables.objects.settle(tables.release_ration()),
-        Record::Age => tables.leases.age(&mut tables.objects),
+        Record::Age => {
+            tables.leases.age(&mut tables.objects);
+            tables.warnings.age(&tables.leases);
+        }
     }
     d.finish_chores();
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
+use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply, Warning};
 use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
@@ -312,6 +312,15 @@ impl Executor {
         }
         outcome::record(cx, ledger, &attempt, self.hosts.get_mut(&id.job), finish);
         self.pump(cx, ledger, keeper, id.job);
+    }
+
+    /// The worker has found that its replay of this step is not faithful.
+    pub fn handle_divergence(&mut self, cx: &mut Context, ledger: &mut Ledger, task: TaskId, reason: &str) {
+        let step = self.attempts[&task].step;
+        let Some((job, step)) = ledger.tables().job(step.job).zip(ledger.tables().step(step)) else { return };
+        let text = format!("{} did not repeat itself when it was run again: {reason}.", step.spec.label);
+        let warning = Warning { key: format!("diverged:{}", job.spec().label), text };
+        ledger.commit(cx, Record::Warn(step.spec.driver, warning));
     }
 
     /// The worker will not begin this step, because it is cancelled.

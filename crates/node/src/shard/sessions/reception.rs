@@ -76,6 +76,9 @@ impl Reception<'_> {
         let proof = self.desk.ledger.appended();
         self.callers.get(session).expect("it was just added").welcomed_at = proof;
         self.desk.ledger.after(proof, Deferred::Reply(session, Box::new(welcome)));
+        for warning in self.desk.ledger.tables().warnings().of(caller).to_vec() {
+            self.desk.ledger.after(proof, Deferred::Reply(session, Reply::Notice(Notice::Saved(warning)).into()));
+        }
     }
 
     pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
@@ -175,6 +178,20 @@ impl Reception<'_> {
             self.callers.expect_back(caller.id, cx.now + retention(cx));
         } else if ledger.tables().leases().get(caller.id).is_some() {
             ledger.commit(cx, Record::Leave(caller.id));
+        }
+    }
+
+    /// A driver that is away hears of it when it comes back.
+    pub fn handle_warning(&mut self, cx: &mut Context, driver: CallerId, index: usize) {
+        let Some(warning) = self.desk.ledger.tables().warnings().of(driver).get(index) else { return };
+        let notice = Notice::Saved(warning.clone());
+        cx.chronicle.note_notice(cx.now, &notice);
+        let Some(session) = self.callers.session_of(driver) else { return };
+        match self.callers.get(session).map(|caller| caller.welcomed_at).filter(|at| !self.desk.ledger.is_saved(*at)) {
+            Some(welcomed_at) => {
+                self.desk.ledger.after(welcomed_at, Deferred::Reply(session, Reply::Notice(notice).into()))
+            }
+            None => cx.reply(session, Reply::Notice(notice)),
         }
     }
 

@@ -180,6 +180,12 @@ impl Desk<'_> {
                 }
             }
             Op::Notify { driver, notice } => cx.notify(driver, notice),
+            Op::Warn { driver, warning } => self.ledger.commit(cx, Record::Warn(driver, warning)),
+            Op::Diverge { reason } => {
+                if let Some(task) = reader.task {
+                    self.executor.handle_divergence(cx, self.ledger, task, &reason);
+                }
+            }
             Op::Remark(remark) => cx.chronicle.note_remark(cx.now, *remark),
         }
     }
