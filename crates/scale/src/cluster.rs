@@ -10,6 +10,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use upwell_protocol::{Duration, NodeId, Time, View};
 
 use crate::client::{Datum, Port};
+use crate::fabric::Racks;
+use crate::host::Host;
 use crate::machine::{Machine, Packet};
 use crate::meter::{Meter, Period, Spread};
 use crate::programs::Script;
@@ -19,6 +21,8 @@ use crate::shape::{Shape, node_on};
 const GLANCE: Duration = Duration::from_millis(20);
 /// Fewer machines than this are not worth another thread.
 const MACHINES_PER_THREAD: usize = 8;
+/// Machines that share a host take turns to run for this long.
+const SHARED_STEP: Duration = Duration::from_micros(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -34,6 +38,8 @@ pub type Mailboxes = Vec<Mutex<Vec<Packet>>>;
 pub struct Cluster {
     shape: Shape,
     machines: Vec<Machine>,
+    hosts: Vec<Host>,
+    racks: Racks,
     /// The last window's, and this one's.
     mail: [Mailboxes; 2],
     threads: ThreadPool,
@@ -46,8 +52,8 @@ impl Cluster {
     /// Starts every machine, and waits until each shard has all of its copies.
     pub fn start(shape: Shape) -> Result<Self, Failure> {
         let threads = ThreadPoolBuilder::new().num_threads(shape.threads).build().expect("threads can be started");
-        let (machines, mail, now, read_at, open_scripts) = Default::default();
-        let mut cluster = Cluster { shape, machines, mail, threads, now, read_at, open_scripts };
+        let (machines, hosts, racks, mail, now, read_at, open_scripts) = Default::default();
+        let mut cluster = Cluster { shape, machines, hosts, racks, mail, threads, now, read_at, open_scripts };
         (0..shape.nodes).for_each(|_| cluster.add_machine());
         cluster.run_until("the cluster's start", Cluster::is_settled)?;
         Ok(cluster)
@@ -55,6 +61,7 @@ impl Cluster {
 
     pub fn add_machine(&mut self) {
         self.machines.push(Machine::new(self.machines.len(), self.shape, self.now));
+        self.hosts.resize_with(self.machines.len().div_ceil(self.shape.nodes_each), || Host::new(&self.shape));
         self.mail.iter_mut().for_each(|mailboxes| mailboxes.push(Mutex::default()));
     }
 
@@ -83,7 +90,7 @@ impl Cluster {
     pub fn is_settled(&self) -> bool {
         let Some(view) = self.view() else { return false };
         let living = self.living().count();
-        let backups = usize::from(self.shape.copies).min(living) - 1;
+        let backups = usize::from(self.shape.copies).min(living.div_ceil(self.shape.nodes_each)) - 1;
         self.living().all(|machine| machine.view().is_some_and(|own| own.version == view.version))
             && view.members.values().filter(|member| member.alive).count() == living
             && self.living().all(|machine| view.working(node_on(machine.index)).is_some())
@@ -91,17 +98,29 @@ impl Cluster {
     }
 
     pub fn run_for(&mut self, length: Duration) -> Result<(), Failure> {
-        let Cluster { machines, mail, now, .. } = self;
-        let (end, window) = (*now + length, self.shape.costs.latency());
+        let Cluster { shape, machines, hosts, racks, mail, now, .. } = self;
+        let (end, window, each) = (*now + length, shape.costs.latency(), shape.nodes_each);
+        let step = if each == 1 { window } else { SHARED_STEP };
         self.threads.install(|| {
             while *now < end {
-                *now = end.min(*now + window);
+                let began = std::mem::replace(now, end.min(*now + window));
                 mail.swap(0, 1);
                 let [arrived, sent] = mail;
-                let each = machines.par_iter_mut().zip(arrived).with_min_len(MACHINES_PER_THREAD);
-                each.for_each(|(machine, arrived)| {
-                    machine.run_until(*now, arrived.get_mut().expect("no machine has panicked"), sent)
+                let all = hosts.par_iter_mut().zip(machines.par_chunks_mut(each)).zip(arrived.par_chunks_mut(each));
+                all.with_min_len(MACHINES_PER_THREAD.div_ceil(each)).for_each(|((host, machines), arrived)| {
+                    for (machine, arrived) in machines.iter_mut().zip(arrived) {
+                        machine.take_packets(arrived.get_mut().expect("no machine has panicked"));
+                    }
+                    let mut until = began;
+                    while until < *now {
+                        until = (*now).min(until + step);
+                        machines.iter_mut().for_each(|machine| machine.run_until(until, host, sent));
+                    }
                 });
+                if shape.costs.rack_mbit.is_some() {
+                    hosts.iter_mut().flat_map(|host| host.leaving_rack.drain(..)).for_each(|it| racks.enter(it));
+                    racks.run_until(*now, shape, sent);
+                }
             }
         });
         let mut complaints = machines.iter().filter_map(|machine| Some((machine.index, machine.meter.wrong.first()?)));
@@ -126,7 +145,7 @@ impl Cluster {
     {
         let script: Script = Box::new(|port| Box::pin(script(port)));
         self.open_scripts += 1;
-        self.machines[machine].launch(script);
+        self.machines[machine].launch(script, &mut self.hosts[self.shape.host_of(machine)]);
     }
 
     fn have_scripts_ended(&self) -> bool {

@@ -12,9 +12,15 @@ pub struct Costs {
     /// The mean length of a link's pauses, of which it has about seventy a second.
     #[arg(long, default_value_t = 500.0)]
     pub pause_us: f64,
-    /// Of a machine's link, each way, in MB a second.
-    #[arg(long, default_value_t = 1250.0)]
-    pub link_mb_s: f64,
+    /// Of a host's link, each way.
+    #[arg(long, default_value_t = 10_000.0)]
+    pub link_mbit: f64,
+    /// Of a rack's link to all others, each way. By default it is never the limit.
+    #[arg(long)]
+    pub rack_mbit: Option<f64>,
+    /// How long a link's queue grows before TCP slows down.
+    #[arg(long, default_value_t = 0.5)]
+    pub queue_ms: f64,
     /// For the disk to sync a small write.
     #[arg(long, default_value_t = 200.0)]
     pub sync_us: f64,
@@ -28,6 +34,9 @@ pub struct Costs {
     /// For a node to send or receive one packet: all that it has for one peer in one turn. On loopback it is 8.
     #[arg(long, default_value_t = 20.0)]
     pub packet_us: f64,
+    /// What each such packet costs its host besides. Virtual machines whose traffic goes through a tunnel pay 60.
+    #[arg(long, default_value_t = 0.0)]
+    pub tunnel_us: f64,
     /// For a node to read from or write to one client, or to hand work to one of its own threads.
     #[arg(long, default_value_t = 8.0)]
     pub syscall_us: f64,
@@ -59,10 +68,6 @@ pub struct Costs {
 impl Costs {
     pub fn latency(&self) -> Duration {
         Duration::from_micros(self.round_trip_us / 2)
-    }
-
-    pub fn transfer(&self, size_bytes: u64) -> Duration {
-        micros(size_bytes as f64 / self.link_mb_s)
     }
 
     pub fn write(&self, size_bytes: u64) -> Duration {

@@ -14,7 +14,11 @@ pub enum Count {
     NodeCpuUs,
     /// What the node's code really took on this computer. It is the one count that differs between like runs.
     HostCpuUs,
+    /// What the node, its clients and its packets took of the host's cores.
+    CoreUs,
     Turns,
+    /// All that it put on its host's link.
+    LinkBytes,
     /// Between nodes, sent and received, and without the bytes of blobs.
     Packets,
     Messages,
@@ -45,6 +49,9 @@ pub enum Count {
     Steps,
     Tasks,
     UsefulUs,
+    Episodes,
+    /// New versions of the weights that every herald was told of.
+    Updates,
     /// Lives that ended because the cluster had moved on without them.
     Restarts,
 }
@@ -66,6 +73,8 @@ pub enum Note {
     Task { due: Time, length: Duration },
     Link { chain: u32, depth: u32 },
     Put { began: Time },
+    Episode,
+    Update,
     Wrong(String),
 }
 
@@ -74,6 +83,7 @@ pub struct Meter {
     pub step_overhead_us: Histogram<u32>,
     pub task_overhead_us: Histogram<u32>,
     pub put_us: Histogram<u32>,
+    queue_us: Histogram<u32>,
     pub stints: Map<u32, Stint>,
     /// Each run of a link, by chain and depth.
     pub links: Vec<(u32, u32)>,
@@ -93,18 +103,24 @@ fn record(histogram: &mut Histogram<u32>, time: Duration) {
 impl Meter {
     pub fn new() -> Self {
         let (tally, stints, links, endings, wrong) = Default::default();
-        let [step_overhead_us, task_overhead_us, put_us] = [(); 3].map(|()| histogram());
-        Meter { tally, step_overhead_us, task_overhead_us, put_us, stints, links, endings, wrong }
+        let [step_overhead_us, task_overhead_us, put_us, queue_us] = [(); 4].map(|()| histogram());
+        Meter { tally, step_overhead_us, task_overhead_us, put_us, queue_us, stints, links, endings, wrong }
     }
 
     pub fn add(&mut self, count: Count, amount: u64) {
         self.tally[count] += amount as f64;
     }
 
+    pub fn note_queue(&mut self, wait: Duration) {
+        record(&mut self.queue_us, wait);
+    }
+
     pub fn note(&mut self, now: Time, note: Note) {
         let (count, overheads, due, length) = match note {
             Note::Link { chain, depth } => return self.links.push((chain, depth)),
             Note::Put { began } => return record(&mut self.put_us, now - began),
+            Note::Episode => return self.add(Count::Episodes, 1),
+            Note::Update => return self.add(Count::Updates, 1),
             Note::Wrong(what) => return self.wrong.push(what),
             Note::Task { due, length } => (Count::Tasks, &mut self.task_overhead_us, due, length),
             Note::Step { simulator, due, length } => {
@@ -164,23 +180,28 @@ pub struct Period {
     pub step_overhead: Quantiles,
     pub task_overhead: Quantiles,
     pub large_put: Quantiles,
+    /// How long packets waited for a host's link, either way.
+    pub link_queue: Quantiles,
 }
 
 impl Period {
     /// Reads the meters, and sets them back to zero.
     pub(crate) fn read<'a>(length: Duration, meters: impl Iterator<Item = (usize, &'a mut Meter)>) -> Self {
-        let (mut tallies, mut times) = (Vec::new(), [(); 3].map(|()| histogram()));
+        let (mut tallies, mut times) = (Vec::new(), [(); 4].map(|()| histogram()));
         for (machine, meter) in meters {
             tallies.push((machine, std::mem::take(&mut meter.tally)));
-            for (all, own) in
-                times.iter_mut().zip([&mut meter.step_overhead_us, &mut meter.task_overhead_us, &mut meter.put_us])
-            {
+            for (all, own) in times.iter_mut().zip([
+                &mut meter.step_overhead_us,
+                &mut meter.task_overhead_us,
+                &mut meter.put_us,
+                &mut meter.queue_us,
+            ]) {
                 *all += &*own;
                 own.reset();
             }
         }
         let spread = |count| Spread::of(tallies.iter().map(|(machine, tally)| (*machine, tally[count])));
-        let [step_overhead, task_overhead, large_put] = times.each_ref().map(Quantiles::of);
+        let [step_overhead, task_overhead, large_put, link_queue] = times.each_ref().map(Quantiles::of);
         Period {
             seconds: length.as_secs_f64(),
             nodes: tallies.len(),
@@ -188,6 +209,7 @@ impl Period {
             step_overhead,
             task_overhead,
             large_put,
+            link_queue,
         }
     }
 

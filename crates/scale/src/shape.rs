@@ -12,12 +12,18 @@ const UNDECLARED_SOURCE_RATE: u32 = 150;
 
 #[derive(Args, Clone, Copy, Debug)]
 pub struct Shape {
-    /// Each has a machine to itself.
     #[arg(long, default_value_t = 20)]
     pub nodes: usize,
+    /// That each node offers to tasks and actors.
     #[arg(long, default_value_t = 64)]
     pub cores: u32,
-    /// Neighbouring machines share a rack.
+    /// This many neighbouring nodes share a host: its cores and its link.
+    #[arg(long, default_value_t = 1)]
+    pub nodes_each: usize,
+    /// That a host really has. The default is as many as its nodes offer.
+    #[arg(long)]
+    pub host_cores: Option<u32>,
+    /// This many neighbouring hosts share a rack.
     #[arg(long, default_value_t = 50)]
     pub rack_size: usize,
     /// Of each shard. From 200 machines up the engine keeps at least four.
@@ -58,6 +64,9 @@ pub struct Work {
     /// As in the main job, a rollout makes a task of 0.2 ms for each step, and one that turns them all into 100 kB.
     #[arg(long)]
     pub rewards: bool,
+    /// The rest of the main job: rollouts fetch the weights of a learner, which samples the replay shards that they fill.
+    #[arg(long, requires = "rewards")]
+    pub learner: bool,
     /// Tasks a second for each node, on top of the actors' steps.
     #[arg(long, default_value_t = 750)]
     pub rate: u32,
@@ -76,6 +85,14 @@ pub struct Work {
 }
 
 impl Shape {
+    pub fn host_of(&self, machine: usize) -> usize {
+        machine / self.nodes_each
+    }
+
+    pub fn rack_of(&self, machine: usize) -> usize {
+        self.host_of(machine) / self.rack_size
+    }
+
     pub fn charter(&self) -> Charter {
         let durability = if self.memory_durability { Durability::Memory } else { Durability::Disk };
         Charter { durability, copies: self.copies, retention_s: RETENTION_S }

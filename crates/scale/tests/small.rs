@@ -118,3 +118,29 @@ fn an_old_actor_replays_only_its_latest_calls_unless_it_cannot_be_pickled() {
     assert!(replayed("") <= 25_000.0);
     assert!(replayed("--unpicklable") >= 60_000.0);
 }
+
+#[test]
+fn no_more_is_computed_than_a_host_has_cores_for() {
+    let options = "--nodes 8 --nodes-each 2 --host-cores 1 --cores 1 --actors 4 --rate 0 --copies 3 --seconds 1";
+    let useful_cores = scenario::<Steady>(options).run().unwrap().load.rate(Count::UsefulUs) / 1e6;
+    assert!((3.0..=4.0).contains(&useful_cores), "{useful_cores}");
+}
+
+#[test]
+fn no_more_is_sent_than_the_links_of_hosts_and_racks_can_carry() {
+    let spread_s = |limit| {
+        let options = format!("--nodes 16 --nodes-each 2 --rack-size 4 --copies 3 {limit}");
+        scenario::<HotThings>(&options).run().unwrap().weights.seconds
+    };
+    // Some host has no copy of the 80 Mbit, and 10 Gbit is not the limit.
+    assert!(spread_s("") < 0.4 && spread_s("--link-mbit 200") >= 0.4);
+    assert!(spread_s("--rack-size 1 --rack-mbit 200") >= 0.4);
+}
+
+#[test]
+fn the_learner_publishes_weights_for_every_section() {
+    let options = "--nodes 52 --actors 1 --rate 0 --rewards --learner --seconds 1.5";
+    let counts = with_kept_children::<Steady>(options).run().unwrap().load.counts;
+    assert!(counts[Count::Updates].total >= 2.0 && counts[Count::Episodes].total >= 52.0, "{counts:?}");
+    assert!(counts[Count::BlobBytesReceived].median >= 1e6, "{counts:?}");
+}

@@ -2,8 +2,8 @@
 
 use upwell_protocol::session::{Op, Request};
 use upwell_protocol::{
-    ActorOptions, Blob, Body, CallerId, Demand, Digest, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId, Resources,
-    SessionId, Spec, TaskId, Time, Value, codec,
+    ActorOptions, Blob, Body, CallerId, Demand, Digest, Duration, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId,
+    Resources, SessionId, Spec, TaskId, Time, Value, codec,
 };
 use upwell_scheduler::Nursery;
 use upwell_sim::hotline::{Calling, Signal};
@@ -31,6 +31,7 @@ pub struct Caller {
     pub saved: u64,
     /// The last request that had a blob, until an actor has allowed for it.
     pub last_with_blob: Option<u64>,
+    core: usize,
     position: u64,
     number: u64,
     code: Map<&'static str, ObjectId>,
@@ -44,19 +45,26 @@ pub fn digest_of(bytes: &[u8]) -> Digest {
 impl Caller {
     pub fn new(session: SessionId) -> Self {
         let id = CallerId { shard: Default::default(), epoch: Default::default(), serial: 0 };
-        let (clock, calling, saved, last_with_blob, position, number, code, unsent) = Default::default();
+        let (clock, calling, saved, last_with_blob, core, position, number, code, unsent) = Default::default();
         let nursery = Nursery::new(|_, args| digest_of(args));
-        Caller { id, session, clock, calling, nursery, saved, last_with_blob, position, number, code, unsent }
+        Caller { id, session, clock, calling, nursery, saved, last_with_blob, core, position, number, code, unsent }
     }
 
-    pub fn wake(&mut self, cx: &Context) {
+    pub fn wake(&mut self, cx: &mut Context) {
         if self.clock < cx.agenda.now() {
-            self.clock = cx.agenda.now() + micros(cx.shape.costs.wake_us);
+            self.clock = cx.agenda.now();
+            self.spend(cx.shape.costs.wake_us, cx);
         }
     }
 
-    pub fn spend(&mut self, us: f64) {
-        self.clock = self.clock + micros(us);
+    pub fn spend(&mut self, us: f64, cx: &mut Context) {
+        self.clock = self.book_core(micros(us), cx);
+    }
+
+    /// When work that begins now will end, the wait for a core included.
+    pub fn book_core(&mut self, length: Duration, cx: &mut Context) -> Time {
+        cx.meter.add(Count::CoreUs, length.as_micros() as u64);
+        cx.host.cores.run(&mut self.core, self.clock, length)
     }
 
     pub fn name(&mut self) -> TaskId {
@@ -75,7 +83,7 @@ impl Caller {
     }
 
     pub fn request(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, cx: &mut Context) -> u64 {
-        self.spend(cx.shape.costs.python_us);
+        self.spend(cx.shape.costs.python_us, cx);
         let has_blob = self.last_with_blob == Some(self.number + 1);
         for (step, news) in self.nursery.precede(within, &mut op) {
             self.queue(Some(step), false, news, cx);
@@ -112,13 +120,13 @@ impl Caller {
     }
 
     /// The value must be named by the next request.
-    pub fn pack(&mut self, Datum { word, size_bytes, refs }: Datum, cx: &Context) -> Value {
+    pub fn pack(&mut self, Datum { word, size_bytes, refs }: Datum, cx: &mut Context) -> Value {
         let mut bytes = word.to_le_bytes().to_vec();
         if size_bytes <= INLINE_LIMIT_BYTES as u64 {
             bytes.resize(bytes.len().max(size_bytes as usize), 0);
             return Value { body: Body::Inline(bytes.into()), refs, is_error: false };
         }
-        self.spend(cx.shape.costs.handling_us(size_bytes));
+        self.spend(cx.shape.costs.handling_us(size_bytes), cx);
         let blob = Blob { id: self.name().blob(), size_bytes, digest: digest_of(&bytes), rebuild_us: 0 };
         self.last_with_blob = Some(self.number + 1);
         self.unsent.push(Upload::Blob(blob.id, Content { word, size_bytes }));
@@ -151,12 +159,14 @@ impl Caller {
         let (kind, returns) = match (callee, function.role()) {
             (Some(actor), _) => (Kind::Call(actor), 1),
             (None, Role::Task { cores }) => (Kind::Task(demand(cores)), 1),
-            (None, Role::Actor { name }) => {
+            (None, Role::Actor { name, cores }) => {
                 // A named actor starts only once its claim is settled.
                 needs.extend(name.map(|_| id.result(0)));
                 let name = name.map(|key| Name { key: key.into(), handle: Default::default() });
                 let (returns, options) = (u32::from(name.is_some()), ActorOptions { name, ..ActorOptions::default() });
-                (Kind::Actor(demand(1), Box::new(options)), returns)
+                // As in the main job, actors that would leave tasks no core reserve none.
+                let cores = if cx.shape.work.actors < cx.shape.cores { cores } else { 0 };
+                (Kind::Actor(demand(cores), Box::new(options)), returns)
             }
         };
         let mut args = codec::encode(&function);

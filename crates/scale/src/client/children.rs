@@ -1,12 +1,12 @@
 //! The children that one run keeps to itself, as its worker's [`upwell_scheduler::Nursery`] decides.
 //!
-//! Only those that just compute are offered, and programs watch each at once. So none waits long enough to need an
-//! alarm. A child holds the interpreter's lock while it runs, so running it moves its whole process's clock on.
+//! Only those that just compute are offered, and programs watch each at once. They run as soon as their parent has
+//! nothing more to submit, so none waits long enough to need an alarm. A child holds the interpreter's lock while it runs, so running it moves its whole process's clock on.
 
 use std::sync::Arc;
 
 use upwell_protocol::session::{Finish, Run};
-use upwell_protocol::{Digest, Duration, ObjectId, Spec, codec};
+use upwell_protocol::{Digest, ObjectId, Spec, codec};
 use upwell_scheduler::Newborn;
 
 use super::caller::Caller;
@@ -20,13 +20,13 @@ pub struct Children(Vec<Arc<Spec>>);
 
 impl Children {
     /// Returns whether the child need not be submitted.
-    pub fn keep(&mut self, parent: &Run, spec: &Spec, caller: &mut Caller, cx: &Context) -> bool {
+    pub fn keep(&mut self, parent: &Run, spec: &Spec, caller: &mut Caller, cx: &mut Context) -> bool {
         let Some(code) = spec.code().filter(|_| parent.implied && !parent.replaying) else { return false };
         let (parent, seed) = (parent.spec.id, Digest::default());
         let child = Newborn { id: spec.id, parent, seed, code, kind: &spec.kind, args: &spec.args };
         let bare = || Spec { args: Default::default(), ..spec.clone() };
         let Some(litter) = caller.nursery.keep(caller.clock, child, bare) else { return false };
-        caller.spend(cx.shape.costs.python_us);
+        caller.spend(cx.shape.costs.python_us, cx);
         if !self.0.last().is_some_and(|last| Arc::ptr_eq(last, &litter)) {
             self.0.push(litter);
         }
@@ -40,8 +40,7 @@ pub fn run(object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Option<u6
     let (function, _): (Function, _) = codec::decode_first(&spec.args).expect("arguments are intact");
     let (length_us, result) = function.computation(&cx.shape.work).expect("nothing else is kept");
     caller.write(cx);
-    caller.spend(cx.shape.costs.wake_us + cx.shape.costs.python_us);
-    caller.clock = caller.clock + Duration::from_micros(length_us.into());
+    caller.spend(cx.shape.costs.wake_us + cx.shape.costs.python_us + f64::from(length_us), cx);
     cx.meter.add(Count::TasksKept, 1);
     let results = vec![caller.pack(result.into(), cx)];
     let finish = Finish { results, digest: Digest::default(), checkpoint: None, took_us: length_us };

@@ -39,8 +39,9 @@ impl Order {
         Order { needs: objects.into_iter().collect(), ..self }
     }
 
-    pub fn holding(self, object: ObjectId) -> Self {
-        Order { refs: vec![object], ..self }
+    pub fn holding(mut self, object: ObjectId) -> Self {
+        self.refs.push(object);
+        self
     }
 }
 
@@ -75,7 +76,8 @@ pub(super) enum Want {
     Put(Datum),
     Lookup(String),
     Get(Vec<ObjectId>),
-    Wait(ObjectId),
+    /// With a timeout, or without.
+    Wait(ObjectId, Option<Duration>),
     Watch(Watch),
     /// The end of all watches.
     Join,
@@ -84,6 +86,7 @@ pub(super) enum Want {
     BeginBatch,
     EndBatch,
     SleepUntil(Time),
+    Compute(Duration),
     Note(Note),
 }
 
@@ -94,6 +97,7 @@ pub(super) struct Exchange {
     pub now: Time,
     pub made: Made,
     pub values: Vec<Datum>,
+    pub was_ready: bool,
 }
 
 #[derive(Clone, Default)]
@@ -152,7 +156,12 @@ impl Port {
 
     /// Waits for a value without fetching it.
     pub async fn wait(&self, object: ObjectId) {
-        self.ask(Want::Wait(object)).await;
+        self.ask(Want::Wait(object, None)).await;
+    }
+
+    pub async fn is_ready(&self, object: ObjectId) -> bool {
+        self.ask(Want::Wait(object, Some(Duration::ZERO))).await;
+        self.exchange().was_ready
     }
 
     pub async fn watch(&self, watch: Watch) {
@@ -183,9 +192,8 @@ impl Port {
         self.ask(Want::SleepUntil(time)).await;
     }
 
-    /// The scheduler hands out no more cores than there are, so computing is only letting time pass.
     pub async fn compute(&self, length: Duration) {
-        self.sleep_until(self.now() + length).await;
+        self.ask(Want::Compute(length)).await;
     }
 
     pub async fn note(&self, note: Note) {

@@ -20,13 +20,13 @@ pub struct Process {
     script: Option<Script>,
     threads: Vec<Thread>,
     threads_started: u32,
-    /// An actor's state is the word that its last step returned.
-    state: u64,
+    /// An actor's state is the word and the refs that its last step returned, at the size that its constructor did.
+    state: Datum,
     /// An actor's orders, while it is busy with an earlier one.
     orders: VecDeque<Delivery>,
     bundle: Option<Bundle>,
-    /// Of the hotline that the node's next reply speaks of.
-    pub offered: Option<End>,
+    /// Of the hotlines that the node's next replies speak of.
+    pub offered: VecDeque<End>,
     answering: Option<Answering<End>>,
 }
 
@@ -42,6 +42,10 @@ impl Process {
         let (threads, threads_started, state, orders, bundle, offered, answering) = Default::default();
         let caller = Caller::new(session);
         Process { caller, script, threads, threads_started, state, orders, bundle, offered, answering }
+    }
+
+    pub fn has_unfinished_script(&self) -> bool {
+        self.script.is_some() || self.threads.iter().any(|thread| thread.run.is_none())
     }
 
     pub fn handle_replies(&mut self, deliveries: Vec<Delivery>, cx: &mut Context) {
@@ -76,7 +80,7 @@ impl Process {
             Reply::Bundle(runs) => self.begin_next(runs.into(), delivery.loans, cx),
             Reply::Run(_) | Reply::Restore { .. } | Reply::Checkpoint => self.orders.push_back(delivery),
             Reply::Hotline { number, task, actor } => {
-                let (end, caller) = (self.offered.take().expect("a hotline is made first"), &mut self.caller);
+                let (end, caller) = (self.offered.pop_front().expect("a hotline is made first"), &mut self.caller);
                 let is_awaited = self.threads.iter().any(|thread| thread.is_asking(number));
                 if is_awaited && caller.calling.is_none() && caller.last_with_blob < Some(number) {
                     caller.calling = Some(Calling::new(task, actor, end, caller.clock));
@@ -87,7 +91,7 @@ impl Process {
             Reply::Brief { code, value, takes, allowance } => {
                 self.caller.nursery.handle_brief(code, value, takes, allowance);
             }
-            Reply::Listen => self.answering = Some(Answering { end: self.offered.take(), taken: None }),
+            Reply::Listen => self.answering = Some(Answering { end: self.offered.pop_front(), taken: None }),
             Reply::HangUp => {
                 let end = self.answering.as_mut().and_then(|answering| answering.end.take());
                 if let Some(end) = end {
@@ -131,8 +135,8 @@ impl Process {
             Reply::Run(run) => self.begin(run, &loans, cx),
             Reply::Restore { checkpoint, .. } => {
                 let checkpoint = unpack(&checkpoint, &loans, &mut cx.meter.wrong);
-                self.caller.spend(cx.shape.costs.handling_us(checkpoint.size_bytes));
-                self.state = checkpoint.word;
+                self.caller.spend(cx.shape.costs.handling_us(checkpoint.size_bytes), cx);
+                self.state = checkpoint;
                 self.caller.send(None, Op::Restored, cx);
             }
             _ => {
@@ -151,15 +155,15 @@ impl Process {
     }
 
     fn begin(&mut self, run: Run, loans: &[(BlobId, Content)], cx: &mut Context) {
-        self.caller.spend(cx.shape.costs.python_us);
+        self.caller.spend(cx.shape.costs.python_us, cx);
         self.caller.nursery.handle_run(&run);
         cx.meter.add(Count::TasksRun, matches!(run.spec.kind, Kind::Task(_)).into());
         cx.meter.add(Count::CallsReplayed, run.finished.into());
         let (function, _) = codec::decode_first(&run.spec.args).expect("arguments are intact");
         // The code comes first, if it comes at all, and no function looks at more than the last value besides.
-        let last = run.values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong).word).fold(0, |_, it| it);
-        let handle = run.spec.refs.first().copied();
-        let inputs = Inputs { value: last, handle, state: self.state, machine: cx.machine, work: cx.shape.work };
+        let value = run.values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong)).reduce(|_, it| it);
+        let (value, refs, state) = (value.unwrap_or_default(), run.spec.refs.clone(), self.state.clone());
+        let inputs = Inputs { value, refs, state, machine: cx.machine, work: cx.shape.work };
         self.start(|port| Function::start(function, port, inputs), Some(run));
     }
 
@@ -173,7 +177,8 @@ impl Process {
             return cx.meter.endings.push((self.caller.clock, result));
         };
         let (digest, is_constructor) = (digest_of(&result.word.to_le_bytes()), matches!(spec.kind, Kind::Actor(..)));
-        self.state = result.word;
+        let size_bytes = if is_constructor { result.size_bytes } else { self.state.size_bytes };
+        self.state = Datum { size_bytes, ..result.clone() };
         let results = if finished || is_constructor { Vec::new() } else { vec![self.caller.pack(result, cx)] };
         let checkpoint = if is_constructor { self.checkpoint(cx) } else { None };
         let took_us = (self.caller.clock - thread.began).as_micros() as u32;
@@ -199,8 +204,7 @@ impl Process {
         }
     }
 
-    fn checkpoint(&mut self, cx: &Context) -> Option<Value> {
-        let state = Datum { size_bytes: cx.shape.work.state_bytes, ..self.state.into() };
-        (!cx.shape.work.unpicklable).then(|| self.caller.pack(state, cx))
+    fn checkpoint(&mut self, cx: &mut Context) -> Option<Value> {
+        (!cx.shape.work.unpicklable).then(|| self.caller.pack(self.state.clone(), cx))
     }
 }

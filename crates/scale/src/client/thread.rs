@@ -40,6 +40,10 @@ pub struct Thread {
     /// By the number of each one's request.
     watches: Map<u64, Watch>,
     children: Children,
+    /// Those of kept children that have yet to run.
+    unstarted: Vec<Watch>,
+    /// What is left of a computation that is waiting for its next time slice.
+    to_compute: Duration,
     is_batching: bool,
 }
 
@@ -56,6 +60,8 @@ impl Thread {
             awaited: Awaited::Nothing,
             watches: Map::default(),
             children: Children::default(),
+            unstarted: Vec::new(),
+            to_compute: Duration::ZERO,
             is_batching: false,
         }
     }
@@ -71,6 +77,10 @@ impl Thread {
     /// Runs until the program must wait, or returns its result.
     pub fn advance(&mut self, caller: &mut Caller, cx: &mut Context) -> Option<Datum> {
         while self.can_run() {
+            if !self.to_compute.is_zero() {
+                self.awaited = self.compute(caller, cx);
+                continue;
+            }
             self.port.exchange().now = caller.clock;
             if let Poll::Ready(result) = self.program.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
                 return Some(result);
@@ -83,6 +93,12 @@ impl Thread {
 
     fn serve(&mut self, want: Want, caller: &mut Caller, cx: &mut Context) -> Awaited {
         let step = self.step();
+        let is_catching_up = matches!(want, Want::SleepUntil(time) if time <= caller.clock);
+        if !is_catching_up && !matches!(want, Want::Submit(_) | Want::Watch(_)) {
+            for watch in std::mem::take(&mut self.unstarted) {
+                self.watch(watch, caller, cx);
+            }
+        }
         match want {
             Want::Submit(order) => return self.order(order, caller, cx),
             Want::Lookup(name) => return self.submit(caller.lookup(name, self.driver), caller, cx),
@@ -93,14 +109,12 @@ impl Thread {
             }
             Want::Get(objects) if objects.len() == 1 => return self.get(objects[0], caller, cx),
             Want::Get(objects) => return Awaited::Answer(caller.send(step, Op::Get(objects), cx)),
-            Want::Wait(object) => {
-                let wait = Op::Wait { objects: vec![object], count: 1, timeout: None, until_error: false };
+            Want::Wait(object, timeout) => {
+                let wait = Op::Wait { objects: vec![object], count: 1, timeout, until_error: false };
                 return Awaited::Answer(caller.send(step, wait, cx));
             }
-            Want::Watch(watch) => match children::run(watch.object, caller, cx) {
-                Some(found) => watch.end(caller.clock, found, cx.meter),
-                None => _ = self.watches.insert(caller.send(None, Op::Get(vec![watch.object]), cx), watch),
-            },
+            Want::Watch(watch) if caller.nursery.is_waiting(watch.object.task) => self.unstarted.push(watch),
+            Want::Watch(watch) => self.watch(watch, caller, cx),
             Want::Join if self.watches.is_empty() => {}
             Want::Join => return Awaited::Watches,
             Want::Tell(op) => _ = caller.send(step, op, cx),
@@ -116,9 +130,29 @@ impl Thread {
                 cx.agenda.add(time, Event::Wake(caller.session, self.number));
                 return Awaited::Alarm;
             }
+            Want::Compute(length) => self.to_compute = length,
             Want::Note(note) => cx.meter.note(caller.clock, note),
         }
         Awaited::Nothing
+    }
+
+    fn watch(&mut self, watch: Watch, caller: &mut Caller, cx: &mut Context) {
+        match children::run(watch.object, caller, cx) {
+            Some(found) => watch.end(caller.clock, found, cx.meter),
+            None => _ = self.watches.insert(caller.send(None, Op::Get(vec![watch.object]), cx), watch),
+        }
+    }
+
+    fn compute(&mut self, caller: &mut Caller, cx: &mut Context) -> Awaited {
+        let slice = cx.host.cores.slice(caller.clock, self.to_compute);
+        self.to_compute -= slice;
+        let ends_at = caller.book_core(slice, cx);
+        if slice <= MOMENT {
+            caller.clock = ends_at;
+            return Awaited::Nothing;
+        }
+        cx.agenda.add(ends_at, Event::Wake(caller.session, self.number));
+        Awaited::Alarm
     }
 
     fn must_confirm(&self) -> bool {
@@ -211,7 +245,9 @@ impl Thread {
                 let values = values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong));
                 self.port.exchange().values = values.collect();
             }
-            (Awaited::Answer(awaited), Reply::Ready { number, .. }) if awaited == number => {}
+            (Awaited::Answer(awaited), Reply::Ready { number, indices }) if awaited == number => {
+                self.port.exchange().was_ready = !indices.is_empty();
+            }
             (_, Reply::Values { number, values }) => {
                 let Some(watch) = self.watches.remove(number) else { return };
                 watch.end(now, unpack(&values[0], loans, &mut cx.meter.wrong).word, cx.meter);

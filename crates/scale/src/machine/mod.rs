@@ -1,4 +1,4 @@
-//! One machine: a node's process, its clients, and its own clock and queue of events.
+//! One machine: a node's process, its clients, and its own clock and queue of events. Several may share a [`Host`].
 
 mod disk;
 mod network;
@@ -21,6 +21,7 @@ use self::runtime::Runtime;
 use crate::client::{Content, Delivery, Upload};
 use crate::cluster::Mailboxes;
 use crate::heap;
+use crate::host::Host;
 use crate::meter::{Count, Meter};
 use crate::programs::Script;
 use crate::shape::{Shape, node_on};
@@ -31,10 +32,11 @@ const CONTACTS: usize = 3;
 const START_WINDOW: Duration = Duration::from_millis(250);
 
 pub enum Event {
+    /// It has come as far as the host's link.
+    Approaching(Packet),
     Packet(Packet),
     Synced(Volume, u64),
     Replay(Box<Replay>),
-    LinkFree,
     BlobArrived(BlobId, Content),
     BlobWritten(BlobId),
     WorkerUp,
@@ -57,6 +59,7 @@ pub struct Context<'a> {
     pub shape: &'a Shape,
     pub agenda: &'a mut Agenda<Event>,
     pub meter: &'a mut Meter,
+    pub host: &'a mut Host,
 }
 
 pub struct Machine {
@@ -80,7 +83,8 @@ impl Machine {
     fn boot(&mut self, now: Time, founds: bool) {
         let (index, shape) = (self.index, &self.shape);
         let peer = Peer { node: node_on(index), incarnation: Incarnation(self.rng.word()), address: address_of(index) };
-        let (machine, rack) = (format!("machine-{index}"), Some(format!("rack-{}", index / shape.rack_size)));
+        let (machine, rack) =
+            (format!("machine-{}", shape.host_of(index)), Some(format!("rack-{}", shape.rack_of(index))));
         let config = Config {
             info: NodeInfo { peer, machine, rack, resources: Resources::cpus(shape.cores), labels: Default::default() },
             found: founds.then(|| shape.charter()),
@@ -120,21 +124,34 @@ impl Machine {
         self.runtime.as_ref().map_or(0, |runtime| runtime.link.peers_since(time))
     }
 
-    pub fn launch(&mut self, script: Script) {
-        let cx =
-            &mut Context { machine: self.index, shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
+    pub fn launch(&mut self, script: Script, host: &mut Host) {
+        let cx = &mut Context {
+            machine: self.index,
+            shape: &self.shape,
+            agenda: &mut self.agenda,
+            meter: &mut self.meter,
+            host,
+        };
         self.runtime.as_mut().expect("a driver is started on a living machine").admit_driver(script, cx);
     }
 
-    /// Does all that is due before `end`.
-    pub fn run_until(&mut self, end: Time, arrived: &mut Vec<Packet>, mailboxes: &Mailboxes) {
-        let Some(runtime) = &mut self.runtime else { return arrived.clear() };
+    pub fn take_packets(&mut self, arrived: &mut Vec<Packet>) {
         // Senders ran in any order, but each posted its own packets in order.
         arrived.sort_by_key(|packet| packet.from.node);
-        arrived.drain(..).for_each(|packet| self.agenda.add(packet.arrives_at, Event::Packet(packet)));
+        let heard = arrived.drain(..).filter(|_| self.runtime.is_some());
+        heard.for_each(|packet| self.agenda.add(packet.at, Event::Approaching(packet)));
+    }
 
-        let cx =
-            &mut Context { machine: self.index, shape: &self.shape, agenda: &mut self.agenda, meter: &mut self.meter };
+    /// Does all that is due before `end`.
+    pub fn run_until(&mut self, end: Time, host: &mut Host, mailboxes: &Mailboxes) {
+        let Some(runtime) = &mut self.runtime else { return };
+        let cx = &mut Context {
+            machine: self.index,
+            shape: &self.shape,
+            agenda: &mut self.agenda,
+            meter: &mut self.meter,
+            host,
+        };
         let last = Time(end.0 - 1);
         while !runtime.has_ended {
             match cx.agenda.next(runtime.next_turn().min(last)) {
@@ -143,9 +160,11 @@ impl Machine {
                 None => break,
             }
         }
-        runtime.link.post(mailboxes);
+        runtime.link.post(cx, mailboxes);
         if runtime.has_ended {
             self.meter.add(Count::Restarts, 1);
+            // A simulated driver does not look for another node.
+            self.meter.endings.extend(vec![(end, Default::default()); runtime.sessions.unfinished_scripts()]);
             self.boot(end, false);
         }
     }

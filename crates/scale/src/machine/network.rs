@@ -1,22 +1,30 @@
-//! A machine's link. It loses nothing, and its switch is never the limit.
+//! A node's connections.
 
 use std::net::SocketAddr;
 
 use upwell_protocol::{Map, Message, Peer, PlacementMessage, Time, codec};
 use upwell_sim::host_at;
 
+use super::Context;
 use super::pauses::Pauses;
-use super::transfers::Piece;
+use super::transfers::{Piece, Receipt};
 use crate::cluster::Mailboxes;
 use crate::costs::Costs;
 use crate::meter::{Count, Meter};
+use crate::shape::Shape;
 
 /// Of TCP and TLS, before the first byte of a new connection leaves.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
+/// Of Ethernet, IP, TCP and TLS.
+const HEADER_BYTES: u64 = 90;
 
 pub struct Packet {
     pub from: Peer,
-    pub arrives_at: Time,
+    pub to: usize,
+    /// When it has passed the last stage that it was put through.
+    pub at: Time,
+    /// It met a full queue.
+    pub is_marked: bool,
     pub cargo: Cargo,
 }
 
@@ -24,6 +32,31 @@ pub enum Cargo {
     /// Each with its encoded size.
     Messages(Vec<(Message, u64)>),
     Piece(Piece),
+    /// It passes no queue, and is marked if its piece was.
+    Receipt(Receipt),
+}
+
+impl Packet {
+    pub fn sender(&self) -> usize {
+        host_at(self.from.address)
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        match &self.cargo {
+            Cargo::Messages(messages) => HEADER_BYTES + messages.iter().map(|(_, size_bytes)| size_bytes).sum::<u64>(),
+            Cargo::Piece(piece) => piece.receipt.size_bytes,
+            Cargo::Receipt(_) => 0,
+        }
+    }
+
+    pub fn passes_links(&self, shape: &Shape) -> bool {
+        !matches!(self.cargo, Cargo::Receipt(_)) && shape.host_of(self.sender()) != shape.host_of(self.to)
+    }
+
+    pub fn post(mut self, costs: &Costs, mailboxes: &Mailboxes) {
+        self.at = self.at + costs.latency();
+        mailboxes[self.to].lock().expect("no machine has panicked").push(self);
+    }
 }
 
 pub struct Link {
@@ -32,8 +65,8 @@ pub struct Link {
     connections: Map<usize, Time>,
     /// This turn's messages, by machine.
     unsent: Vec<(usize, Vec<(Message, u64)>)>,
-    departed: Vec<(usize, Packet)>,
-    messages_sent_at: Time,
+    departed: Vec<Packet>,
+    sent_at: Time,
     encoding: Vec<u8>,
 }
 
@@ -55,8 +88,8 @@ pub fn count(message: &Message, size_bytes: u64, costs: &Costs, meter: &mut Mete
 
 impl Link {
     pub fn new(seed: u64, now: Time) -> Self {
-        let (connections, unsent, departed, messages_sent_at, encoding) = Default::default();
-        Link { pauses: Pauses::new(seed, now), connections, unsent, departed, messages_sent_at, encoding }
+        let (connections, unsent, departed, sent_at, encoding) = Default::default();
+        Link { pauses: Pauses::new(seed, now), connections, unsent, departed, sent_at, encoding }
     }
 
     pub fn peers_since(&self, time: Time) -> usize {
@@ -82,21 +115,37 @@ impl Link {
         cost_us + costs.packet_us
     }
 
-    /// Sends one packet to each machine that messages are queued for.
-    pub fn flush(&mut self, now: Time, from: Peer, costs: &Costs) {
-        for (to, messages) in self.unsent.drain(..) {
-            let size_bytes = messages.iter().map(|(_, size_bytes)| size_bytes).sum();
-            self.messages_sent_at =
-                self.pauses.release(self.messages_sent_at.max(now), costs) + costs.transfer(size_bytes);
-            let ready_at = self.connections.entry(to).or_insert(now + 2 * HANDSHAKE_ROUND_TRIPS * costs.latency());
-            *ready_at = self.messages_sent_at.max(*ready_at);
-            let arrives_at = *ready_at + costs.latency();
-            self.departed.push((to, Packet { from, arrives_at, cargo: Cargo::Messages(messages) }));
-        }
+    /// Sends one packet to each machine that messages are queued for, and returns how many that is.
+    pub fn flush(&mut self, now: Time, from: Peer, cx: &mut Context) -> usize {
+        let mut unsent = std::mem::take(&mut self.unsent);
+        let packets = unsent.len();
+        unsent.drain(..).for_each(|(to, messages)| self.send(now, from, to, Cargo::Messages(messages), cx));
+        self.unsent = unsent;
+        packets
     }
 
-    pub fn send_piece(&mut self, now: Time, from: Peer, to: usize, piece: Piece, costs: &Costs) {
-        self.departed.push((to, Packet { from, arrives_at: now + costs.latency(), cargo: Cargo::Piece(piece) }));
+    pub fn send(&mut self, now: Time, from: Peer, to: usize, cargo: Cargo, cx: &mut Context) {
+        let (mut packet, costs) = (Packet { from, to, at: now, is_marked: false, cargo }, &cx.shape.costs);
+        if packet.passes_links(cx.shape) {
+            cx.meter.add(Count::LinkBytes, packet.size_bytes());
+            cx.meter.note_queue(cx.host.outgoing.backlog(now));
+            cx.host.outgoing.carry(now, &mut packet, costs.link_mbit, costs);
+            self.sent_at = self.pauses.release(self.sent_at.max(packet.at), costs);
+            packet.at = self.sent_at;
+        }
+        let ready_at = self.connections.entry(to).or_insert(now + 2 * HANDSHAKE_ROUND_TRIPS * costs.latency());
+        *ready_at = packet.at.max(*ready_at);
+        self.departed.push(Packet { at: *ready_at, ..packet });
+    }
+
+    pub fn acknowledge(&mut self, now: Time, from: Peer, to: Peer, receipt: Receipt, is_marked: bool) {
+        self.departed.push(Packet {
+            from,
+            to: host_at(to.address),
+            at: now,
+            is_marked,
+            cargo: Cargo::Receipt(receipt),
+        });
     }
 
     pub fn hear_from(&mut self, now: Time, peer: Peer) {
@@ -104,9 +153,14 @@ impl Link {
         *used_at = now.max(*used_at);
     }
 
-    pub fn post(&mut self, mailboxes: &Mailboxes) {
-        for (to, packet) in self.departed.drain(..) {
-            mailboxes[to].lock().expect("no machine has panicked").push(packet);
+    pub fn post(&mut self, cx: &mut Context, mailboxes: &Mailboxes) {
+        let shape = cx.shape;
+        for packet in self.departed.drain(..) {
+            let leaves_rack = packet.passes_links(shape) && shape.rack_of(packet.to) != shape.rack_of(cx.machine);
+            match leaves_rack && shape.costs.rack_mbit.is_some() {
+                true => cx.host.leaving_rack.push(packet),
+                false => packet.post(&shape.costs, mailboxes),
+            }
         }
     }
 }

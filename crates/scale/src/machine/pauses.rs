@@ -1,4 +1,4 @@
-//! The moments when a machine's link sends no messages, which give round trips their tail.
+//! The moments when a machine's link sends nothing, which give round trips their tail.
 //!
 //! A random delay for each packet would not do. A connection keeps its order, so the busier it was, the longer its tail
 //! would be.

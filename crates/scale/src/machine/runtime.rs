@@ -14,7 +14,7 @@ use upwell_sim::host_at;
 use super::disk::Disk;
 use super::network::{self, Cargo, Link, Packet};
 use super::sessions::Sessions;
-use super::transfers::Transfers;
+use super::transfers::{Route, Transfers};
 use super::{Context, Event};
 use crate::client::{Content, Delivery, Upload};
 use crate::costs::micros;
@@ -33,11 +33,13 @@ pub struct Runtime {
     transfers: Transfers,
     disk: Disk,
     blobs: Map<BlobId, Content>,
-    sessions: Sessions,
+    pub sessions: Sessions,
 
     inbox: Vec<Input>,
     /// What reading the inbox will cost.
     owed_us: f64,
+    packets_heard: usize,
+    core: usize,
     outputs: Vec<Output>,
     busy_until: Time,
     next_turn: Time,
@@ -57,6 +59,8 @@ impl Runtime {
             sessions,
             inbox,
             owed_us,
+            packets_heard: 0,
+            core: 0,
             outputs,
             busy_until: starts_at,
             next_turn: starts_at,
@@ -82,12 +86,17 @@ impl Runtime {
 
     pub fn handle(&mut self, event: Event, cx: &mut Context) {
         match event {
-            Event::Packet(packet) => self.receive(packet, cx),
+            Event::Approaching(mut packet) if packet.passes_links(cx.shape) => {
+                let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
+                cx.meter.note_queue(cx.host.incoming.backlog(now));
+                cx.host.incoming.carry(now, &mut packet, costs.link_mbit, costs);
+                cx.agenda.add(packet.at, Event::Packet(packet));
+            }
+            Event::Approaching(packet) | Event::Packet(packet) => self.receive(packet, cx),
             Event::Synced(volume, ticket) => self.input(Input::Synced { volume, ticket }, cx),
             Event::Replay(replay) => self.input(Input::Replayed(replay.run()), cx),
             Event::BlobArrived(blob, content) => self.store(blob, content, cx),
             Event::BlobWritten(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobPersisted(blob), cx),
-            Event::LinkFree => self.send_piece(cx),
             Event::WorkerUp => {
                 let session = self.sessions.open(None);
                 self.input(Input::WorkerStarted(session), cx);
@@ -120,19 +129,24 @@ impl Runtime {
         }
     }
 
-    fn receive(&mut self, Packet { from, cargo, .. }: Packet, cx: &mut Context) {
+    fn receive(&mut self, Packet { from, cargo, is_marked, .. }: Packet, cx: &mut Context) {
         let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
+        self.link.hear_from(now, from);
         match cargo {
             Cargo::Piece(piece) => {
-                cx.meter.add(Count::BlobBytesReceived, piece.size_bytes);
-                let received_at = self.transfers.receive(now, &piece, costs);
+                cx.meter.add(Count::BlobBytesReceived, piece.receipt.size_bytes);
+                self.link.acknowledge(now, self.me, from, piece.receipt, is_marked);
                 if let Some((blob, content)) = piece.completes {
-                    cx.agenda.add(received_at, Event::BlobArrived(blob, content));
+                    self.store(blob, content, cx);
                 }
             }
+            Cargo::Receipt(receipt) => {
+                self.transfers.handle_receipt(now, receipt, is_marked);
+                self.send_pieces(now, receipt.route, cx);
+            }
             Cargo::Messages(messages) => {
-                self.link.hear_from(now, from);
                 self.owed_us += costs.packet_us;
+                self.packets_heard += 1;
                 cx.meter.add(Count::Packets, 1);
                 for (message, size_bytes) in messages {
                     self.owed_us += network::count(&message, size_bytes, costs, cx.meter);
@@ -145,13 +159,12 @@ impl Runtime {
         }
     }
 
-    fn send_piece(&mut self, cx: &mut Context) {
-        let Some((to, piece)) = self.transfers.next_piece() else { return };
-        let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
-        cx.meter.add(Count::BlobsSent, piece.completes.is_some().into());
-        cx.meter.add(Count::BlobBytesSent, piece.size_bytes);
-        cx.agenda.add(now + costs.transfer(piece.size_bytes), Event::LinkFree);
-        self.link.send_piece(now, self.me, to, piece, costs);
+    fn send_pieces(&mut self, now: Time, route: Route, cx: &mut Context) {
+        while let Some(piece) = self.transfers.next_piece(now, route) {
+            cx.meter.add(Count::BlobsSent, piece.completes.is_some().into());
+            cx.meter.add(Count::BlobBytesSent, piece.receipt.size_bytes);
+            self.link.send(now, self.me, route.to, Cargo::Piece(piece), cx);
+        }
     }
 
     fn store(&mut self, blob: BlobId, content: Content, cx: &mut Context) {
@@ -194,7 +207,10 @@ impl Runtime {
         cx.meter.tally[Count::NodeCpuUs] += cost_us;
         cx.meter.tally[Count::HostCpuUs] += host_us;
 
-        self.link.flush(self.busy_until, self.me, costs);
+        let packets = self.link.flush(self.busy_until, self.me, cx) + std::mem::take(&mut self.packets_heard);
+        let taken = micros(cost_us + costs.tunnel_us * packets as f64);
+        cx.meter.add(Count::CoreUs, taken.as_micros() as u64);
+        cx.host.cores.run(&mut self.core, now, taken);
         lasting.into_iter().for_each(|output| self.perform(self.busy_until, output, cx));
         self.sessions.flush(self.busy_until, cx);
         self.next_turn = self.node.deadline().unwrap_or(NEVER).max(self.busy_until);
@@ -237,9 +253,9 @@ impl Runtime {
                 }
             }
             Output::SendBlob { to, blob } => {
-                if self.content(blob, cx).is_some_and(|content| self.transfers.queue(host_at(to), blob, content)) {
-                    cx.agenda.add(now, Event::LinkFree);
-                }
+                let Some(content) = self.content(blob, cx) else { return };
+                let route = self.transfers.queue(now, host_at(to), blob, content);
+                self.send_pieces(now, route, cx);
             }
             Output::PersistBlob(blob) => {
                 let Some(content) = self.content(blob, cx) else { return };

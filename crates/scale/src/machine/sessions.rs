@@ -29,6 +29,10 @@ impl Sessions {
         session
     }
 
+    pub fn unfinished_scripts(&self) -> usize {
+        self.clients.values().filter(|client| client.has_unfinished_script()).count()
+    }
+
     pub fn close(&mut self, session: SessionId) {
         self.clients.remove(&session);
     }
@@ -49,8 +53,8 @@ impl Sessions {
     pub fn join(&mut self, [one, other]: [SessionId; 2]) {
         self.hotlines += 1;
         let hotline = self.hotlines;
-        self.with(one, |client| client.offered = Some(End { hotline, peer: other }));
-        self.with(other, |client| client.offered = Some(End { hotline, peer: one }));
+        self.with(one, |client| client.offered.push_back(End { hotline, peer: other }));
+        self.with(other, |client| client.offered.push_back(End { hotline, peer: one }));
     }
 
     /// Returns whether it takes a write of its own.

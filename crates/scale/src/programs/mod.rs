@@ -6,9 +6,11 @@
 
 pub mod aging;
 pub mod chains;
+pub mod learning;
 pub mod sharing;
 pub mod training;
 
+use std::future::ready;
 use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,7 @@ use upwell_protocol::{Duration, ObjectId};
 use upwell_sim::mix;
 
 use self::chains::Chain;
+use self::learning::{FRAGMENT_BYTES, REPLAY_SHARD_BYTES};
 use self::sharing::Branch;
 use self::training::{Episode, REWARD_US, Round, assemble};
 use crate::client::{Datum, Port};
@@ -37,7 +40,15 @@ pub enum Function {
     Chore { token: u64 },
     ChoreWithLargeCode { token: u64 },
     Reward { observation: u64 },
-    Batch,
+    Batch { is_shuffled: bool },
+    Learner,
+    Herald,
+    Offer,
+    Learn,
+    Announce,
+    ReplayShard,
+    Deposit,
+    Sample,
     Rollout(Episode),
     HandDown(Branch),
     Source(Round),
@@ -47,17 +58,17 @@ pub enum Function {
 
 pub enum Role {
     Task { cores: u32 },
-    Actor { name: Option<&'static str> },
+    Actor { name: Option<&'static str>, cores: u32 },
 }
 
 /// What a function is given besides its arguments.
 pub struct Inputs {
     /// The last of the values that it needs, if it needs any.
-    pub value: u64,
-    /// The ref or the actor among its arguments.
-    pub handle: Option<ObjectId>,
+    pub value: Datum,
+    /// The refs and actors among its arguments.
+    pub refs: Vec<ObjectId>,
     /// Of the actor, for a method.
-    pub state: u64,
+    pub state: Datum,
     /// Where it runs.
     pub machine: usize,
     pub work: Work,
@@ -71,7 +82,15 @@ impl Function {
             Function::Chore { .. } => "chore",
             Function::ChoreWithLargeCode { .. } => "bulky",
             Function::Reward { .. } => "reward",
-            Function::Batch => "batch",
+            Function::Batch { is_shuffled: false } => "batch",
+            Function::Batch { is_shuffled: true } => "shuffled_batch",
+            Function::Learner | Function::Herald => "Herald",
+            Function::Offer => "offer",
+            Function::Learn => "learn",
+            Function::Announce => "announce",
+            Function::ReplayShard => "ReplayShard",
+            Function::Deposit => "add",
+            Function::Sample => "sample",
             Function::Rollout(_) => "rollout",
             Function::Source(_) => "source",
             Function::HandDown(_) => "hand_down",
@@ -82,8 +101,9 @@ impl Function {
 
     pub fn role(&self) -> Role {
         match self {
-            Function::Simulator { .. } => Role::Actor { name: None },
-            Function::Registered => Role::Actor { name: Some(sharing::NAME) },
+            Function::Simulator { .. } => Role::Actor { name: None, cores: 1 },
+            Function::Learner | Function::Herald | Function::ReplayShard => Role::Actor { name: None, cores: 0 },
+            Function::Registered => Role::Actor { name: Some(sharing::NAME), cores: 1 },
             Function::Rollout(_) | Function::Source(_) => Role::Task { cores: 0 },
             _ => Role::Task { cores: 1 },
         }
@@ -94,7 +114,11 @@ impl Function {
     }
 
     pub fn is_declared(&self, work: &Work) -> bool {
-        !work.undeclared || matches!(self, Function::Link { .. })
+        match self {
+            Function::Link { .. } => true,
+            Function::Batch { is_shuffled: true } => false,
+            _ => !work.undeclared,
+        }
     }
 
     /// For a task that only computes from its arguments: for how many microseconds, and with what result.
@@ -106,25 +130,28 @@ impl Function {
         }
     }
 
-    pub fn start(self, port: Port, Inputs { value, handle, state, machine, work }: Inputs) -> Program {
+    pub fn start(self, port: Port, Inputs { value, refs, state, machine, work }: Inputs) -> Program {
         match self {
-            Function::Simulator { seed } => Box::pin(compute(port, 0, seed)),
-            Function::Registered => Box::pin(compute(port, 0, 0)),
-            Function::Step { action, length_us } => Box::pin(compute(port, length_us, mix(state, action))),
+            Function::Simulator { seed } => Box::pin(ready(Datum { size_bytes: work.state_bytes, ..seed.into() })),
+            Function::Registered => Box::pin(ready(Datum { size_bytes: work.state_bytes, ..Datum::default() })),
+            Function::Step { action, length_us } => Box::pin(compute(port, length_us, mix(state.word, action))),
             Function::Chore { .. } | Function::ChoreWithLargeCode { .. } | Function::Reward { .. } => {
                 let (length_us, result) = self.computation(&work).expect("these only compute");
                 Box::pin(compute(port, length_us, result))
             }
-            Function::Batch => Box::pin(assemble(port, value)),
-            Function::Rollout(episode) => {
-                Box::pin(episode.play(port, handle.and_then(ObjectId::as_actor).expect("it is given one"), value, work))
-            }
+            Function::Batch { .. } => Box::pin(assemble(port, value.word)),
+            Function::Learner => Box::pin(learning::publish(port, 0)),
+            Function::Learn => Box::pin(learning::publish(port, state.word + 1)),
+            Function::Herald | Function::Announce => Box::pin(ready(value)),
+            Function::Offer => Box::pin(ready(state)),
+            Function::ReplayShard => Box::pin(ready(Datum { size_bytes: REPLAY_SHARD_BYTES, ..Datum::default() })),
+            Function::Deposit => Box::pin(ready(value.word.into())),
+            Function::Sample => Box::pin(ready(Datum { size_bytes: FRAGMENT_BYTES, ..state })),
+            Function::Rollout(episode) => Box::pin(episode.play(port, refs, value.word, work)),
             Function::Source(round) => Box::pin(round.play(port, machine, work)),
-            Function::HandDown(branch) => {
-                Box::pin(branch.visit(port, handle.and_then(ObjectId::as_actor).expect("it is given one").object()))
-            }
+            Function::HandDown(branch) => Box::pin(branch.visit(port, refs[0])),
             Function::Forge(chain) => Box::pin(chain.forge(port)),
-            Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value)),
+            Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value.word)),
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Full load: simulators that rollouts step back to back, and on top of them tasks on a fixed timetable.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Duration, ObjectId, Time};
+use upwell_protocol::{Duration, ObjectId, Time};
 use upwell_sim::{Rng, mix};
 
+use super::learning::{FRAGMENT_BYTES, Services, replay_shard_for};
 use super::{Function, chore};
 use crate::client::{Datum, Order, Port, Watch};
 use crate::costs::micros;
@@ -15,18 +16,30 @@ const FEWEST_STEPS: usize = 30;
 const MOST_STEPS: usize = 400;
 pub const REWARD_US: u32 = 200;
 const BATCH_LENGTH: Duration = Duration::from_millis(2);
-const FRAGMENT_BYTES: u64 = 100_000;
+/// One batch in this many is not declared, so its fragment is copied.
+const SHUFFLE_EVERY: u64 = 4;
 /// No task may run for ever, so a source hands over to another after this long.
 const ROUND_US: u64 = 500_000;
 
 /// Starts one machine's share of the load, which then keeps itself going.
-pub async fn train(port: Port, machine: usize, work: Work) -> Datum {
+pub async fn train(port: Port, machine: usize, work: Work, services: Services) -> Datum {
+    let (mut version, mut shared) = (0, Vec::new());
+    if let Some(herald) = services.first() {
+        for actor in &services {
+            port.hold(actor.object()).await;
+        }
+        let offer = port.get(port.submit(Order::call(*herald, Function::Offer)).await.result(0)).await;
+        (version, shared) = (offer.word, offer.refs);
+        shared.extend(services.iter().map(|actor| actor.object()));
+    }
     let start = async {
         for simulator in (0..work.actors).map(|nth| machine as u32 * work.actors + nth) {
             let state = simulator.into();
             let actor = port.submit(Order::new(Function::Simulator { seed: state }).on(machine)).await.actor();
-            port.submit(Order::new(Function::Rollout(Episode { simulator, number: 0, state })).holding(actor.object()))
-                .await;
+            port.submit(
+                Episode { simulator, number: 0, state, version }.order([&[actor.object()], &shared[..]].concat()),
+            )
+            .await;
         }
         for source in 0..work.sources_at(machine) {
             let begins_at_us = port.now().0 + ROUND_US / 2 + mix(source.into(), machine as u64) % (ROUND_US / 2);
@@ -60,14 +73,26 @@ pub struct Episode {
     number: u32,
     /// What the simulator's state must be when the episode begins.
     state: u64,
+    /// Of the weights that it is given.
+    version: u64,
 }
 
 impl Episode {
+    /// `refs` are the simulator and, if there is a learner, the weights and the section's services.
+    fn order(self, refs: Vec<ObjectId>) -> Order {
+        Order { refs, ..Order::new(Function::Rollout(self)) }
+    }
+
     /// The next episode is submitted while the last step runs, and takes its reply as `observation`.
-    pub async fn play(self, port: Port, actor: ActorId, observation: u64, work: Work) -> Datum {
-        let Episode { simulator, number, mut state } = self;
+    pub async fn play(self, port: Port, mut refs: Vec<ObjectId>, observation: u64, work: Work) -> Datum {
+        let Episode { simulator, number, mut state, mut version } = self;
+        let actors: Vec<_> = refs.iter().filter_map(|id| id.as_actor()).collect();
+        let (actor, services, mut offer) = (actors[0], &actors[1..], None);
         if number > 0 {
             port.check("the last reply of an episode", observation, state).await;
+        }
+        if work.learner {
+            port.check("the weights", port.get(refs[1]).await.word, version).await;
         }
         let mut rng = Rng::new(state, "episode");
         let (steps, mut due) = ((FEWEST_STEPS * 1000 / rng.within(1..=1000)).min(MOST_STEPS), port.now());
@@ -82,9 +107,18 @@ impl Episode {
                 rewards.push(launch(&port, order, length, last_reward, is_new.then(|| port.now())).await);
             }
             state = mix(state, action);
-            if steps_left == 0 {
-                let next = Function::Rollout(Episode { simulator, number: number + 1, state });
-                port.submit(Order::new(next).holding(actor.object()).needing([reply])).await;
+            if work.learner && offer.is_none() {
+                offer = Some(port.submit(Order::call(services[0], Function::Offer)).await.result(0));
+            } else if let Some(offer) = offer.filter(|_| steps_left == steps / 2)
+                // A slow learner holds nobody up.
+                && port.is_ready(offer).await
+            {
+                let offer = port.get(offer).await;
+                (version, refs[1]) = (offer.word, offer.refs[0]);
+                port.watch(Watch { object: refs[1], expected: version, note: None }).await;
+            } else if steps_left == 0 {
+                let next = Episode { simulator, number: number + 1, state, version };
+                port.submit(next.order(refs.clone()).needing([reply])).await;
             }
             port.check("a simulator's reply", port.get(reply).await.word, state).await;
             if is_new {
@@ -94,9 +128,18 @@ impl Episode {
         }
         if work.rewards {
             port.join_watches().await;
-            let order = Order::new(Function::Batch).needing(rewards);
-            launch(&port, order, BATCH_LENGTH, chore(last_reward), Some(port.now())).await;
+            let is_shuffled = work.learner && rng.word().is_multiple_of(SHUFFLE_EVERY);
+            let order = Order::new(Function::Batch { is_shuffled }).needing(rewards);
+            let fragment = launch(&port, order, BATCH_LENGTH, chore(last_reward), Some(port.now())).await;
             port.join_watches().await;
+            if work.learner {
+                let deposit = Order::call(replay_shard_for(services, rng.word()), Function::Deposit);
+                let receipt = port.submit(deposit.needing([fragment])).await.result(0);
+                port.check("a replay shard's receipt", port.get(receipt).await.word, chore(last_reward)).await;
+            }
+        }
+        if port.was_new() {
+            port.note(Note::Episode).await;
         }
         state.into()
     }

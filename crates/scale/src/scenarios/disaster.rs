@@ -141,7 +141,9 @@ impl Disaster {
         let view = cluster.view().expect("the cluster has started");
         let mut victims = match self.victims {
             Victims::Random => Vec::new(),
-            Victims::Rack => (self.shape.rack_size..self.shape.nodes).take(self.deaths).collect(),
+            Victims::Rack => {
+                (0..self.shape.nodes).filter(|machine| self.shape.rack_of(*machine) > 0).take(self.deaths).collect()
+            }
             Victims::Roles => {
                 let leader = cluster.living().find_map(Machine::leader).expect("the cluster has started");
                 let other = view.voters.iter().find(|voter| **voter != leader).expect("there are several voters");

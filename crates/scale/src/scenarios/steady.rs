@@ -13,6 +13,9 @@ pub struct Steady {
     /// How long to observe for.
     #[arg(long, default_value_t = 2.0)]
     seconds: f64,
+    /// How long to run at full load before that.
+    #[arg(long, default_value_t = 0.0)]
+    skip_seconds: f64,
     #[command(flatten)]
     shape: Shape,
 }
@@ -23,6 +26,8 @@ pub struct Report {
     pub voters: Vec<usize>,
     pub schedulers: Vec<usize>,
     pub load: Period,
+    /// Since the load began. Nothing fails here, so each comes of a backup or a node that was given up for being slow.
+    pub view_changes: u64,
     pub tasks_offered_per_s: u32,
     /// The nodes that each exchanged messages with meanwhile.
     pub peers: Spread,
@@ -35,7 +40,9 @@ impl Steady {
     pub fn run(&self) -> Result<Report, Failure> {
         let mut cluster = Cluster::start(self.shape)?;
         let start_s = cluster.read().seconds;
+        let first_view = cluster.view().expect("the cluster has started").version;
         bring_to_full_load(&mut cluster, self.shape)?;
+        cluster.run_for(Duration::from_secs_f64(self.skip_seconds))?;
         let began = cluster.now();
         let load = cluster.observe(Duration::from_secs_f64(self.seconds))?;
         let view = cluster.view().expect("the cluster has started");
@@ -44,6 +51,7 @@ impl Steady {
             voters: cluster.machines_of(&view.voters),
             schedulers: cluster.machines_of(&view.schedulers),
             load,
+            view_changes: view.version.saturating_sub(first_view),
             tasks_offered_per_s: (0..self.shape.nodes).map(|machine| self.shape.work.rate_at(machine)).sum(),
             peers: cluster.spread(|machine| machine.peers_since(began)),
             peers_ever: cluster.spread(|machine| machine.peers_since(Time(0))),
