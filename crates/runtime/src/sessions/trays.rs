@@ -111,7 +111,9 @@ impl Merger {
             {
                 self.ahead = Some(request);
             }
-            let Some(request) = self.ahead.take_if(|request| request.number == self.last + 1) else { return Ok(()) };
+            let Some(request) = self.ahead.take_if(|request| Some(request.number) == self.last.checked_add(1)) else {
+                return Ok(());
+            };
             self.last = request.number;
             inbox.push(Input::Request { session, request });
         }
