@@ -137,6 +137,29 @@ def test_an_id_of_a_node_that_never_existed_is_refused():
         ObjectRef.from_hex("7fffffff" + put(1).hex()[8:])
 
 
+@pytest.mark.parametrize("index", ["ffffffff", "fffffffe", "fffffffd"], ids=["actor", "blob", "completion"])
+def test_an_id_that_cannot_be_a_values_is_refused(index, tmp_path):
+    pending = once_exists.remote(tmp_path / "go")
+    with pytest.raises(ValueError, match="not the ID of a value"):
+        ObjectRef.from_hex(pending.hex()[:-8] + index)
+    (tmp_path / "go").touch()
+    get(pending)
+
+
+def test_a_handle_forged_from_a_pending_tasks_id_names_no_actor_and_harms_nothing(tmp_path):
+    pending = once_exists.remote(tmp_path / "go")
+    forged = pickle.loads(pickle.dumps(pending).replace(pending.hex().encode(), pending.hex()[:-8].encode() + b"f" * 8))
+    del forged
+    assert get(echo.remote("alive")) == "alive"
+    (tmp_path / "go").touch()
+    get(pending)
+
+
+def test_more_results_than_a_shard_could_hold_are_refused():
+    with pytest.raises(ValueError, match="results"):
+        echo.options(num_returns=2**31).remote(1)
+
+
 EDGES = [sign * (2**bits + offset) for bits in range(66) for offset in (-1, 0) for sign in (1, -1)]
 SCALARS = [None, True, False, 0.5, -0.0, float("inf"), "", "é" * 100, "é" * 200, "\ud800", b"", b"x" * 255, b"x" * 256]
 

@@ -40,7 +40,7 @@ def wait(job: str) -> int:
 
 def stop(kind: str, *ids: str) -> int:
     """A script has two IDs: its call, whose cancellation reaches all that it submitted, and the actor that runs it."""
-    match kind, [upwell.ObjectRef.from_hex(each) for each in ids]:
+    match kind, [upwell.ObjectRef._from_any_hex(each) for each in ids]:
         case "call", [call]:
             upwell.cancel(call)
             print("The call is cancelled. If it has begun it may go on, unless you stop its actor.")

@@ -89,8 +89,12 @@ class ObjectRef(Generic[_T_co]):
     def from_hex(text: str) -> ObjectRef[Any]:
         """Takes a hold in the process's open session. `ValueError` if malformed; `RuntimeError` if none is open."""
 
+    @staticmethod
+    def _from_any_hex(text: str) -> ObjectRef[Any]:
+        """As `from_hex`, but the ID may also be an actor's."""
+
     def __reduce__(self) -> tuple[Any, ...]:
-        """`(ObjectRef.from_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
+        """`(ObjectRef._from_any_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
 
     def task_id(self) -> TaskID:
         """What `get_task_id()` says in the task or call that makes this."""

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use upwell_protocol::{NodeId, ObjectId};
+use upwell_protocol::{Invalid, NodeId, ObjectId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -22,6 +22,8 @@ pub enum Error {
     ForeignRef(ObjectId),
     #[error("{0} is not an ID of this cluster, which has never had the node that it names")]
     OtherCluster(ObjectId),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
     #[error("the task was cancelled")]
     Cancelled,
     #[error("this thread is not running a step")]
@@ -48,6 +50,8 @@ pub enum Ending {
     ClusterGone(Duration),
     #[error("this driver was away for longer than the cluster keeps a driver's refs")]
     LeaseExpired,
+    #[error("the node has ended this session, since {0}")]
+    Terminated(String),
     #[error(
         "every copy of node {0}'s shard, which had this driver's refs, is gone for good; call shutdown() and init() to start afresh"
     )]

@@ -2,12 +2,12 @@
 
 use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply};
 
-use crate::Delivery;
 use crate::hotline::{answering, calling};
 use crate::ledger::Answer;
 use crate::state::{Allocation, State};
 use crate::transport::connection::{Connection, Heard, breach};
 use crate::worker::work::Order;
+use crate::{Delivery, Ending};
 
 /// The oldest notices are dropped if nobody collects them.
 const NOTICE_LIMIT: usize = 1 << 16;
@@ -28,6 +28,7 @@ pub fn hear_all(state: &mut State) -> Result<(), upwell_link::Error> {
 fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), upwell_link::Error> {
     match reply {
         Reply::Welcome { .. } | Reply::Redirect(_) => return Err(breach("no longer serves this session")),
+        Reply::Terminated(reason) => state.end(Ending::Terminated(reason)),
         Reply::Saved(number) => state.ledger.handle_saved(number),
         Reply::Identity { number, id, replaying } => {
             if !replaying && let Some(step) = state.ledger.end_replay(number) {

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use upwell_link::Address;
 use upwell_protocol::session::{NodeReport, Notice, Op, Warning};
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{CallerId, Digest, Failure, INLINE_LIMIT_BYTES, NodeId, ObjectId, ShardId, Spec};
+use upwell_protocol::{
+    CallerId, Digest, Failure, INLINE_LIMIT_BYTES, Invalid, MAX_RETURNS, NodeId, ObjectId, ShardId, Spec, require,
+};
 
 use crate::author::{Author, Made, Purpose};
 use crate::ledger::Answer;
@@ -87,6 +89,7 @@ impl Session {
         if let Some(target) = &recipe.target {
             self.id_of(target)?;
         }
+        require(recipe.returns <= MAX_RETURNS, Invalid::ResultCount(recipe.returns as usize))?;
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
         let may_be_kept = recipe.is_declared_task() && needs.is_empty() && args.refs.is_empty() && !is_large;
         if may_be_kept && let Some(kept) = Children(self).keep(recipe, args)? {
@@ -217,6 +220,7 @@ impl Session {
     /// Checks an ID that came from outside the engine. Only its owner could say that it has expired, so a reader
     /// would wait for ever for one whose owner does not exist.
     pub fn check_origin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {
+        require(object.is_value() || object.is_actor(), Invalid::NotHoldable(object))?;
         let is_known = || self.shards.lock().contains(&object.owner());
         let start = Instant::now();
         while !is_known() {

@@ -108,6 +108,9 @@ pub enum Output {
     /// Gives two workers the ends of a new hotline, if it can. Replies that say what it is for follow.
     Hotline([SessionId; 2]),
 
+    /// A line for the node's operator.
+    Log(String),
+
     /// This life is over, because the cluster has moved on without it. Kill the workers, end every session, and start
     /// again from the disk as a new incarnation.
     Restart {

@@ -165,6 +165,11 @@ impl ObjectId {
         self.task.owner()
     }
 
+    /// Whether it could be a result, a `put` value or a part of a stream.
+    pub fn is_value(self) -> bool {
+        self.index < COMPLETION_INDEX
+    }
+
     pub fn is_actor(self) -> bool {
         self.index == ACTOR_INDEX
     }

@@ -19,6 +19,7 @@ mod resources;
 mod spec;
 mod terms;
 mod time;
+mod validation;
 mod value;
 
 pub use cluster::*;
@@ -32,6 +33,7 @@ pub use resources::*;
 pub use spec::*;
 pub use terms::*;
 pub use time::*;
+pub use validation::*;
 pub use value::*;
 
 /// A hash map whose order is the same on every run.

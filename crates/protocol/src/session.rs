@@ -244,6 +244,8 @@ pub enum Reply {
     },
     /// Instead of a welcome: the driver's shard is at this node or, with `None`, nowhere just now. The session ends.
     Redirect(Option<Peer>),
+    /// The session ends, for this reason, and its caller is not to come back.
+    Terminated(String),
 
     /// Every request up to this number is saved.
     Saved(u64),

@@ -56,9 +56,10 @@ impl<T> OrRaise<T> for Result<T, Error> {
             match error {
                 Error::Interrupted(raised) => raised.downcast().map_or(PyRuntimeError::new_err(message), |it| *it),
                 Error::Ended(_) | Error::OutcomeUnknown { .. } => SessionLost::new_err(message),
-                Error::ForeignRef(_) | Error::OtherCluster(_) | Error::Link(upwell_link::Error::BadAddress { .. }) => {
-                    PyValueError::new_err(message)
-                }
+                Error::ForeignRef(_)
+                | Error::OtherCluster(_)
+                | Error::Invalid(_)
+                | Error::Link(upwell_link::Error::BadAddress { .. }) => PyValueError::new_err(message),
                 Error::Link(_) | Error::Unreachable { .. } | Error::NotReady { .. } => {
                     PyConnectionError::new_err(message)
                 }

@@ -5,8 +5,8 @@ use std::hash::{Hash, Hasher};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
-use upwell_client::{Ref, Session};
-use upwell_protocol::ObjectId;
+use upwell_client::{Error, Ref, Session};
+use upwell_protocol::{Invalid, ObjectId, require};
 
 use crate::host::OrRaise;
 use crate::{session, text::parse_id};
@@ -43,6 +43,13 @@ impl ObjectRef {
 
     #[staticmethod]
     fn from_hex(py: Python, text: &str) -> PyResult<Self> {
+        let id: ObjectId = parse_id(text)?;
+        require(id.is_value(), Invalid::NotAValue(id)).map_err(Error::from).or_raise()?;
+        Self::_from_any_hex(py, text)
+    }
+
+    #[staticmethod]
+    fn _from_any_hex(py: Python, text: &str) -> PyResult<Self> {
         let id = parse_id(text)?;
         let session = session::current(py)?;
         let session = session.get();
@@ -51,7 +58,7 @@ impl ObjectRef {
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (String,))> {
-        Ok((PyType::new::<Self>(py).getattr("from_hex")?, (self.hex(py)?,)))
+        Ok((PyType::new::<Self>(py).getattr("_from_any_hex")?, (self.hex(py)?,)))
     }
 
     fn task_id<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {

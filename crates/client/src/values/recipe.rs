@@ -13,7 +13,7 @@ pub struct Recipe {
     kind: Kind,
     /// The code of a task or an actor, or the actor that is called.
     pub(crate) target: Option<Ref>,
-    returns: u32,
+    pub(crate) returns: u32,
     deterministic: bool,
     extras: Option<Box<Extras>>,
     digest: Digest,

@@ -341,7 +341,9 @@ impl Process {
                 disk.rotten.remove(&blob);
             }
             Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
+            Output::Reply { reply: Reply::Terminated(reason), .. } => cx.oracle.flag(Promise::Contract, reason),
             Output::Reply { session, reply } => self.reply(session, reply, cx),
+            Output::Log(_) => {}
             Output::Close(id) => {
                 if let Some(Session { client: Client::Driver(driver), mut last_reply, .. }) = self.remove(id, cx) {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));

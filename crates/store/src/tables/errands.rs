@@ -20,7 +20,8 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
 }
 
 pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
-    let Some(job) = d.tables.jobs.get_mut(&actor.task) else {
+    // An ID that came from outside may name a task as if it were an actor.
+    let Some(job) = d.tables.jobs.get_mut(&actor.task).filter(|job| job.actor.is_some()) else {
         let next = d.tables.next_hop(actor);
         if next != d.tables.shard {
             return d.send(next, Letter::ToActor { actor, errand });
@@ -28,7 +29,7 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
         let death = Failure::ActorDied { class: actor.to_string(), reason: "its last handle was dropped".into() };
         return turn_away(d, actor, errand, &death);
     };
-    let state = job.actor.as_ref().expect("an actor's ID names an actor's job");
+    let state = job.actor.as_ref().expect("it is an actor");
     let has_held = !state.held.is_empty();
     match (errand, state.death.clone()) {
         (Errand::End, _) => {
@@ -45,7 +46,7 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             }
         }
         (errand, Some(death)) => turn_away(d, actor, errand, &death),
-        (Errand::Call(call), None) if job.group().is_some() => groups::describe(d, actor.task.group(), call.spec.id),
+        (Errand::Call(call), None) if job.group().is_some() => groups::describe(d, actor.task.group(), &call.spec),
         (Errand::Call(call), None) => {
             d.tables.objects.hold_all(call.spec.holds());
             job.accept(call, d.lsn);

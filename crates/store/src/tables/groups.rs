@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Failure, GroupId, GroupSpec, Layout, NodeId, Resources, ShardId, TaskId, Value, codec};
+use upwell_protocol::{Failure, GroupId, GroupSpec, Layout, NodeId, Resources, ShardId, Spec, Value, codec};
 
 use super::delivery::Delivery;
 use super::job::Job;
@@ -208,9 +208,10 @@ pub(super) fn ended(d: &mut Delivery, group: GroupId) {
 }
 
 /// Answers a call to a living group.
-pub(super) fn describe(d: &mut Delivery, group: GroupId, call: TaskId) {
+pub(super) fn describe(d: &mut Delivery, group: GroupId, call: &Spec) {
     let layout = d.tables.groups.layout(group, spec(d.tables, group).expect("the group is alive"));
-    d.send(call.owner(), Letter::Results { task: call, values: vec![Value::inline(codec::encode(&layout))] });
+    let values = vec![Value::inline(codec::encode(&layout)); call.returns as usize];
+    d.send(call.id.owner(), Letter::Results { task: call.id, values });
 }
 
 /// The node that made this shard's promises has gone, or has started afresh.

@@ -223,6 +223,11 @@ impl Tables {
         self.lanes.find(task).is_some()
     }
 
+    /// Whether a submission with this ID is here, or was made here and is still to be answered.
+    pub fn is_under_way(&self, task: TaskId) -> bool {
+        self.jobs.contains_key(&task) || self.is_call(task) || self.expectations.leg(task).is_some()
+    }
+
     pub fn registry(&self) -> ShardId {
         self.registry
     }
@@ -280,7 +285,7 @@ impl Tables {
     /// This shard's best guess at where the actor is.
     pub fn host(&self, actor: ActorId) -> ShardId {
         let heard = self.objects.host(actor).filter(|host| *host != self.shard);
-        if self.jobs.contains_key(&actor.task) { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
+        if self.jobs.actor(actor).is_some() { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
     }
 
     /// How many holds one record may give up. Later [`Record::Settle`]s see to the rest.

@@ -208,6 +208,10 @@ impl Objects {
         assert!(earlier.is_none(), "a caller names each position once, but {id:?} exists");
     }
 
+    pub(super) fn create_or_hold(&mut self, id: ObjectId) {
+        if self.contains(id) { self.hold(id) } else { self.create(id) }
+    }
+
     /// Takes one hold on a blob that a client has named. If it is new, `custody` says how it is kept.
     pub(super) fn admit_blob(&mut self, blob: BlobId, custody: impl FnOnce() -> Custody) {
         if self.contains(blob.object()) {

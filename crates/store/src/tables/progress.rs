@@ -111,11 +111,7 @@ pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveRe
             continue;
         }
         let barrier = call.completion();
-        if tables.objects.contains(barrier) {
-            tables.objects.hold(barrier)
-        } else {
-            tables.objects.create(barrier)
-        }
+        tables.objects.create_or_hold(barrier);
         job.barriers.insert(actor, barrier);
         holds.push(barrier);
     }

@@ -130,18 +130,15 @@ fn append(d: &mut Delivery, task: TaskId, item: Value) {
     let (index, marks, holds) = (stream.delivered, Marks::at(d.lsn), item.holds().collect::<Vec<_>>());
     stream.delivered += 1;
     let refs = vec![task.item(index), task.link(index + 1)];
-    refs.iter().for_each(|id| objects.create(*id));
+    // Someone may have made up the ID of what was yet to come, and been told that it has expired.
+    refs.iter().for_each(|id| objects.create_or_hold(*id));
     objects.seal(task.item(index), item, marks);
     objects.seal(task.link(index), Value { refs, ..Value::done() }, marks);
     objects.release_all(holds.into_iter().chain([task.item(index), task.link(index)]));
     if stream.flow == Flow::Paced {
         // A re-run may have asked for the receipt before its item came, and been told to go on.
         let receipt = task.receipt(index);
-        if objects.contains(receipt) {
-            objects.hold(receipt)
-        } else {
-            objects.create(receipt)
-        }
+        objects.create_or_hold(receipt);
         if index < stream.consumed {
             objects.seal(receipt, Value::done(), marks);
         }

@@ -1,5 +1,6 @@
 //! The drivers and workers that are attached, and the serving of their requests.
 
+mod admission;
 mod callers;
 mod census;
 mod errors;

@@ -1,12 +1,15 @@
 //! Lets drivers and workers in and out, and passes each one's requests to the desk in order,
 //! as they become safe to serve.
 
+use std::collections::BTreeSet;
+
 use upwell_protocol::session::{Notice, Op, Reply, Request};
-use upwell_protocol::{BlobId, CallerId, Durability, SessionId, Value};
+use upwell_protocol::{BlobId, CallerId, Durability, Invalid, SessionId, Value};
 use upwell_store::tables::{Record, Tables};
 
+use super::admission;
 use super::callers::Callers;
-use super::requests::Desk;
+use super::requests::{Desk, is_repeat};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Standing, hotline};
@@ -83,6 +86,9 @@ impl Reception<'_> {
 
     pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
         let Some(caller) = self.callers.get(session) else { return };
+        if let Err(invalid) = request.validate(caller.id) {
+            return self.refuse(cx, session, request.number, &invalid);
+        }
         if let Op::Put { value, .. } = &request.op
             && !caller.backlog.is_empty()
         {
@@ -114,6 +120,11 @@ impl Reception<'_> {
                 Standing::Early => return,
                 Standing::Unfounded => return self.close(cx, session),
             }
+            let is_repeat = caller.driver && is_repeat(ledger.tables(), caller.id, request);
+            if !is_repeat && let Err(invalid) = admission::check(ledger.tables(), executor, session, request) {
+                let number = request.number;
+                return self.refuse(cx, session, number, &invalid);
+            }
             let blobs = blobs_of(request);
             let objects = ledger.tables().objects();
             if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !objects.contains(blob.object())) {
@@ -137,6 +148,22 @@ impl Reception<'_> {
             self.desk.serve(cx, session, caller.id, caller.driver, request);
             blobs.into_iter().for_each(|blob| self.desk.keeper.let_go(self.desk.ledger, blob));
         }
+    }
+
+    /// A worker's steps are tried again as after a crash, and so only as often as their limits allow.
+    fn refuse(&mut self, cx: &mut Context, session: SessionId, number: u64, invalid: &Invalid) {
+        let Some(caller) = self.callers.get(session).map(|caller| caller.id) else { return };
+        let reason = format!("request {number} of the client {caller} is invalid: {invalid}");
+        let Desk { ledger, executor, .. } = &self.desk;
+        let steps = executor.attempts.values().filter(|attempt| attempt.session == session);
+        let drivers: BTreeSet<_> = steps.filter_map(|it| Some(ledger.tables().step(it.step)?.spec.driver)).collect();
+        for driver in drivers {
+            cx.notify(driver, Notice::Warning(format!("A worker of this program was ended, since {reason}")));
+        }
+        cx.outbox.push(Output::Log(format!("a session is ended, since {reason}")));
+        cx.reply(session, Reply::Terminated(reason));
+        cx.outbox.push(Output::Close(session));
+        self.detach(cx, session, true);
     }
 
     /// Ends a session whose replies could not all be sent. A worker is heard out, and a driver will come back.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::{CallerId, Digest, Duration, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
-use upwell_store::tables::{Answer, By, Job, Record, is_news};
+use upwell_store::tables::{Answer, By, Job, Record, Tables, is_news};
 
 use super::long_history::warn_if_long;
 use super::pairing::{Haste, Pairing};
@@ -35,9 +35,15 @@ struct Asker {
     by: By,
 }
 
+/// Whether a driver that has come back is sending again what the log already has.
+pub(super) fn is_repeat(tables: &Tables, driver: CallerId, request: &Request) -> bool {
+    request.op.is_logged() && tables.leases().get(driver).is_some_and(|lease| request.number <= lease.applied)
+}
+
 impl Desk<'_> {
     /// Every blob in the request is safe to name by now.
     pub fn serve(&mut self, cx: &mut Context, session: SessionId, caller: CallerId, driver: bool, request: Request) {
+        let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.ledger.tables());
         let lease = By::Lease { caller, number, driver };
@@ -50,8 +56,6 @@ impl Desk<'_> {
             }
             None => Asker { id, reader: Reader { task: None, sight: Sight::Undeclared }, by: lease },
         };
-        let is_repeat =
-            driver && op.is_logged() && tables.leases().get(caller).is_some_and(|lease| number <= lease.applied);
         let haste = match &op {
             Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
             Op::Direct { .. } => Haste::Held,

@@ -1,0 +1,107 @@
+//! What must hold of a request whatever state its shard is in. One that fails is never logged.
+
+use crate::session::{Op, Request};
+use crate::{CallerId, Kind, ObjectId, Resources, Spec, TaskId, Value};
+
+/// Each result takes a place in its shard's tables as soon as it is submitted.
+pub const MAX_RETURNS: u32 = 1 << 20;
+
+/// Why no client that keeps to the protocol could have sent a request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("{0:?} is not for this caller to name")]
+    ForeignId(TaskId),
+    #[error("{0:?} has been named before")]
+    ReusedId(TaskId),
+    #[error("{0} is the ID of neither a value nor an actor")]
+    NotHoldable(ObjectId),
+    #[error("{0} is not the ID of a value")]
+    NotAValue(ObjectId),
+    #[error("{0} results are the wrong number here")]
+    ResultCount(usize),
+    #[error("an amount of a resource is negative")]
+    NegativeAmount,
+    #[error("{0}")]
+    Other(&'static str),
+}
+
+pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+impl Request {
+    pub fn validate(&self, caller: CallerId) -> Result<(), Invalid> {
+        let own = |id: TaskId| require(id.caller == caller && id.position < u64::MAX, Invalid::ForeignId(id));
+        match &self.op {
+            Op::Submit { spec, child, .. } => {
+                let is_task = matches!(spec.kind, Kind::Task(_));
+                require(child.is_none() || is_task, Invalid::Other("only a task can be a kept child"))?;
+                own(spec.id).and_then(|()| spec.validate())?
+            }
+            Op::Direct { spec, .. } => {
+                require(spec.callee().is_some(), Invalid::Other("only a call goes by a hotline"))?;
+                own(spec.id).and_then(|()| spec.validate())?
+            }
+            Op::Put { id, .. } => own(*id)?,
+            Op::Hold(objects) => holdable(objects)?,
+            Op::Pin(object) => holdable(&[*object])?,
+            Op::Get(objects) | Op::Wait { objects, .. } => readable(objects)?,
+            _ => {}
+        }
+        self.op.values().try_for_each(|value| {
+            if let Some(blob) = value.blob() {
+                own(blob.id.task)?;
+                require(blob.rebuild_us == 0, Invalid::Other("only a node may leave a blob without copies"))?;
+            }
+            holdable(&value.refs)
+        })
+    }
+}
+
+impl Op {
+    /// The values that this would store.
+    fn values(&self) -> impl Iterator<Item = &Value> {
+        let (values, checkpoint) = match self {
+            Op::Put { value, .. } => (std::slice::from_ref(value), None),
+            Op::Yield(yielded) => (yielded.item.as_slice(), None),
+            Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
+            Op::Checkpoint { state, .. } => (&[][..], state.as_ref()),
+            _ => (&[][..], None),
+        };
+        values.iter().chain(checkpoint)
+    }
+}
+
+impl Spec {
+    fn validate(&self) -> Result<(), Invalid> {
+        let is_step = matches!(self.kind, Kind::Task(_) | Kind::Call(_));
+        let has_right_returns = match &self.kind {
+            Kind::Task(_) | Kind::Call(_) if self.stream().is_some() => self.returns == 1,
+            Kind::Task(_) | Kind::Call(_) => self.returns <= MAX_RETURNS,
+            Kind::Actor(_, options) => self.returns == u32::from(options.name.is_some()),
+            Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => self.returns == 1,
+        };
+        require(has_right_returns, Invalid::ResultCount(self.returns as usize))?;
+        require(is_step || self.stream().is_none(), Invalid::Other("only a task or a call can yield"))?;
+        require(!self.is_void(), Invalid::Other("only a node makes a call void"))?;
+        self.demand().map_or(Ok(()), |demand| not_negative(&demand.resources))?;
+        if let Kind::Actor(_, options) = &self.kind {
+            let mut bundles = options.group.iter().flat_map(|group| &group.bundles);
+            bundles.try_for_each(|bundle| not_negative(&bundle.resources))?;
+        }
+        readable(&self.needs).and_then(|()| holdable(&self.refs))
+    }
+}
+
+fn not_negative(resources: &Resources) -> Result<(), Invalid> {
+    let mut amounts = resources.other.values().chain([&resources.cpu]);
+    require(amounts.all(|amount| *amount >= 0), Invalid::NegativeAmount)
+}
+
+fn holdable(ids: &[ObjectId]) -> Result<(), Invalid> {
+    ids.iter().try_for_each(|id| require(id.is_value() || id.is_actor(), Invalid::NotHoldable(*id)))
+}
+
+fn readable(ids: &[ObjectId]) -> Result<(), Invalid> {
+    ids.iter().try_for_each(|id| require(id.is_value(), Invalid::NotAValue(*id)))
+}
