@@ -53,6 +53,8 @@ def remote(*targets: Any, **options: Any) -> Any:
 
     For actors:
         max_restarts: how often its worker may crash in all. A restarted actor has its state back.
+        recovery: "restart" for Ray's way, which suits code with its own recovery. Nothing is kept, and after any loss
+            only the constructor runs again. Both limits are then 0 by default, and losing a machine counts.
         max_task_retries: how often a call is begun again if the worker crashes in it, or as `retry_exceptions` says.
         max_concurrency, concurrency_groups: how many calls run at once, on threads or, if any method is `async def`,
             on an event loop.

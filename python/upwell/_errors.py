@@ -20,11 +20,12 @@ _OUR_FILES = os.path.dirname(__file__) + os.sep
 CONSTRUCTOR_RAISED = "its constructor raised an error. The actor died because of an error raised in its creation task"
 
 # What befell another task, and becomes the cause of a `RayTaskError`. The engine must see other failures passed on.
-_MISHAPS = {"Aborted", "ActorDied", "CallCrashed", "WorkerCrashed"}
+_MISHAPS = {"Aborted", "ActorDied", "ActorRestarted", "CallCrashed", "WorkerCrashed"}
 
 _FAILURES: dict[str, type[RayError]] = {
     "WorkerCrashed": exceptions.WorkerCrashedError,
     "ActorDied": exceptions.ActorDiedError,
+    "ActorRestarted": exceptions.ActorUnavailableError,
     "Diverged": exceptions.NondeterminismError,
     "Expired": exceptions.ObjectExpiredError,
     "Unschedulable": exceptions.TaskUnschedulableError,

@@ -99,7 +99,13 @@ def for_call(recipe: Recipe, own: Options, actors: Options, generator: bool) -> 
 
 def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurrency | None) -> Recipe:
     max_restarts, max_call_retries = options.get("max_restarts"), options.get("max_task_retries")
-    if max_restarts == _UNLIMITED:
+    if keeps_no_history(options):
+        # The limits are then Ray's, defaults included.
+        max_restarts, max_call_retries = (
+            None if max_restarts == _UNLIMITED else max_restarts or 0,
+            max_call_retries or 0,
+        )
+    elif max_restarts == _UNLIMITED:
         # Left at that, a call that always kills its worker would be tried for ever.
         max_restarts, max_call_retries = None, DEFAULT_RETRIES if max_call_retries is None else max_call_retries
         if max_call_retries == _UNLIMITED:
@@ -109,7 +115,18 @@ def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurre
         max_restarts=max_restarts,
         max_call_retries=max_call_retries,
         says_farewell=hasattr(cls, "__ray_shutdown__") or hasattr(cls, "__del__"),
+        keeps_no_history=keeps_no_history(options),
     )
+
+
+def keeps_no_history(options: Options) -> bool:
+    if options.get("recovery") != "restart":
+        return False
+    if options.get("deterministic") or options.get("checkpoint") == "every_call":
+        raise ValueError(
+            'With recovery="restart" nothing is replayed or saved: leave out deterministic and checkpoint.'
+        )
+    return True
 
 
 def crashes_in_a_row(options: Options) -> int:

@@ -105,3 +105,5 @@ class ActorSettings(NamedTuple):
     concurrency: _extras.Concurrency | None
     restarts_after_exit: bool
     """It was given `max_restarts`, so `sys.exit()` counts as a crash."""
+    keeps_no_history: bool = False
+    """It is never replayed or checkpointed: a restart runs its constructor again."""

@@ -178,6 +178,7 @@ class Recipe:
         max_restarts: int | None = None,
         max_call_retries: int | None = None,
         says_farewell: bool = False,
+        keeps_no_history: bool = False,
     ) -> Recipe:
         """See `protocol::Extras`. Unless `is_paced` is None, submitting it gives an `ObjectRefGenerator`."""
 

@@ -169,6 +169,7 @@ ACTOR = Vocabulary(
         "max_task_retries": _at_least(-1),
         "name": _check_name,
         "namespace": _check_name,
+        "recovery": _one_of("replay", "restart"),
         "object_store_memory": check_amount,  # Values spill to disk, so there is nothing to reserve.
         "allow_out_of_order_execution": _instance(bool),
         "concurrency_groups": _check_groups,

@@ -97,6 +97,7 @@ class ActorClass(Remote, Generic[_Instance]):
         recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
         every_call = options.get("checkpoint") == "every_call"
         settings = ActorSettings(interface, deterministic, name, every_call, concurrency, "max_restarts" in options)
+        settings = settings._replace(keeps_no_history=_extras.keeps_no_history(options))
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
         if claim is not None and not _names.is_won(claim):
             raise ActorAlreadyExistsError(

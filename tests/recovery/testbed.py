@@ -28,11 +28,13 @@ class Testbed:
         for node in self._nodes:
             self.kill_node(node)
 
+    def list(self, kind):
+        return json.loads(self.cluster.command("list", kind, "--json"))
+
     def listed(self, name):
         """The rows of `upwell list` for the actors of this class, or else for the running tasks of this function."""
         for kind in "actors", "tasks":
-            rows = json.loads(self.cluster.command("list", kind, "--json"))
-            rows = [row for row in rows if row["label"].rpartition(".")[2] == name]
+            rows = [row for row in self.list(kind) if row["label"].rpartition(".")[2] == name]
             if rows := [row for row in rows if kind == "actors" or row["state"] in ("running", "blocked")]:
                 return rows
         return []

@@ -59,9 +59,9 @@ impl Author {
         TaskId { caller: self.caller, position: self.positions.fetch_add(1, Relaxed) }
     }
 
-    /// The step for which the calling thread acts.
+    /// The step whose history the calling thread's requests enter.
     pub fn step(&self, state: &Locked) -> Option<Step> {
-        state.work.acting_for(self.contexts.get().step)
+        state.work.recorded_step(self.contexts.get().step)
     }
 
     /// Only a step is ever replayed, so a driver's digests would never be compared.
@@ -121,14 +121,14 @@ impl Author {
             drop(state);
             state = self.exchange.wait(host, Want::Room, None)?;
         }
-        let step = state.work.acting_for(context.step).filter(|_| purpose != Purpose::Code);
+        let step = state.work.recorded_step(context.step).filter(|_| purpose != Purpose::Code);
         let needs_save = self.saves && purpose == Purpose::Shown && !step.is_some_and(|step| step.implied);
         let replaying = step.filter(|step| step.replaying);
         let confirm = needs_save && replaying.is_none() && context.open_batches == 0;
 
         let id = self.next_id();
         let within = step.map(|step| step.id);
-        let op = op(id, step.map_or(self.caller, |step| step.driver));
+        let op = op(id, state.work.acting_for(context.step).map_or(self.caller, |step| step.driver));
         let unhindered = within.filter(|_| !needs_save && replaying.is_none());
         if let Some(number) = unhindered.and_then(|task| calling::call(&mut state, task, &op)) {
             return Ok(Made { id, step: within, number, needs_save });

@@ -20,6 +20,9 @@ pub struct Extras {
     pub max_call_retries: Option<u32>,
     /// When the actor's last handle goes, its worker is given time to clean up.
     pub says_farewell: bool,
+    /// An actor that has no history, no checkpoints and no finished calls. Any loss of its process, with or without its
+    /// machine, uses up a restart, which runs only its constructor.
+    pub keeps_no_history: bool,
     /// A call that was cancelled before it could be sent. It only keeps its place in its caller's order.
     pub is_void: bool,
 }

@@ -98,12 +98,20 @@ impl Spec {
         self.results().chain(actor.or(self.stream().map(|_| self.id.link(0))))
     }
 
+    pub fn without_arguments(&self) -> Spec {
+        Spec { args: Bytes::new(), needs: Vec::new(), refs: Vec::new(), ..self.clone() }
+    }
+
     pub fn stream(&self) -> Option<Flow> {
         self.extras.as_ref()?.stream
     }
 
     pub fn is_concurrent(&self) -> bool {
         self.extras.as_ref().is_some_and(|extras| extras.is_concurrent)
+    }
+
+    pub fn keeps_no_history(&self) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.keeps_no_history)
     }
 
     pub fn is_void(&self) -> bool {

@@ -68,6 +68,8 @@ pub enum Failure {
     Aborted { function: String },
     #[error("{function} yielded something different when it was run again, so its stream ends here")]
     StreamDiverged { function: String },
+    #[error("the actor {class} lost its process, and starts again from its constructor; {function} may have run")]
+    ActorRestarted { class: String, function: String },
 }
 
 impl Value {

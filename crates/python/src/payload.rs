@@ -131,6 +131,7 @@ impl Failure {
             Cancelled { .. } => "Cancelled",
             Aborted { .. } => "Aborted",
             StreamDiverged { .. } => "StreamDiverged",
+            ActorRestarted { .. } => "ActorRestarted",
         }
     }
 

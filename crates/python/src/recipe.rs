@@ -72,7 +72,7 @@ impl Recipe {
 
     #[pyo3(signature = (
         *, manner=Vec::new(), is_paced=None, is_concurrent=false, max_restarts=None, max_call_retries=None,
-        says_farewell=false
+        says_farewell=false, keeps_no_history=false
     ))]
     fn with_extras(
         &self,
@@ -82,12 +82,21 @@ impl Recipe {
         max_restarts: Option<u32>,
         max_call_retries: Option<i64>,
         says_farewell: bool,
+        keeps_no_history: bool,
     ) -> Self {
         let (manner, stream) =
             (manner.into(), is_paced.map(|is_paced| if is_paced { Flow::Paced } else { Flow::Free }));
         let max_call_retries = max_call_retries.map(|limit| u32::try_from(limit).unwrap_or(u32::MAX));
-        let extras =
-            Extras { manner, stream, is_concurrent, max_restarts, max_call_retries, says_farewell, is_void: false };
+        let extras = Extras {
+            manner,
+            stream,
+            is_concurrent,
+            max_restarts,
+            max_call_retries,
+            says_farewell,
+            keeps_no_history,
+            is_void: false,
+        };
         Recipe(if extras == Extras::default() { self.0.clone() } else { self.0.with_extras(extras) })
     }
 }

@@ -100,6 +100,8 @@ class HostedActor:
         return method
 
     def save(self) -> Outgoing | None:
+        if self.settings.keeps_no_history:
+            return None
         if self.overlap and not self.overlap.await_lull():
             return None
         try:

@@ -29,7 +29,7 @@ impl Performer<'_> {
     /// By default, of the step for which the calling thread acts.
     pub fn is_cancelled(self, step: Option<TaskId>) -> Result<bool, Error> {
         let state = self.0.author.exchange.open()?;
-        let step = step.or_else(|| Some(self.0.author.step(&state)?.id));
+        let step = step.or_else(|| Some(state.work.acting_for(self.0.author.contexts.get().step)?.id));
         Ok(step.is_some_and(|step| state.work.cancellations.contains(step)))
     }
 

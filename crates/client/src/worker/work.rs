@@ -63,6 +63,8 @@ pub struct Work {
     actor_thread: Option<ThreadId>,
     /// The actor's thread hands its calls to others, and comes back for more at once.
     is_concurrent: bool,
+    /// The actor is never replayed, so its lease holds all that it makes and reads.
+    keeps_no_history: bool,
     pub checkpoint_began: Option<Instant>,
     pub cancellations: Cancellations,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
@@ -177,6 +179,7 @@ impl Work {
         if !is_task {
             self.actor_thread = Some(thread);
             self.vigil.handle_order(&order);
+            self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());
             self.is_concurrent |= match &order {
                 Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => {
                     spec.demand().is_some() && spec.is_concurrent()
@@ -217,6 +220,11 @@ impl Work {
     /// The step for which a thread acts, given the one that it took itself.
     pub fn acting_for(&self, own: Option<TaskId>) -> Option<Step> {
         self.steps.get(&own.or(self.actor_step)?).copied()
+    }
+
+    /// The same, if that step has a history for the thread's requests to enter.
+    pub fn recorded_step(&self, own: Option<TaskId>) -> Option<Step> {
+        self.acting_for(own).filter(|_| !self.keeps_no_history)
     }
 
     pub fn end_replay(&mut self, step: TaskId) {

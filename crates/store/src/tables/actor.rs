@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
@@ -14,6 +13,8 @@ use super::record::Errand;
 pub struct Actor {
     /// The constructor's spec, without its arguments.
     pub spec: Spec,
+    /// The same with its arguments, if the actor keeps no history and so will need them again.
+    pub(super) constructor: Option<Arc<Spec>>,
     pub checkpoint: Option<Value>,
     pub death: Option<Failure>,
     /// How often it has lost its worker or its machine. Only watchers read this.
@@ -49,10 +50,10 @@ pub(super) struct Call {
 }
 
 impl Actor {
-    pub(super) fn new(constructor: &Spec) -> Self {
-        let spec = Spec { args: Bytes::new(), needs: Vec::new(), refs: Vec::new(), ..constructor.clone() };
+    pub(super) fn new(constructor: &Arc<Spec>) -> Self {
         Actor {
-            spec,
+            spec: constructor.without_arguments(),
+            constructor: constructor.keeps_no_history().then(|| constructor.clone()),
             checkpoint: None,
             death: None,
             restarts: 0,
@@ -104,7 +105,7 @@ impl Actor {
 
     /// Returns the calls that were not in its log.
     pub(super) fn bury(&mut self, death: Failure) -> impl Iterator<Item = Arc<Spec>> {
-        (self.death, self.checkpoint) = (Some(death), None);
+        (self.death, self.checkpoint, self.constructor) = (Some(death), None, None);
         let early = std::mem::take(&mut self.early).into_values().map(|call| call.spec);
         self.service.end().into_iter().chain(early)
     }
@@ -112,6 +113,12 @@ impl Actor {
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
         // A detached actor outlives its handles by being one of them.
         let own = self.options().detached.then(|| self.spec.id.actor().object());
-        self.checkpoint.iter().flat_map(Value::holds).chain(own).chain(self.spec.group().map(GroupId::object))
+        let arguments = self.constructor.iter().flat_map(|spec| spec.holds());
+        self.checkpoint
+            .iter()
+            .flat_map(Value::holds)
+            .chain(arguments)
+            .chain(own)
+            .chain(self.spec.group().map(GroupId::object))
     }
 }

@@ -39,6 +39,16 @@ impl Annex {
         self.crashes.remove(&step);
     }
 
+    /// The steps with these indices, which are in order, become those from 1 on.
+    pub(super) fn renumber(&mut self, open: &[u64]) {
+        fn renumber<T>(map: &mut BTreeMap<u64, T>, open: &[u64]) {
+            *map = open.iter().zip(1..).filter_map(|(old, new)| Some((new, map.remove(old)?))).collect();
+        }
+        renumber(&mut self.yielded, open);
+        renumber(&mut self.cancelled, open);
+        renumber(&mut self.crashes, open);
+    }
+
     /// A checkpoint covers the steps before this one. No call was running when it was taken.
     pub(super) fn cut(&mut self, step: u64) {
         self.turns.retain(|(outlasts, _)| *outlasts >= step);

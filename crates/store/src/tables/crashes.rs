@@ -7,12 +7,15 @@ use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::job::{Job, Progress, StepId};
-use super::{cancel, errands, progress};
+use super::{cancel, errands, progress, restarts};
 
 /// `during` is the index of the step that was running, if one was.
 pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     let job = d.tables.jobs.named(id);
     job.count_restart();
+    if job.has_state_to_lose() {
+        return restarts::lose(d, id, "its worker ended");
+    }
     if has_limits(job, during) {
         return crash_within_limits(d, id, during);
     }
@@ -57,19 +60,23 @@ fn crash_within_limits(d: &mut Delivery, id: TaskId, during: Option<u64>) {
         let crashes = job.annex.as_ref().map_or(0, |annex| annex.restarts).max(job.crashes);
         return bury(d, id, Failure::WorkerCrashed { function, crashes }.to_string());
     }
-    suspects.into_iter().for_each(|index| charge(d, StepId { job: id, index }));
+    suspects.into_iter().for_each(|index| charge(d, StepId { job: id, index }, call_crashed));
 }
 
 /// The actor's worker is ended on purpose. That counts only against limits that were asked for.
 pub(super) fn kill(d: &mut Delivery, id: TaskId) {
     let job = d.tables.jobs.get_mut(&id).expect("the actor was just found");
+    if job.has_state_to_lose() {
+        // It is charged when its worker has gone, as for any other loss.
+        return;
+    }
     if !may_restart(job) {
         return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
     }
     let first_open = job.indices().find(|index| job.is_open(*index));
     let mut running = running_calls(job, first_open);
     running.retain(|index| retry_limit(job, *index).is_some());
-    running.into_iter().for_each(|index| charge(d, StepId { job: id, index }));
+    running.into_iter().for_each(|index| charge(d, StepId { job: id, index }, call_crashed));
 }
 
 fn bury(d: &mut Delivery, id: TaskId, reason: String) {
@@ -94,21 +101,26 @@ fn retry_limit(job: &Job, index: u64) -> Option<u32> {
 }
 
 /// Uses a restart up.
-fn may_restart(job: &mut Job) -> bool {
+pub(super) fn may_restart(job: &mut Job) -> bool {
     let Some(max_restarts) = limit(job, |extras| extras.max_restarts) else { return true };
     let annex = job.annex.get_or_insert_default();
     annex.restarts += 1;
     annex.restarts <= max_restarts
 }
 
-fn charge(d: &mut Delivery, id: StepId) {
+fn call_crashed(function: String, crashes: u32) -> Failure {
+    Failure::CallCrashed { function, crashes }
+}
+
+/// Uses up one of the call's retries, if it is open. `failure` is given its label and the number of its attempts.
+pub(super) fn charge(d: &mut Delivery, id: StepId, failure: impl FnOnce(String, u32) -> Failure) {
     let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
     let max_retries = retry_limit(job, id.index).unwrap_or(job.demand().max_retries);
     let function = job.step(id.index).expect("it is open").spec.label.clone();
     let crashes = job.annex.get_or_insert_default().crashes.entry(id.index).or_default();
     *crashes += 1;
     if *crashes > max_retries {
-        let failure = Failure::CallCrashed { function, crashes: *crashes };
+        let failure = failure(function, *crashes);
         cancel::skip(d, id, failure);
     }
 }

@@ -130,13 +130,18 @@ impl Job {
     }
 
     /// Once the log is saved this far, a declared step of this job is sure to do again what it does now.
-    pub(super) fn basis_of(&self, step: &Step) -> Lsn {
+    pub fn basis_of(&self, step: &Step) -> Lsn {
         self.actor.as_ref().map_or(step.rests_on, |actor| actor.upset_at.max(step.rests_on))
     }
 
     /// Whether this is an actor whose constructor has returned.
     pub fn has_state(&self) -> bool {
         self.step(0).is_none_or(|constructor| constructor.progress != Progress::Open)
+    }
+
+    /// Whether this is a living actor whose state is only in its worker.
+    pub fn has_state_to_lose(&self) -> bool {
+        self.actor.as_ref().is_some_and(|actor| actor.constructor.is_some()) && self.has_state()
     }
 
     /// Whether the job can afford a crash that cannot be traced to one step.
@@ -211,6 +216,33 @@ impl Job {
             annex.cut(index);
         }
         freed
+    }
+
+    /// For an actor that keeps no history, once this step has finished. Returns the holds that are no longer needed.
+    pub(super) fn forget(&mut self, index: u64) -> Vec<ObjectId> {
+        // It keeps its place for as long as an earlier call is open.
+        let step = self.step_mut(index);
+        let mut freed: Vec<_> = step.holds().collect();
+        (step.spec, step.held) = (step.spec.without_arguments().into(), Vec::new());
+        let over = self.steps.iter().take_while(|step| step.progress != Progress::Open).count();
+        self.steps
+            .drain(..over)
+            .filter(|step| step.progress == Progress::Skipped)
+            .for_each(|it| freed.extend(it.holds()));
+        self.cut += over as u64;
+        freed
+    }
+
+    /// Leaves in the log of an actor that keeps no history its constructor, and then its open calls.
+    pub(super) fn begin_again(&mut self, lsn: Lsn) {
+        let constructor = self.actor.as_ref().and_then(|actor| actor.constructor.clone());
+        let open: Vec<_> = self.indices().filter(|index| self.is_open(*index)).collect();
+        self.steps.retain(|step| step.progress == Progress::Open);
+        self.steps.push_front(Step::new(constructor.expect("such an actor keeps its constructor"), lsn));
+        self.cut = 0;
+        if let Some(annex) = &mut self.annex {
+            annex.renumber(&open);
+        }
     }
 
     /// Lets go of the handles to this actor in the arguments of these steps.

@@ -28,6 +28,7 @@ mod objects;
 mod post;
 mod progress;
 mod record;
+mod restarts;
 mod streams;
 mod submissions;
 mod succession;

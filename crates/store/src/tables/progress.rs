@@ -22,7 +22,8 @@ pub(super) fn finish_step(
     let job = tables.jobs.named(id.job);
     let is_actor = job.actor.is_some();
     job.crashes = 0;
-    if is_overruled || is_slow(took_us) {
+    let keeps_no_history = job.spec().keeps_no_history();
+    if is_overruled || is_slow(took_us) || (keeps_no_history && id.index == 0) {
         booking::upset(job, d.lsn);
     }
     let basis = job.basis_of(job.step(id.index).expect("a running step is in its job"));
@@ -49,6 +50,10 @@ pub(super) fn finish_step(
     d.tables.objects.release_all(blobs);
     match state {
         _ if !is_actor => drop(remove_job(d, id.job)),
+        _ if keeps_no_history => {
+            let freed = d.tables.jobs.named(id.job).forget(id.index);
+            d.tables.objects.release_all(freed);
+        }
         Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
         None => {}
     }

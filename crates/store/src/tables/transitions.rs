@@ -6,7 +6,9 @@ use super::delivery::Delivery;
 use super::job::Answer;
 use super::objects::Custody;
 use super::record::{By, Letter, Record};
-use super::{Effect, booking, cancel, crashes, estates, groups, loss, progress, streams, submissions, succession};
+use super::{
+    Effect, booking, cancel, crashes, estates, groups, loss, progress, restarts, streams, submissions, succession,
+};
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
@@ -78,6 +80,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Resume => {
             d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
+            restarts::lose_all(d);
             booking::resume(d);
             groups::lapse(d);
             let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();

@@ -9,7 +9,7 @@ use upwell_store::tables::{Job, Progress, Record, StepId};
 use super::hotline::Hotline;
 use super::vitals::Vitals;
 use crate::context::Context;
-use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::log::{Deferred, Ledger, Sight, Waiter};
 use crate::shard::upkeep::Keeper;
 
 /// About the most that a replay should take.
@@ -68,6 +68,7 @@ pub(crate) struct Host {
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
+    pub keeps_no_history: bool,
     /// While it has one, it is sent nothing else.
     pub hotline: Option<Hotline>,
     /// It is offered no hotline before this.
@@ -120,6 +121,7 @@ impl Host {
             is_unsure: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
+            keeps_no_history: false,
             hotline: None,
             rests_until: now,
             vitals: Vitals::default(),
@@ -162,13 +164,23 @@ impl Host {
         if self.stalled || self.is_leaving || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
-        let mut index = self.next.or_else(|| self.restore(cx, ledger))?;
+        let next = self.next.or_else(|| self.restore(cx, ledger))?;
         let job = ledger.tables().job(self.job)?;
+        let mut index = next.max(job.indices().start);
         while job.step(index).is_some_and(|step| step.progress == Progress::Skipped) {
             index += 1;
         }
         self.next = Some(index);
         let step = job.step(index)?;
+        if self.keeps_no_history && index > 0 {
+            // A call that the next primary had not heard of would be run again, though it may have no retries.
+            let basis = job.has_state().then(|| job.basis_of(step))?;
+            if !ledger.is_saved(basis) {
+                self.stalled = true;
+                ledger.after(basis, Deferred::Retry(Waiter::Job(self.job)));
+                return None;
+            }
+        }
         let (needs, sight, rests_on) = (step.spec.needs.clone(), Sight::of(&step.spec), step.rests_on);
         if sight == Sight::Declared && ledger.tables().streak(self.job.actor()).is_none() {
             // The reply waits only for the call's place in the order, which can be saved while the call runs.
@@ -244,7 +256,8 @@ impl Host {
         let due = if uncovered >= self.max_uncovered { self.window.0 } else { self.window.1 };
         let due = if self.is_leaving { Time(0) } else { due };
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
-        (uncovered > 0 && !is_futile && matches!(self.checkpoint, Checkpoint::None)).then_some(due)
+        (uncovered > 0 && !is_futile && !self.keeps_no_history && matches!(self.checkpoint, Checkpoint::None))
+            .then_some(due)
     }
 
     /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.

@@ -17,10 +17,12 @@ const MAX_BUNDLE_BYTES: usize = 64 << 10;
 pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u32>) -> Run {
     let job = ledger.tables().job(id.job).expect("a step is run from the tables");
     let step = job.step(id.index).expect("a step is run from the tables");
+    let is_restart =
+        id.index == 0 && job.actor.as_ref().is_some_and(|it| it.spec.keeps_no_history() && it.restarts > 0);
     Run {
         spec: step.spec.clone(),
         values,
-        replaying: step.has_run(),
+        replaying: step.has_run() || is_restart,
         finished: step.progress != Progress::Open,
         implied: step.spec.deterministic && ledger.is_saved(step.rests_on),
         gpus,

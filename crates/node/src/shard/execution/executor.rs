@@ -155,6 +155,7 @@ impl Executor {
             let Some(session) = self.staffing.claim_for_actor(&gpus, environment) else { return false };
             let mut host = Host::new(cx.now, id, session, gpus);
             host.vitals = Vitals::begin(cx, job);
+            host.keeps_no_history = job.spec().keeps_no_history();
             if job.spec().is_concurrent() {
                 host.allow_overlap(cx, job);
             }
@@ -384,7 +385,7 @@ impl Executor {
             if let Some(blob) = host.drop_checkpoint() {
                 keeper.let_go(ledger, blob);
             }
-            if crashed && ledger.tables().job(actor).is_some() {
+            if ledger.tables().job(actor).is_some_and(|job| crashed || job.has_state_to_lose()) {
                 ledger.commit(cx, Record::Crash { job: actor, during: host.in_flight.front().map(|step| step.index) });
             }
             return self.staffing.await_worker(actor);

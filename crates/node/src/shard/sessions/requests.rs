@@ -148,7 +148,8 @@ impl Desk<'_> {
                 }
             }
             Op::Turns(piece) => {
-                let step = self.executor.host_on(id.session).map(|host| host.last_cut());
+                let step =
+                    self.executor.host_on(id.session).filter(|host| !host.keeps_no_history).map(|it| it.last_cut());
                 if let Some(step) = step.filter(|step| self.ledger.tables().job(step.job).is_some()) {
                     self.ledger.commit(cx, Record::Turns { step, piece });
                 }
