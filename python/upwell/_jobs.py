@@ -10,9 +10,15 @@ from typing import Any
 
 import upwell
 from upwell import _as_ray
+from upwell._native import Failure
+from upwell._printing import Printer
 from upwell._process import attached
 from upwell._script import Ending, SubmittedScript
 from upwell.exceptions import RayError, SessionLost
+
+_WARNINGS_PERIOD_S = 1.0
+_DRIVER_DIGITS = 24
+"""A job's ID begins with that of the driver that submitted it."""
 
 
 def submit(argv: list[str]) -> str:
@@ -29,13 +35,28 @@ def submit(argv: list[str]) -> str:
 
 
 def wait(job: str) -> int:
-    ending = upwell.get(upwell.ObjectRef.from_hex(job))
+    result, shown, is_over = upwell.ObjectRef.from_hex(job), 0, False
+    while not is_over:
+        is_over = bool(upwell.wait([result], timeout=_WARNINGS_PERIOD_S)[0])
+        shown = _show_warnings(job[:_DRIVER_DIGITS], shown)
+    ending = upwell.get(result)
     if not isinstance(ending, Ending):
         raise RayError(f"{job} is the ID of a value, but not of a job")
     for stream, data in (sys.stdout, ending.stdout), (sys.stderr, ending.stderr):
         stream.flush()
         stream.buffer.write(data)
     return ending.status
+
+
+def _show_warnings(driver: str, shown: int) -> int:
+    """Those after the first `shown` that the driver's program has had. Returns how many that makes."""
+    session = attached().session
+    # A driver is shown its own as they come. If their shard is lost, reading the result will say so.
+    if driver == session.caller_id or isinstance(warnings := session.list_warnings(driver), Failure):
+        return shown
+    for _, text in warnings[shown:]:
+        Printer(shows_output=False).show("warning", "", text)
+    return len(warnings)
 
 
 def stop(kind: str, *ids: str) -> int:

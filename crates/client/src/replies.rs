@@ -1,5 +1,7 @@
 //! Passes each thing that the node says to the part of the session that it concerns.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use upwell_protocol::session::{BUNDLE_LIFE, Notice, Op, Reply};
 
 use crate::hotline::{answering, calling};
@@ -46,6 +48,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
             {
                 state.notices.remove(oldest);
             }
+            state.has_unshown_warning.fetch_or(matches!(notice, Notice::Saved(_)), Relaxed);
             state.notices.push_back(notice);
         }
         Reply::Previews(previews) => state.readiness.handle_previews(previews),

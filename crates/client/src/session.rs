@@ -1,7 +1,10 @@
 //! What drivers and workers can both ask for.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -38,6 +41,9 @@ const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
 /// How long the news that a node has joined may take to reach this one, and how often to ask for it.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
 const NEWS_TICK: Duration = Duration::from_millis(50);
+/// How long a result is held back for a warning to be shown first, and how often to look whether it has been.
+const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
+const WARNING_TICK: Duration = Duration::from_millis(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Each request is made for the calling thread's step, or else for the actor's running step, or else on the lease.
@@ -47,6 +53,8 @@ pub struct Session {
     pub(crate) lease: Arc<Lease>,
     /// Shards that are known to be this cluster's.
     shards: Mutex<BTreeSet<ShardId>>,
+    /// The state's, so that a read need not lock that again.
+    has_unshown_warning: Arc<AtomicBool>,
 }
 
 impl Session {
@@ -59,10 +67,11 @@ impl Session {
         let (birthplace, Welcome { caller, saves, .. }) = (Birthplace::here(), connection.welcome);
         let lease = Lease::new(alarm.clone(), birthplace);
         let state = Mutex::new(State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?));
+        let has_unshown_warning = state.lock().has_unshown_warning.clone();
         let exchange = Arc::new(Exchange { state, alarm, birthplace });
         keeper::spawn(exchange.clone(), roaming)?;
         let author = Author { exchange, contexts: Contexts::new(), caller, role, saves, positions: AtomicU64::new(1) };
-        Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()) })
+        Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
     }
 
     pub fn caller(&self) -> CallerId {
@@ -328,7 +337,21 @@ impl Session {
 
     /// Waits for notices. Those that came before the session ended are returned before the error.
     pub fn next_notices(&self, host: &impl Host) -> Result<Vec<Notice>, Error> {
+        let state = self.author.exchange.lock()?;
+        self.has_unshown_warning.fetch_and(!state.notices.is_empty(), Relaxed);
+        drop(state);
         Ok(self.author.exchange.wait(host, Want::Notice, None)?.notices.drain(..).collect())
+    }
+
+    /// Call before handing a result to the user, who should first see any warning that came ahead of it.
+    pub fn let_warnings_pass(&self, host: &impl Host) {
+        if self.has_unshown_warning.load(Relaxed) {
+            let since = Instant::now();
+            while self.has_unshown_warning.load(Relaxed) && since.elapsed() < WARNING_TIMEOUT {
+                host.block(|| thread::sleep(WARNING_TICK));
+            }
+            self.has_unshown_warning.store(false, Relaxed);
+        }
     }
 
     /// Gives what is pending a little time to be saved, and says goodbye. Blocked calls fail.

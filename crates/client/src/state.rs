@@ -1,6 +1,7 @@
 //! All that the threads of a session share, under one lock. Nothing here blocks, or calls the host.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
@@ -79,6 +80,8 @@ pub struct State {
     pub notices: VecDeque<Notice>,
     /// The keys of the saved warnings that this driver has had.
     pub warned_of: BTreeSet<String>,
+    /// One of those has come, and whoever takes the notices has not yet come back for more.
+    pub has_unshown_warning: Arc<AtomicBool>,
     pub allocations: Map<BlobId, Allocation>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
@@ -111,6 +114,7 @@ impl State {
             waiters: Waiters::new(bell),
             notices: VecDeque::new(),
             warned_of: BTreeSet::new(),
+            has_unshown_warning: Arc::default(),
             allocations: Map::default(),
             is_busy: false,
             spinner: Spinner::new(SPIN_WINDOW),

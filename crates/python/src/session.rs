@@ -140,6 +140,7 @@ impl Session {
             children::run(run_children.bind(py), &self.client, &refs.ids)?;
         }
         let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
+        self.client.let_warnings_pass(&self.host(py));
         outcomes.map(|all| all.into_iter().map(|outcome| payload::to_python(py, outcome)).collect()).transpose()
     }
 
@@ -148,7 +149,9 @@ impl Session {
         if let Some(run_children) = &self.run_children {
             children::run(run_children.bind(py), &self.client, &[id])?;
         }
-        payload::to_python(py, self.client.get_one(&self.host(py), id).or_raise()?)
+        let outcome = self.client.get_one(&self.host(py), id).or_raise()?;
+        self.client.let_warnings_pass(&self.host(py));
+        payload::to_python(py, outcome)
     }
 
     fn wait<'py>(
