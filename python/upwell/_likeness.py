@@ -42,6 +42,24 @@ def likenesses(path: str, value: Any, ignore: set[str]) -> dict[str, Likeness]:
     return found
 
 
+def difference(before: dict[str, Likeness], after: dict[str, Likeness]) -> str | None:
+    """Says where the two first differ, if they do."""
+    path = next(differing_paths(before, after), None)
+    return None if path is None else describe(path, before, after)
+
+
+def differing_paths(before: dict[str, Likeness], after: dict[str, Likeness]) -> Iterator[str]:
+    for path in before | after:
+        # Libraries leave private caches out of their pickles on purpose. If one mattered, later calls will show it.
+        if not (before[path].digest == after[path].digest if path in before and path in after else "._" in path):
+            yield path
+
+
+def describe(path: str, before: dict[str, Likeness], after: dict[str, Likeness]) -> str:
+    was, now = (sights[path].shown if path in sights else "missing" for sights in (before, after))
+    return f"{path} was {was}, and is {now}"
+
+
 def _as_data(value: Any) -> Any:
     if isinstance(value, (*_SCALARS, random.Random)):
         return value

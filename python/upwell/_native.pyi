@@ -213,6 +213,12 @@ class Run:
         """As given to `Recipe.with_extras`."""
 
     @property
+    def label(self) -> str: ...
+    @property
+    def may_crash(self) -> bool:
+        """Whether the job is sure to survive the death of its worker in this step."""
+
+    @property
     def finished(self) -> bool: ...
     @property
     def replaying(self) -> bool:
@@ -422,6 +428,9 @@ class Session:
 
         It waits for the node to hang up first, so that the exit is not taken for a crash.
         """
+
+    def flush(self) -> None:
+        """Waits until all that this process has sent is saved."""
 
     def warn_once(self, driver: str, key: str, text: str) -> None:
         """Gives a program a warning that survives failures, unless any process has given it one with this key."""

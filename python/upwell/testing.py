@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from upwell import _errors
 from upwell._code import Code, Parcel
 from upwell._decorator import remote
-from upwell._likeness import Likeness, likenesses
+from upwell._likeness import Likeness, describe, differing_paths, likenesses
 from upwell._objects import get
 from upwell._process import attached
 from upwell._serialization import received
@@ -71,20 +71,13 @@ def check_replay(
             call = done - 1 if done > place else None
             if what := _difference(before, after, is_call=call is not None):
                 when = "at once" if call is None else f"at call {call}, {script[call][0]}()"
-                was, now = (sights[what].shown if what in sights else "missing" for sights in (before, after))
-                message = (
-                    f"Restored after {place} calls, {cls.__name__} diverged {when}: {what} was {was}, and is {now}."
-                )
+                how = describe(what, before, after)
+                message = f"Restored after {place} calls, {cls.__name__} diverged {when}: {how}."
                 raise ReplayDiverged(message, place, call, what)
 
 
 def _difference(before: dict[str, Likeness], after: dict[str, Likeness], *, is_call: bool) -> str | None:
-    for what in before | after:
-        # Libraries leave private caches out of their pickles on purpose. If one mattered, later calls will show it.
-        is_same = before[what].digest == after[what].digest if what in before and what in after else "._" in what
-        if not is_same and (is_call or not what.startswith(_REPLY)):
-            return what
-    return None
+    return next((what for what in differing_paths(before, after) if is_call or not what.startswith(_REPLY)), None)
 
 
 class _Probe:

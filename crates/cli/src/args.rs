@@ -115,6 +115,19 @@ pub struct Run {
     /// Run every task and actor in the program's own process, where `breakpoint()` works
     #[arg(long, conflicts_with_all = ["dir", "address"])]
     pub debug: bool,
+    /// Kill workers and nodes while the program runs, on a cluster that is started for it. Then report each function
+    /// and class that did not come back exactly, and fail if there is one
+    #[arg(long, conflicts_with_all = ["dir", "address", "debug"])]
+    pub drill: bool,
+    /// For each of the drill's three nodes [default: all that this process may use]
+    #[arg(long, requires = "drill", value_parser = amount)]
+    pub cpus: Option<f64>,
+    /// For each of the drill's three nodes [default: none]
+    #[arg(long, requires = "drill", value_parser = amount)]
+    pub gpus: Option<f64>,
+    /// For each of the drill's three nodes, such as '{"licence": 2}'
+    #[arg(long, requires = "drill", value_name = "JSON")]
+    pub resources: Option<String>,
     /// What would follow `python`: a file or `-m MODULE`, and its arguments
     #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true, value_name = "SCRIPT")]
     pub script: Vec<OsString>,

@@ -1,13 +1,17 @@
 //! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
 use std::os::unix::process::CommandExt;
-use std::{path::Path, process::Command};
+use std::{path::Path, process::Command, thread};
 
 use crate::args::{Run, Submit, Target, Wait};
 use crate::cluster::Cluster;
 use crate::error::{At, Error};
 
-pub fn run(Run { target, debug, script }: &Run, python: &Path) -> Result<(), Error> {
+pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
+    if args.drill {
+        return drill(args, python);
+    }
+    let Run { target, debug, script, .. } = args;
     let mut command = Command::new(python);
     if target.is_named() {
         command.env("UPWELL_ADDRESS", address_of(target)?);
@@ -16,6 +20,17 @@ pub fn run(Run { target, debug, script }: &Run, python: &Path) -> Result<(), Err
         command.env("UPWELL_LOCAL_MODE", "1");
     }
     Err(command.args(["-m", "upwell._as_ray"]).args(script).exec()).at(python)
+}
+
+fn drill(Run { cpus, gpus, resources, script, .. }: &Run, python: &Path) -> Result<(), Error> {
+    // Whatever fits on a private node must fit on one of these.
+    let cpus = cpus.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from) as f64);
+    let mut command = Command::new(python);
+    command.args(["-m", "upwell._drill"]).arg(format!("--cpus={cpus}"));
+    command
+        .args(gpus.map(|gpus| format!("--gpus={gpus}")))
+        .args(resources.as_ref().map(|it| format!("--resources={it}")));
+    Err(command.arg("--").args(script).exec()).at(python)
 }
 
 pub fn submit(Submit { target, wait, script }: &Submit, python: &Path) -> Result<(), Error> {

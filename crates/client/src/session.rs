@@ -320,6 +320,12 @@ impl Session {
         if pin.needs_save { self.author.await_save(host, &pin) } else { Ok(()) }
     }
 
+    /// Waits until all that this process has sent is saved.
+    pub fn flush(&self, host: &impl Host) -> Result<(), Error> {
+        let number = self.author.exchange.open()?.send(None, true, Op::Flush, Vec::new());
+        self.author.exchange.wait(host, Want::Saved(number), None).map(drop)
+    }
+
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
         let mut state = self.author.exchange.open()?;
         state.queue(None, Op::Notify { driver, notice });

@@ -91,6 +91,16 @@ impl Run {
     }
 
     #[getter]
+    fn label(&self) -> &str {
+        &self.run.spec.label
+    }
+
+    #[getter]
+    fn may_crash(&self) -> bool {
+        self.run.unhurried
+    }
+
+    #[getter]
     fn finished(&self) -> bool {
         self.run.finished
     }

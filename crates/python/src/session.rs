@@ -245,6 +245,10 @@ impl Session {
         unsafe { libc::_exit(0) }
     }
 
+    fn flush(&self, py: Python) -> PyResult<()> {
+        self.client.flush(&self.host(py)).or_raise()
+    }
+
     fn warn_once(&self, driver: &str, key: String, text: String) -> PyResult<()> {
         self.client.warn_once(text::parse_id(driver)?, Warning { key, text }).or_raise()
     }

@@ -8,6 +8,7 @@ import functools
 import signal
 import threading
 import traceback
+import types
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +19,7 @@ from upwell._process import process, thread
 from upwell._worker import checkpoints, randomness
 
 if TYPE_CHECKING:
+    from upwell._likeness import Likeness
     from upwell._native import Incoming, Outgoing, PastTurns
     from upwell._worker.library import Loaded
     from upwell._worker.overlap.calls import Overlap, Stage
@@ -98,6 +100,13 @@ class HostedActor:
             return functools.partial(BUILT_IN_METHODS[name], self._instance)
         method: Callable[..., Any] = getattr(self._instance, name)
         return method
+
+    def likenesses(self) -> dict[str, Likeness]:
+        """Of the plain data in the instance and in its class."""
+        from upwell._likeness import likenesses  # Only a drill needs it.
+
+        shared = types.SimpleNamespace(**{name: it for name, it in vars(self.cls).items() if not name.startswith("__")})
+        return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
 
     def save(self) -> Outgoing | None:
         if self.settings.keeps_no_history:

@@ -10,7 +10,7 @@ import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell import _errors
+from upwell import _drill, _errors
 from upwell._interface import ActorExit
 from upwell._native import (
     Checkpoint,
@@ -51,6 +51,12 @@ class Worker:
         self._past_turns: list[PastTurns] = []
         self._limited_calls: collections.Counter[int] = collections.Counter()
         """How often each function that has `max_calls` has been run here."""
+        self._next_order, self._finish = self._session.next_order, self._session.finish
+        if drill := os.environ.pop(_drill.VARIABLE, None):
+            from upwell._drill.probe import Probe
+
+            probe = Probe(self._session, drill)
+            self._next_order, self._finish = probe.next_order, probe.finish
         interruptions.listen(self._performer)
 
     def serve(self, idle_limit_s: float | None) -> None:
@@ -66,7 +72,7 @@ class Worker:
                 self._performer.withdraw()
 
     def _obey(self, idle_limit_s: float | None) -> None:
-        while (order := self._session.next_order(idle_limit_s)) is not None:
+        while (order := self._next_order(idle_limit_s)) is not None:
             actor = process.actor
             if type(order) is Run:
                 if actor and actor.overlap:
@@ -122,7 +128,7 @@ class Worker:
     def finish_call(self, outcome: Outcome) -> None:
         """For a concurrent actor's threads."""
         self._output.finish_lines()
-        self._session.finish(outcome[0], None, outcome[1])
+        self._finish(outcome[0], None, outcome[1])
 
     def _add_thread(self) -> None:
         threading.Thread(target=self.serve, args=(_SPARE_THREAD_IDLE_S,), name="upwell-task", daemon=True).start()
@@ -192,7 +198,7 @@ class Worker:
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
-        self._session.finish(results, checkpoint, digest_of)
+        self._finish(results, checkpoint, digest_of)
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls:

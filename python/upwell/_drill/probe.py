@@ -1,0 +1,137 @@
+"""A worker's part in a drill: it dies where a recovery has most to do, and checks what its successor is given.
+
+A task dies with its code run and its result unsent, so all of it is replayed. An actor dies between two calls, and the
+plain data in it is compared before the next. That finds a difference that no reply or outgoing call has shown yet.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import threading
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell._drill.logbook import Entry, Logbook
+from upwell._likeness import Likeness, difference
+from upwell._native import Run
+from upwell._process import process
+
+if TYPE_CHECKING:
+    from upwell._native import Session
+    from upwell._worker.actors import HostedActor
+
+
+class Round(NamedTuple):
+    kills_node: bool
+    calls: int = 0
+    """How many new calls an actor first answers in one process."""
+    is_checkpointed: bool = False
+    """The last of them is made to take a checkpoint."""
+
+
+_TASK_ROUNDS = Round(kills_node=False), Round(kills_node=True)
+_ACTOR_ROUNDS = (
+    Round(kills_node=False, calls=1),
+    Round(kills_node=False, calls=2, is_checkpointed=True),
+    Round(kills_node=True, calls=6),
+    Round(kills_node=True, calls=30, is_checkpointed=True),
+    Round(kills_node=False, calls=200),
+)
+
+
+class Probe:
+    """Stands between a worker and two methods of its session."""
+
+    def __init__(self, session: Session, folder: str) -> None:
+        self._session = session
+        self._logbook = Logbook(Path(folder))
+        self._seen: set[str] = set()
+        self._next_round: dict[str, int] = {}
+        self._calls = 0
+        self._taken = threading.local()
+
+    def next_order(self, timeout_s: float | None) -> Any:
+        order = self._session.next_order(timeout_s)
+        self._taken.run = order if type(order) is Run else None
+        if type(order) is Run and order.kind == "call" and not order.finished and process.actor:
+            self._before_call(process.actor, order)
+        return order
+
+    def finish(self, results: list[Any], checkpoint: Any, digest_of: Any) -> None:
+        run, actor = getattr(self._taken, "run", None), process.actor
+        self._taken.run = None
+        if run and run.kind == "task":
+            self._after_task(run)
+        elif run and actor and not run.finished:
+            self._note_actor(actor, run)
+            is_last = any(it.is_checkpointed and it.calls == self._calls for it in self._due(actor.cls.__name__))
+            checkpoint = checkpoint or (actor.save() if is_last and not actor.overlap else None)
+        self._session.finish(results, checkpoint, digest_of)
+
+    def _write(self, what: Any, subject: str, run: Run, detail: str = "") -> None:
+        self._logbook.write(Entry(what, subject, run.driver, self._session.node_id, detail))
+
+    def _note(self, what: Any, subject: str, run: Run) -> None:
+        if subject not in self._seen:
+            self._seen.add(subject)
+            self._write(what, subject, run)
+
+    def _note_actor(self, actor: HostedActor, run: Run) -> None:
+        self._note("spared" if actor.settings.keeps_no_history else "seen", actor.cls.__name__, run)
+
+    def _due(self, subject: str) -> tuple[Round, ...]:
+        """The next round of an actor's class, if there is one. Another process may have taken it."""
+        return _ACTOR_ROUNDS[self._next_round.get(subject, 0) :][:1]
+
+    def _after_task(self, run: Run) -> None:
+        self._note("seen", run.label, run)
+        if self._logbook.read(run.id) is not None:
+            self._logbook.discard(run.id)
+            self._write("exact", run.label, run)
+        while (number := self._next_round.get(run.label, 0)) < len(_TASK_ROUNDS):
+            if (kills_node := _TASK_ROUNDS[number].kills_node or not run.may_crash) and self._shelters_anyone():
+                return
+            self._next_round[run.label] = number + 1
+            if self._logbook.claim(run.label, number):
+                self._die(run.label, run, run.id, {}, kills_node)
+
+    def _before_call(self, actor: HostedActor, run: Run) -> None:
+        subject = actor.cls.__name__
+        if actor.settings.keeps_no_history:
+            return
+        if self._calls == 0 and (before := self._logbook.read(actor.id)) is not None:
+            self._logbook.discard(actor.id)
+            found = difference(before, _look_into(actor)) if before else None
+            self._write("differed" if found else "exact", subject, run, found or "")
+        while (due := self._due(subject)) and self._calls >= due[0].calls:
+            if (kills_node := due[0].kills_node or not run.may_crash) and self._shelters_anyone():
+                break
+            number = self._next_round.get(subject, 0)
+            self._next_round[subject] = number + 1
+            if self._logbook.claim(subject, number):
+                self._die(subject, run, actor.id, _look_into(actor), kills_node)
+        self._calls += 1
+
+    def _shelters_anyone(self) -> bool:
+        """Whether this node has had an actor that asked not to be recovered."""
+        return any(it.what == "spared" and it.node == self._session.node_id for it in self._logbook.entries())
+
+    def _die(self, subject: str, run: Run, job: bytes, state: dict[str, Likeness], kills_node: bool) -> None:
+        """A job whose limits allow no crash loses its node instead, which counts against none."""
+        self._session.flush()
+        self._logbook.leave(job, state)
+        self._write("killed", subject, run, "node" if kills_node else "worker")
+        if kills_node:
+            self._logbook.ask_to_kill(self._session.node_id)
+        os.kill(os.getpid(), signal.SIGSTOP if kills_node else signal.SIGKILL)
+
+
+def _look_into(actor: HostedActor) -> dict[str, Likeness]:
+    """Nothing, if its state may be changing at this moment."""
+    threads = [it for it in threading.enumerate() if it is not threading.current_thread()]
+    if not actor.overlap and all(it.name.startswith("upwell") or it is threading.main_thread() for it in threads):
+        with contextlib.suppress(Exception):  # It runs the methods of any object that it meets.
+            return actor.likenesses()
+    return {}

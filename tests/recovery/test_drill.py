@@ -1,0 +1,67 @@
+"""`upwell run --drill` tells what comes back exactly from what does not."""
+
+import re
+import textwrap
+from pathlib import Path
+
+from support import run_upwell
+
+PREAMBLE = f"""
+import sys
+sys.path.append({str(Path(__file__).parent)!r})
+import ray
+from programs import noise
+"""
+
+
+def drill(source):
+    done = run_upwell("run", "--drill", "--cpus", 2, "-c", PREAMBLE + textwrap.dedent(source))
+    rows = re.findall(r"^  (\w+) +(exact|not exercised|[A-Z]+) +(.*)", done.stderr, re.MULTILINE)
+    return done, {subject: (word, reason) for subject, word, reason in rows}
+
+
+def test_a_sound_program_passes_and_what_was_not_exercised_is_named():
+    done, verdicts = drill("""
+        @ray.remote(max_restarts=0)
+        class Log:
+            def __init__(self):
+                self.items = []
+
+            def add(self, item):
+                self.items.append(item)
+                return self.items
+
+        @ray.remote
+        class Idle:
+            def ping(self):
+                pass
+
+        @ray.remote
+        def fill(log):
+            return ray.get([log.add.remote(item) for item in range(3)])[-1]
+
+        ray.get(Idle.remote().ping.remote())
+        print(ray.get(fill.remote(Log.remote())))
+    """)
+    assert (done.returncode, done.stdout) == (0, "[0, 1, 2]\n"), done.stderr
+    assert verdicts["fill"] == ("exact", "1 of its workers and 1 of its nodes died")
+    assert (verdicts["Log"][0], verdicts["Idle"][0]) == ("exact", "not exercised")
+
+
+def test_a_difference_fails_it_even_if_no_reply_shows_it():
+    done, verdicts = drill("""
+        @ray.remote
+        class Drifter:
+            def step(self):
+                self.position = noise()
+
+        drifter = Drifter.remote()
+        ray.get([drifter.step.remote() for _ in range(2)])
+    """)
+    assert done.returncode == 1, done.stderr
+    assert verdicts["Drifter"][0] == "DIFFERED"
+    assert re.fullmatch(r"self\.position was \d+, and is \d+", verdicts["Drifter"][1])
+
+
+def test_a_drill_is_refused_a_cluster_that_others_may_be_using():
+    assert "cannot be used with" in run_upwell("run", "--drill", "--dir", "shared", "script.py").stderr
