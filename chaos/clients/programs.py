@@ -1,5 +1,6 @@
 """The tasks and actors. Every value says what it was made from, so that a wrong one shows wherever it ends up."""
 
+import ctypes
 import functools
 import hashlib
 import os
@@ -24,7 +25,10 @@ def digest(*parts) -> str:
 
 
 def noise() -> str:
-    return os.urandom(8).hex()
+    """Entropy by way of C. The engine would replay Python's, and then no attempt could ever differ from another."""
+    drawn = ctypes.create_string_buffer(8)
+    ctypes.CDLL(None).getrandom(drawn, len(drawn), 0)
+    return drawn.raw.hex()
 
 
 def _body(head: str, size: int) -> np.ndarray:

@@ -20,7 +20,7 @@ EPISODE_STEPS = 12
 
 @task
 def fails(name):
-    time.sleep(random.SystemRandom().uniform(0, FAILURE_SPREAD_S))
+    time.sleep(random.Random(noise()).uniform(0, FAILURE_SPREAD_S))
     raise KeyError(name)
 
 
