@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: endurance build test lint test-rust test-python test-torch chaos demo bench scale rust-tools system-tools
+.PHONY: endurance build test lint test-rust test-python chaos demo bench scale rust-tools system-tools
 .PHONY: advisories fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
@@ -47,11 +47,6 @@ test-wheel: build
 	rm -rf build/wheel
 	$(BIN)/maturin build --release --locked --out build/wheel
 	deploy/try-wheel $(BIN)/python build/wheel
-
-# Apart from the rest, because PyTorch's wheels take gigabytes.
-test-torch: build .venv/dev-tools
-	$(BIN)/pip install --quiet torch
-	$(BIN)/python -m pytest -ra tests/with_torch.py
 
 # Real faults under load: see docs/audit.md. It needs root, and installs nftables and iproute2 if they are missing.
 CHAOS_SECONDS ?= 180

@@ -49,6 +49,15 @@ def die_with_parent() -> None:
 def digest(payload: Outgoing) -> bytes:
     """Sixteen bytes that depend on what the payload means, not on its pickle's memo, framing or order of sets."""
 
+def stand_in(payload: Outgoing) -> bytes:
+    """In a pickle, a call of any function with these bytes and one more argument has the digest of this payload."""
+
+def set_layout(members: set[Any] | frozenset[Any], /) -> tuple[list[Any], bytes]:
+    """Its members in order, and all else that decides their order, now or later."""
+
+def lay_out_set(target: set[Any] | frozenset[Any], members: list[Any], layout: bytes, /) -> bool:
+    """Makes it what `set_layout` saw, unless the members' hashes have changed. Returns whether it did."""
+
 def pickle_simple(value: object) -> bytes | None:
     """The pickle of a number, a short string or the like, or of a short tuple of them. None for any other value."""
 

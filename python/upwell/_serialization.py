@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copyreg
 import pickle
 import types
 from collections.abc import Callable
@@ -9,7 +10,8 @@ from typing import TYPE_CHECKING, Any
 
 import cloudpickle
 
-from upwell._native import ObjectRef, adopt, pickle_simple, unpickle
+from upwell import _canonical
+from upwell._native import ObjectRef, adopt, pickle_simple, stand_in, unpickle
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
@@ -46,19 +48,28 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(types.SimpleNamespace(write=self.pieces.append), _PROTOCOL, self.buffers.append)
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is ObjectRef:
+        kind: type = type(obj)
+        if kind is ObjectRef:
             self.refs.append(obj)
             return adopt, (obj._id,)
-        if type(obj) is types.CodeType:
+        if kind is types.FunctionType or issubclass(kind, type):
+            reduced = _reduce_by_value(self, obj)
+            return reduced if reduced is NotImplemented else _canonical.definition(reduced)
+        if kind is types.CodeType:
             return _reduce_code(obj)
-        if custom_reducers and type(obj) in custom_reducers:
-            return custom_reducers[type(obj)](obj)
-        return _reduce_by_value(self, obj)
+        if custom_reducers and kind in custom_reducers:
+            return custom_reducers[kind](obj)
+        reduce = _canonical.reducer_for(kind)
+        return reduce(obj, _stand_in_for) if reduce and kind not in copyreg.dispatch_table else NotImplemented
 
     def payload(self, value: Any, tag: int = VALUE_TAG) -> tuple[int, list[Any], list[Any], list[ObjectRef[Any]]]:
         """Uses this pickler up."""
         _dump(self, value)
         return tag, self.pieces, [buffer.raw() for buffer in self.buffers], self.refs
+
+
+def _stand_in_for(value: Any) -> bytes:
+    return stand_in(dumps(value))
 
 
 # Making a pickler costs more than using it. A list serves threads, and reducers that call back into us, alike.

@@ -24,7 +24,7 @@ pub use error::{Ending, Error};
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::host::{Host, Plain};
 pub use transport::status::{Report, Viewing, command, local_status, observe, observe_local, status, survey};
-pub use values::digest::{digest, op as pickle_opcodes};
+pub use values::digest::{digest, op as pickle_opcodes, stand_in};
 pub use values::lease::Ref;
 pub use values::payload::{Delivery, Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;

@@ -10,6 +10,7 @@ mod placement;
 mod recipe;
 mod refs;
 mod session;
+mod sets;
 mod simple;
 mod text;
 
@@ -32,11 +33,12 @@ mod _native {
         caller::Caller,
         host::SessionLost,
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
-        payload::{Failure, digest},
+        payload::{Failure, digest, stand_in},
         performer::Performer,
         recipe::Recipe,
         refs::{ObjectRef, adopt},
         session::Session,
+        sets::{lay_out_set, set_layout},
         simple::{pickle_simple, unpickle, unpickle_all},
     };
 

@@ -149,3 +149,10 @@ impl Failure {
 pub fn digest<'py>(payload: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
     Ok(PyBytes::new(payload.py(), &Source::new(None, payload)?.outgoing().digest().0))
 }
+
+#[pyfunction]
+pub fn stand_in<'py>(payload: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
+    let source = Source::new(None, payload)?;
+    let Outgoing { stream, buffers, .. } = source.outgoing();
+    Ok(PyBytes::new(payload.py(), &upwell_client::stand_in(&stream, &buffers)))
+}

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::op;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Hash(pub(super) u128);
 
 impl Hash {
@@ -15,6 +15,11 @@ impl Hash {
 
     pub(super) fn join(self, kind: u8, next: Hash) -> Self {
         Hash::of(kind, [self.0.to_le_bytes(), next.0.to_le_bytes()].as_flattened())
+    }
+
+    /// With a part that an opcode of this kind has put into the object.
+    pub(super) fn with_part(self, kind: u8, part: Hash) -> Self {
+        if matches!(kind, op::ADDITEMS | op::FROZENSET) { self.with_member(part) } else { self.join(kind, part) }
     }
 
     /// The order of members does not count.

@@ -1,4 +1,4 @@
-"""PyTorch in tasks and actors. Its wheels take gigabytes, so these run by `make test-torch` and not with the rest."""
+"""PyTorch in tasks and actors."""
 
 import os
 

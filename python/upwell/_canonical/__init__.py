@@ -1,0 +1,51 @@
+"""Pickles values so that equal ones have equal digests, where their own pickles would not.
+
+A replay's arguments and replies are compared with the first run's by digest. The digest itself sees through a pickle's
+memo and the order of its sets and dicts. What is left is a pickle that holds more than its value: an address, a layout
+in memory, bytes that were never written, or a trace of what else the process has done.
+"""
+
+from __future__ import annotations
+
+import functools
+import sys
+import weakref
+from typing import Any
+
+from upwell._canonical import arrays, tensors
+from upwell._canonical.forms import Reducer, StandIn, incidental
+
+_CACHED_CLASSES = 1024
+
+
+@functools.lru_cache(_CACHED_CLASSES)
+def reducer_for(kind: type) -> Reducer | None:
+    """None if this class's own pickles will do."""
+    if kind is weakref.WeakSet:
+        return _reduce_weak_set
+    if issubclass(kind, set | frozenset):
+        is_stock = kind.__reduce__ in (set.__reduce__, frozenset.__reduce__)
+        return _reduce_set if is_stock and kind.__reduce_ex__ is object.__reduce_ex__ else None
+    return arrays.reducer_for(kind) or (tensors.reducer_for(kind) if "torch" in sys.modules else None)
+
+
+def _reduce_set(members: Any, _: StandIn) -> Any:
+    """A subclass pickles its members as a list, whose order would count."""
+    kind, (listed,), *rest = members.__reduce__()
+    return kind, (frozenset(listed),), *rest
+
+
+def _reduce_weak_set(members: Any, _: StandIn) -> Any:
+    return weakref.WeakSet, (frozenset(members),)
+
+
+def definition(reduced: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Takes out of cloudpickle's reduction of a function or a class what depends on the process's past."""
+    if len(reduced) > 2:
+        attributes, slots = reduced[2]
+        attributes.pop("__slotnames__", None)  # Cached when the first instance is pickled.
+        if "__globals__" in slots:  # These are listed if they happen to have been imported, and in that order.
+            slots["_cloudpickle_submodules"] = incidental(slots["_cloudpickle_submodules"])
+        elif "__dataclass_fields__" in attributes:  # Its own making shows its defaults, with their addresses.
+            attributes["__doc__"] = incidental(attributes.get("__doc__"))
+    return reduced
