@@ -2,7 +2,6 @@
 
 import os
 import sys
-import threading
 
 import pytest
 
@@ -124,9 +123,9 @@ def test_an_actor_ends_after_its_last_handle_and_its_queued_calls(tmp_path):
 
 def test_an_unpicklable_actor_that_was_given_its_own_handle_ends_unless_it_kept_it(tmp_path):
     @remote
-    class Locked:
+    class Unsaveable:
         def __init__(self):
-            self.lock = threading.Lock()
+            self.obstacle = (_ for _ in ())
 
         def meet(self, me, keep):
             self.me = me if keep else None
@@ -134,7 +133,7 @@ def test_an_unpicklable_actor_that_was_given_its_own_handle_ends_unless_it_kept_
         def pid(self, path):
             path.write_text(str(os.getpid()))
 
-    keeper, forgetter = Locked.options(name="keeper").remote(), Locked.remote()
+    keeper, forgetter = Unsaveable.options(name="keeper").remote(), Unsaveable.remote()
     get(keeper.meet.remote(keeper, True))
     get(forgetter.meet.remote(forgetter, False))
     kill_process_of(forgetter, tmp_path)

@@ -153,7 +153,7 @@ def test_a_restored_async_actor_has_taken_its_turns_in_the_same_order(tmp_path):
     @remote
     class Racer:
         def __init__(self, counter):
-            self.counter, self.order, self.unpicklable = counter, [], threading.Lock()
+            self.counter, self.order, self.unpicklable = counter, [], (_ for _ in ())
 
         async def race(self, name):
             for lap in range(3):

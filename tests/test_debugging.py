@@ -144,8 +144,8 @@ class Careless:
     def look_at_clock(self):
         self.stamp = time.time_ns()
 
-    def lock(self):
-        self.guard = threading.Lock()
+    def obstruct(self):
+        self.guard = (_ for _ in ())
 
 
 def test_faithful_actors_pass_the_replay_check(on_cluster):
@@ -155,7 +155,7 @@ def test_faithful_actors_pass_the_replay_check(on_cluster):
 
 @pytest.mark.parametrize(
     ("method", "expected"),
-    [("tally", (1, 1, "reply")), ("look_at_clock", (1, 1, "self.stamp")), ("lock", (1, None, ""))],
+    [("tally", (1, 1, "reply")), ("look_at_clock", (1, 1, "self.stamp")), ("obstruct", (1, None, ""))],
 )
 def test_the_replay_check_says_where_an_actor_diverges(on_cluster, method, expected):
     with pytest.raises(ReplayDiverged) as raised:

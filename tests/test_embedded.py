@@ -156,23 +156,23 @@ def test_values_beyond_the_stores_size_spill_and_come_back():
 
 def test_a_replay_prints_nothing_and_an_unpicklable_actor_is_reported():
     done = run_script("""
-        import threading, upwell
+        import upwell
 
         @upwell.remote
-        class Locked:
+        class Unsaveable:
             def __init__(self):
-                self.lock = threading.Lock()
+                self.obstacle = (_ for _ in ())
 
             def say(self, word):
                 print(word)
 
-        actor = Locked.remote()
+        actor = Unsaveable.remote()
         upwell.get(actor.say.remote("before"))
         upwell.kill(actor, no_restart=False)
         upwell.get(actor.say.remote("after"))
     """)
     assert [line.split()[-1] for line in done.stdout.splitlines()] == ["before", "after"]
-    assert done.stderr.count("Locked cannot be checkpointed") == 1
+    assert done.stderr.count("Unsaveable cannot be checkpointed") == 1
 
 
 def test_work_that_no_node_can_fit_says_so(capsys):

@@ -155,7 +155,7 @@ def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable
     @remote
     class Gambler:
         def __init__(self, picklable):
-            self.lock = None if picklable else threading.Lock()
+            self.obstacle = None if picklable else (_ for _ in ())
             self.drawn = [random.random()]
 
         def draw(self):

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import threading
 import time
 
 import upwell
@@ -24,7 +23,7 @@ def fold(digest: int, number: int) -> int:
 class Elder:
     def __init__(self, checkpoints: bool):
         self.world, self.digest, self.calls, self.first_here = bytearray(STATE_BYTES), 0, 0, 0
-        self.obstacle = None if checkpoints else threading.Lock()
+        self.obstacle = None if checkpoints else (_ for _ in ())  # A generator cannot be saved.
 
     def __setstate__(self, state: dict) -> None:
         vars(self).update(state, first_here=state["calls"])

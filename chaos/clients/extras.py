@@ -41,11 +41,11 @@ class AsyncLedger(Ledger.__ray_actor_class__):
 
 @actor
 class ThreadedLedger(Ledger.__ray_actor_class__):
-    """Its lock keeps it from being checkpointed, so it is always replayed from the start."""
+    """Its generator keeps it from being checkpointed, so it is always replayed from the start."""
 
     def __init__(self):
         super().__init__()
-        self.lock = threading.Lock()
+        self.lock, self.obstacle = threading.Lock(), (_ for _ in ())
 
     def apply(self, caller, step, action):
         with self.lock:

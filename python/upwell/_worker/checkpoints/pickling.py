@@ -7,12 +7,13 @@ import gc
 import io
 import pickle
 import sys
+from collections.abc import Callable
 from types import CellType, FunctionType
 from typing import Any
 
 from upwell._serialization import Pickler, custom_reducers
 from upwell._worker import randomness
-from upwell._worker.checkpoints import quirks
+from upwell._worker.checkpoints import locks, quirks
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.tensors import Tensors
 
@@ -22,6 +23,9 @@ _DICT_VIEWS: dict[type, Any] = {
     for view in (kind.keys, kind.values, kind.items)
 }
 """By its type, the method that makes each. cloudpickle would make it a view of a copy."""
+
+first_reducers: list[Callable[[Any], Any]] = []
+"""Each is asked about every object but those of the built-in types, and gives a reduction or `NotImplemented`."""
 
 
 def _class_at(place: int) -> type:
@@ -54,6 +58,11 @@ class StatePickler(Pickler):
             return self._elsewhere[id(obj)]
         if type(obj) in custom_reducers:
             return super().reducer_override(obj)
+        for first in first_reducers:
+            if (reduced := first(obj)) is not NotImplemented:
+                return reduced
+        if type(obj) in locks.REDUCERS:
+            return locks.REDUCERS[type(obj)](obj)
         if self._shared and (reduced := self._shared.reduce(obj)) is not NotImplemented:
             return reduced
         if type(obj) is self._array_type:
