@@ -36,7 +36,7 @@ ENGINES = {
     "unrationed": [
         Cut("node/src/shard/upkeep/pricing.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
         Cut("node/src/shard/upkeep/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, ledger.shard));", ""),
-        Cut("store/src/copies/primary/pace.rs", "self.unfinished.len() < self.window", "true"),
+        Cut("node/src/transfer/flow.rs", "PRICES: [u64; 3] = [1, 8, 8]", "PRICES: [u64; 3] = [1, 0, 8]"),
     ],
 }
 

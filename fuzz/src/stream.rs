@@ -3,7 +3,7 @@
 use std::{fs::File, io::Read, os::unix::fs::FileExt};
 
 use bytes::{Buf, Bytes};
-use upwell_link::{blob::Header, frame::FrameReader, tray::Tray};
+use upwell_link::{blob, frame::FrameReader, tray::Tray};
 use upwell_protocol::{codec, wire::ClientFrame};
 
 const FRAME_LIMIT_BYTES: usize = 32 << 10;
@@ -57,11 +57,14 @@ pub fn check_tray(input: &[u8]) -> bool {
     FrameReader::default().read_frame::<ClientFrame>(&mut &bytes[..]).is_ok()
 }
 
-/// The receiver writes through a raw pointer, to wherever the span says.
+/// The receiver writes through a raw pointer, to wherever the range says.
 pub fn check_blob(input: &[u8]) -> bool {
-    let Ok(header) = Header::read(&mut &input[..]) else { return false };
-    let span = header.span();
-    assert!(span.start <= span.end && span.end as u64 <= header.size_bytes, "a stripe lies outside its blob");
-    assert!(input.starts_with(&header.encode()), "a header changed in being read and written");
+    let Ok(piece) = blob::read_header(&mut &input[..]) else { return false };
+    assert!(
+        piece.range.start <= piece.range.end && piece.range.end <= piece.size_bytes,
+        "a piece lies outside its blob"
+    );
+    let again = blob::read_header(&mut &blob::encode_header(&piece)[..]);
+    assert!(again.is_ok_and(|again| again == piece), "a header changed in being written and read");
     true
 }

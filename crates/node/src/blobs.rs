@@ -3,22 +3,30 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
+use upwell_protocol::watch::{Congestion, Transfers};
 use upwell_protocol::{
-    BlobId, BlobMessage, Durability, Duration, Failure, Map, Message, NodeId, Peer, ShardConfig, Time, View, earliest,
+    BlobId, BlobMessage, BlobRequest, Durability, Duration, Edition, Failure, Map, Message, NodeId, Offer, PartialBlob,
+    Peer, Piece, Purpose, Read, ShardConfig, Time, View, earliest,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Output;
 use crate::context::Outbox;
 use crate::spreading::{Detour, Tree};
+use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, Path, Stock, Uploads, piece_bytes};
 
+/// A blob that makes no progress for this long is sought again. That costs a few small messages, and never its bytes.
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DOUBLINGS: u32 = 4;
 /// A popular blob stays this long after it was last wanted, for the next task or the next reader down the tree. That
 /// is longer than a reader ever takes to ask again.
 const LINGER: Duration = Duration::from_secs(5);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// A blob of more pieces than this is passed along a chain of its replicas, so that it leaves the primary only once.
+const CHAINED_PIECES: u64 = 4;
+/// A link is congested once it is busy for this much of the time.
+const CONGESTED_SHARE: f64 = 0.5;
 
-#[derive(Default)]
 pub(crate) struct Blobs {
     entries: Map<BlobId, Entry>,
     pulls: BTreeSet<(Time, BlobId)>,
@@ -26,11 +34,15 @@ pub(crate) struct Blobs {
     suspects: BTreeSet<BlobId>,
     sweep_at: Option<Time>,
     events: VecDeque<BlobEvent>,
+    downloads: Downloads,
+    uploads: Uploads,
+    last_edition: Edition,
+    checkpoint_bytes_per_s: Option<u64>,
 }
 
 #[derive(Default)]
 struct Entry {
-    present: bool,
+    present: Option<Stock>,
     persisted: bool,
     /// A copy of the blob's shard needs it, so it must be persisted and must stay.
     kept: bool,
@@ -38,13 +50,25 @@ struct Entry {
     freed: bool,
     pull: Option<Pull>,
     failure: Option<Failure>,
-    /// Nodes to send the bytes to once they are here.
-    askers: Vec<SocketAddr>,
+    /// Why its shard is having it copied.
+    purpose: Purpose,
+    /// When its primary began to copy it, if it is a checkpoint.
+    checkpointed_at: Option<Time>,
+    /// Somebody here, or further down the tree, is waiting for it.
+    is_awaited: bool,
+    /// Nodes to offer the bytes to as they come.
+    askers: Vec<Peer>,
     readers: Tree,
     /// Set once the blob is known to have several readers.
     lingers_until: Option<Time>,
     /// The shard's other copies that have said that they do not have it.
     lacking: Vec<Peer>,
+}
+
+impl Entry {
+    fn urgency(&self) -> Purpose {
+        if self.is_awaited { Purpose::Awaited } else { self.purpose }
+    }
 }
 
 struct Pull {
@@ -53,11 +77,13 @@ struct Pull {
     /// Where to ask next, in place of the blob's shard.
     source: Option<SocketAddr>,
     detour: Detour,
+    /// Whether the last request brought a referral or an offer.
+    is_answered: bool,
 }
 
 impl Pull {
     fn new(at: Time, source: Option<SocketAddr>) -> Self {
-        Pull { at, tries: 0, source, detour: Detour::default() }
+        Pull { at, tries: 0, source, detour: Detour::default(), is_answered: false }
     }
 }
 
@@ -75,9 +101,49 @@ pub(crate) enum BlobEvent {
 
 impl Blobs {
     /// Blobs found on disk are kept until the copies of their shards say otherwise.
-    pub fn new(on_disk: &[BlobId]) -> Self {
-        let entry = || Entry { present: true, persisted: true, kept: true, ..Entry::default() };
-        Blobs { entries: on_disk.iter().map(|blob| (*blob, entry())).collect(), ..Blobs::default() }
+    pub fn new(me: Peer, on_disk: &[BlobId]) -> Self {
+        let (entries, pulls, suspects, sweep_at, events, checkpoint_bytes_per_s) = Default::default();
+        let (downloads, uploads, last_edition) = (Downloads::new(me), Uploads::new(me), Edition(me.incarnation.0));
+        let mut blobs = Blobs {
+            entries,
+            pulls,
+            suspects,
+            sweep_at,
+            events,
+            downloads,
+            uploads,
+            last_edition,
+            checkpoint_bytes_per_s,
+        };
+        for blob in on_disk {
+            let present = Some(Stock::whole(blobs.new_edition(), MIN_PIECE_BYTES));
+            blobs.entries.insert(*blob, Entry { present, persisted: true, kept: true, ..Entry::default() });
+        }
+        blobs
+    }
+
+    fn new_edition(&mut self) -> Edition {
+        self.last_edition = Edition(xxh3_64_with_seed(b"edition", self.last_edition.0));
+        self.last_edition
+    }
+
+    pub fn congestion(&self, now: Time) -> Congestion {
+        let (up, down) = (self.uploads.remote_window(), self.downloads.remote_window());
+        Congestion {
+            is_congested: up.busy_share(now).max(down.busy_share(now)) >= CONGESTED_SHARE,
+            queueing: up.queueing(now).max(down.queueing(now)),
+            checkpoint_bytes_per_s: self.checkpoint_bytes_per_s,
+        }
+    }
+
+    pub fn report(&self, now: Time) -> Transfers {
+        let (sending, receiving) = (self.uploads.report(now), self.downloads.report(now));
+        Transfers {
+            sending,
+            receiving,
+            repeated_bytes: self.downloads.repeated_bytes,
+            congestion: self.congestion(now),
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -85,27 +151,68 @@ impl Blobs {
     }
 
     pub fn are_persisted(&self) -> bool {
-        self.entries.values().all(|entry| entry.persisted || !entry.kept || !entry.present)
+        self.entries.values().all(|entry| entry.persisted || !entry.kept || entry.present.is_none())
     }
 
     pub fn is_present(&self, blob: BlobId) -> bool {
-        self.entries.get(&blob).is_some_and(|entry| entry.present)
+        self.entries.get(&blob).is_some_and(|entry| entry.present.is_some())
     }
 
     pub fn failure(&self, blob: BlobId) -> Option<&Failure> {
-        self.entries.get(&blob).filter(|entry| !entry.present)?.failure.as_ref()
+        self.entries.get(&blob).filter(|entry| entry.present.is_none())?.failure.as_ref()
     }
 
-    /// Starts to fetch the blob if need be. Returns whether it is settled already.
-    pub fn obtain(&mut self, now: Time, blob: BlobId) -> bool {
+    /// Starts to fetch the blob if need be, for somebody who waits. Returns whether it is settled already.
+    pub fn obtain(&mut self, now: Time, blob: BlobId, out: &mut Outbox) -> bool {
+        let settled = self.want(now, blob);
+        if !settled {
+            self.hasten(blob, out);
+        }
+        settled
+    }
+
+    fn want(&mut self, now: Time, blob: BlobId) -> bool {
         let entry = self.entries.entry(blob).or_default();
         entry.lingers_until = entry.lingers_until.map(|_| now + LINGER);
-        let settled = entry.present || entry.failure.is_some();
+        let settled = entry.present.is_some() || entry.failure.is_some();
         if !settled && entry.pull.is_none() {
             self.schedule(blob, Pull::new(now, None));
             self.suspect(now, blob);
         }
         settled
+    }
+
+    fn hasten(&mut self, blob: BlobId, out: &mut Outbox) {
+        self.entries.entry(blob).and_modify(|entry| entry.is_awaited = entry.present.is_none());
+        if let Some(source) = self.downloads.hasten(blob) {
+            out.send(source.address, Message::Blob(BlobMessage::Hasten { blob }));
+        }
+    }
+
+    /// The primary has begun to have the blob copied.
+    pub fn handle_copying(&mut self, now: Time, blob: BlobId, purpose: Purpose) {
+        if let Some(entry) = self.entries.get_mut(&blob) {
+            (entry.purpose, entry.checkpointed_at) = (purpose, (purpose == Purpose::Checkpoint).then_some(now));
+        }
+    }
+
+    /// Somebody has begun to wait for the blob's replicas to have it.
+    pub fn hasten_copying(&mut self, blob: BlobId, view: &View, out: &mut Outbox) {
+        let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.purpose != Purpose::Awaited) else { return };
+        entry.purpose = Purpose::Awaited;
+        for follower in view.shards.get(&blob.owner()).into_iter().flat_map(|config| config.followers()) {
+            out.send(follower.address, Message::Blob(BlobMessage::Hasten { blob }));
+        }
+    }
+
+    /// Whoever copies it from now on is making up for a lost replica.
+    pub fn handle_copied(&mut self, now: Time, blob: BlobId) {
+        let Some(entry) = self.entries.get_mut(&blob) else { return };
+        entry.purpose = Purpose::Repair;
+        if let Some((since, stock)) = entry.checkpointed_at.take().zip(entry.present) {
+            let rate = (stock.available_bytes as f64 / (now - since).as_secs_f64()) as u64;
+            self.checkpoint_bytes_per_s = Some(self.checkpoint_bytes_per_s.map_or(rate, |last| last.midpoint(rate)));
+        }
     }
 
     fn schedule(&mut self, blob: BlobId, pull: Pull) {
@@ -120,9 +227,12 @@ impl Blobs {
         Some(pull)
     }
 
-    /// Asks again at once for the blobs that `affected` picks, because their source has changed.
-    pub fn hurry(&mut self, now: Time, affected: impl Fn(BlobId) -> bool) {
-        let blobs: Vec<_> = self.pulls.iter().map(|(_, blob)| *blob).filter(|blob| affected(*blob)).collect();
+    /// Asks again at once for the blobs whose source has died, and for those that `has_moved` picks.
+    pub fn handle_view(&mut self, now: Time, view: &View, has_moved: impl Fn(BlobId) -> bool) {
+        self.uploads.handle_view(now, view);
+        let orphans = BTreeSet::from_iter(self.downloads.handle_view(now, view));
+        let pulled = self.pulls.iter().map(|(_, blob)| *blob);
+        let blobs: Vec<_> = pulled.filter(|blob| has_moved(*blob) || orphans.contains(blob)).collect();
         blobs.into_iter().for_each(|blob| self.schedule(blob, Pull::new(now, None)));
     }
 
@@ -136,7 +246,7 @@ impl Blobs {
     ) {
         let entry = self.entries.entry(blob).or_default();
         entry.kept = true;
-        if entry.present {
+        if entry.present.is_some() {
             self.persist(blob, durability, out);
         } else {
             self.schedule(blob, Pull::new(now, from));
@@ -157,32 +267,74 @@ impl Blobs {
         self.entries.entry(blob).and_modify(|entry| entry.kept = false);
     }
 
-    pub fn handle_stored(&mut self, now: Time, blob: BlobId, durability: Durability, out: &mut Outbox) {
+    pub fn handle_stored(&mut self, now: Time, blob: BlobId, size_bytes: u64, view: Option<&View>, out: &mut Outbox) {
+        self.downloads.cancel(now, blob, out);
+        let stock = Stock::whole(self.new_edition(), size_bytes);
+        self.store(now, blob, stock, view, out);
+    }
+
+    fn store(&mut self, now: Time, blob: BlobId, stock: Stock, view: Option<&View>, out: &mut Outbox) {
         self.stop_pulling(blob);
         let entry = self.entries.entry(blob).or_default();
-        (entry.freed, entry.failure) = (false, None);
+        (entry.freed, entry.failure, entry.is_awaited) = (false, None, false);
         entry.lacking.clear();
-        if std::mem::replace(&mut entry.present, true) {
+        if entry.present.is_some() {
             return;
         }
-        entry.askers.drain(..).for_each(|to| out.push(Output::SendBlob { to, blob }));
+        entry.present = Some(stock);
+        let (askers, kept) = (std::mem::take(&mut entry.askers), entry.kept);
+        if let Some(view) = view {
+            askers.into_iter().for_each(|asker| self.offer(blob, asker, view, out));
+        }
         self.events.push_back(BlobEvent::Settled(blob));
-        if entry.kept { self.persist(blob, durability, out) } else { self.suspect(now, blob) }
+        let durability = view.map(|view| view.charter.durability).unwrap_or_default();
+        if kept { self.persist(blob, durability, out) } else { self.suspect(now, blob) }
+    }
+
+    pub fn handle_piece(&mut self, now: Time, piece: &Piece, view: Option<&View>, out: &mut Outbox) {
+        let blob = piece.of.blob;
+        match (self.downloads.handle_piece(now, piece, out), view) {
+            (Arrival::Completed(stock), _) => self.store(now, blob, stock, view, out),
+            (Arrival::Advanced, Some(view)) => {
+                let askers = self.entries.get(&blob).into_iter().flat_map(|entry| &entry.askers);
+                askers.for_each(|asker| self.offer(blob, *asker, view, out));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_piece_broke(&mut self, partial: PartialBlob, out: &mut Outbox) {
+        self.downloads.handle_piece_broke(partial, out);
+    }
+
+    pub fn handle_piece_sent(&mut self, now: Time, ticket: u64, has_arrived: bool, out: &mut Outbox) {
+        self.uploads.handle_sent(now, ticket, has_arrived, out);
+    }
+
+    /// Does nothing if none of the blob is here.
+    fn offer(&self, blob: BlobId, reader: Peer, view: &View, out: &mut Outbox) {
+        let entry = &self.entries[&blob];
+        let Some(Stock { edition, available_bytes, partial }) = entry.present.or_else(|| self.downloads.stock(blob))
+        else {
+            return;
+        };
+        let window_bytes = self.uploads.window_bytes(Path::new(out.me, reader, view));
+        let (is_whole, purpose) = (partial.is_none(), entry.purpose);
+        let offer = Offer { blob, edition, available_bytes, is_whole, purpose, window_bytes };
+        out.send(reader.address, Message::Blob(BlobMessage::Offer(offer)));
     }
 
     pub fn handle_persisted(&mut self, blob: BlobId) {
-        if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present) {
+        if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
             entry.persisted = true;
             self.events.extend(entry.kept.then_some(BlobEvent::Kept(blob)));
         }
     }
 
-    pub fn handle_damaged(&mut self, now: Time, blob: BlobId, out: &mut Outbox) {
+    pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
         if let Some(entry) = self.entries.get_mut(&blob) {
-            (entry.present, entry.persisted) = (false, false);
-            // Whoever asked for it since the last poll will ask again.
-            out.outputs.retain(|output| !matches!(output, Output::SendBlob { blob: sent, .. } if *sent == blob));
-            self.obtain(now, blob);
+            (entry.present, entry.persisted) = (None, false);
+            self.want(now, blob);
         }
     }
 
@@ -196,44 +348,65 @@ impl Blobs {
             config.backups.len() + 1 >= view.charter.copies.into() || view.members.values().all(|member| member.alive);
         let all_lack_it =
             config.followers().copied().chain(returned(config, view)).all(|copy| entry.lacking.contains(&copy));
-        !entry.present && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
+        entry.present.is_none() && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
     }
 
     /// A copy goes on looking for a blob that it must keep, but its readers wait no longer.
-    pub fn give_up(&mut self, blob: BlobId, failure: Failure, out: &mut Outbox) {
-        let applies = |entry: &&mut Entry| !entry.present && (!entry.kept || failure == Failure::Lost);
+    pub fn give_up(&mut self, now: Time, blob: BlobId, failure: Failure, out: &mut Outbox) {
+        let applies = |entry: &&mut Entry| entry.present.is_none() && (!entry.kept || failure == Failure::Lost);
         let Some(entry) = self.entries.get_mut(&blob).filter(applies) else { return };
         for asker in entry.askers.drain(..) {
-            out.send(asker, Message::Blob(BlobMessage::Gone { blob, failure: failure.clone() }));
+            out.send(asker.address, Message::Blob(BlobMessage::Gone { blob, failure: failure.clone() }));
         }
         entry.failure = Some(failure);
         if !entry.kept {
             self.stop_pulling(blob);
+            self.downloads.cancel(now, blob, out);
         }
         self.events.push_back(BlobEvent::Settled(blob));
     }
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: BlobMessage, view: &View, out: &mut Outbox) {
         match message {
-            BlobMessage::Seek { blob, passed } => match self.relay_for(now, from, blob, passed, view, out.me) {
-                Some(to) => out.send(from.address, Message::Blob(BlobMessage::Refer { blob, to })),
-                None => self.handle_pull(now, from, blob, view, out),
+            BlobMessage::Seek { request, passed } => match self.relay_for(now, from, request.blob, passed, view, out) {
+                Some(to) => {
+                    decline(from, request.first, out);
+                    out.send(from.address, Message::Blob(BlobMessage::Refer { blob: request.blob, to }));
+                }
+                None => self.handle_pull(now, from, request, view, out),
             },
             BlobMessage::Refer { blob, to } => {
-                if let Some(Entry { pull: Some(pull), lingers_until, .. }) = self.entries.get_mut(&blob) {
+                if let Some(Entry { pull: Some(pull), lingers_until, kept, .. }) = self.entries.get_mut(&blob) {
                     pull.detour.note_request();
-                    *lingers_until = Some(now + LINGER);
+                    pull.is_answered = true;
+                    *lingers_until = (!*kept).then_some(now + LINGER);
                     if let Some(relay) = view.living(to) {
-                        out.send(relay.peer.address, Message::Blob(BlobMessage::Pull { blob }));
+                        let request = self.request(now, blob, Some(relay.peer), view, out.me);
+                        out.send(relay.peer.address, Message::Blob(BlobMessage::Pull(request)));
                     }
                 }
             }
-            BlobMessage::Pull { blob } => self.handle_pull(now, from, blob, view, out),
-            BlobMessage::Fetch { blob } => {
-                self.handle_pull(now, from, blob, view, out);
+            BlobMessage::Pull(request) => self.handle_pull(now, from, request, view, out),
+            BlobMessage::Fetch(request) => {
+                let blob = request.blob;
+                self.handle_pull(now, from, request, view, out);
                 if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
                     pull.detour.go_straight();
                 }
+            }
+            BlobMessage::Offer(offer) => {
+                let Some(entry) = self.entries.get_mut(&offer.blob) else { return };
+                let Some(pull) = &mut entry.pull else { return };
+                pull.is_answered = true;
+                entry.purpose = offer.purpose;
+                self.downloads.handle_offer(now, Path::new(out.me, from, view), offer, entry.urgency(), out);
+            }
+            BlobMessage::Read(read) => self.handle_read(now, from, read, view, out.me),
+            BlobMessage::Inquire { read } => self.uploads.handle_inquiry(from, read, out),
+            BlobMessage::Declined { read } => self.downloads.handle_declined(now, from, read),
+            BlobMessage::Hasten { blob } => {
+                self.uploads.hasten(Path::new(out.me, from, view), blob);
+                self.hasten(blob, out);
             }
             BlobMessage::Coming { blob } => {
                 if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
@@ -241,12 +414,14 @@ impl Blobs {
                 }
             }
             BlobMessage::Lacking { blob } => {
-                if let Some(entry) = self.entries.get_mut(&blob).filter(|e| !e.present && !e.lacking.contains(&from)) {
+                if let Some(entry) =
+                    self.entries.get_mut(&blob).filter(|e| e.present.is_none() && !e.lacking.contains(&from))
+                {
                     entry.lacking.push(from);
                     self.events.push_back(BlobEvent::Missing(blob));
                 }
             }
-            BlobMessage::Gone { blob, failure } => self.give_up(blob, failure, out),
+            BlobMessage::Gone { blob, failure } => self.give_up(now, blob, failure, out),
         }
     }
 
@@ -258,89 +433,135 @@ impl Blobs {
         blob: BlobId,
         passed: u8,
         view: &View,
-        me: Peer,
+        out: &mut Outbox,
     ) -> Option<NodeId> {
-        let config = view.shards.get(&blob.owner()).filter(|config| config.primary == Some(me))?;
-        self.obtain(now, blob);
-        let entry = self.entries.get_mut(&blob).filter(|entry| entry.present || entry.failure.is_none())?;
-        let copies = config.backups.iter().filter(|_| entry.kept && entry.present);
-        let copies: Vec<_> = copies.map(|copy| copy.node).collect();
-        if copies.contains(&reader.node) {
-            return None;
-        }
-        entry.readers.relays(reader.node, copies).filter(|relay| view.living(*relay).is_some()).nth(passed.into())
+        let config = view.shards.get(&blob.owner()).filter(|config| config.primary == Some(out.me))?;
+        self.obtain(now, blob, out);
+        let entry = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some() || entry.failure.is_none())?;
+        let backups = config.backups.iter().filter(|_| entry.kept && entry.present.is_some());
+        let backups: Vec<_> = backups.map(|backup| backup.node).collect();
+        let piece_bytes = piece_bytes(self.uploads.remote_window().size_bytes());
+        let is_large = entry.present.is_some_and(|stock| stock.available_bytes > CHAINED_PIECES * piece_bytes);
+        let relays = if entry.kept && config.followers().any(|follower| *follower == reader) {
+            let place = backups.iter().position(|backup| *backup == reader.node).filter(|_| is_large)?;
+            backups[..place].iter().rev().copied().collect()
+        } else {
+            entry.readers.relays(reader.node, out.me.node, &backups, is_large, view)
+        };
+        relays.into_iter().filter(|relay| view.living(*relay).is_some()).nth(passed.into())
     }
 
-    fn handle_pull(&mut self, now: Time, from: Peer, blob: BlobId, view: &View, out: &mut Outbox) {
+    fn handle_pull(&mut self, now: Time, from: Peer, request: BlobRequest, view: &View, out: &mut Outbox) {
+        let BlobRequest { blob, is_awaited, first } = request;
+        match first {
+            Some(read) if self.is_present(blob) => self.handle_read(now, from, read, view, out.me),
+            first => decline(from, first, out),
+        }
         let Some(primary) = view.primary(blob.owner()) else { return };
-        let is_relay = primary != out.me && primary != from;
-        let mut answer = |message| out.send(from.address, Message::Blob(message));
+        let answer = |out: &mut Outbox, message| out.send(from.address, Message::Blob(message));
         if primary == from && !self.is_present(blob) {
-            return answer(BlobMessage::Lacking { blob });
+            return answer(out, BlobMessage::Lacking { blob });
         }
-        self.obtain(now, blob);
-        let entry = self.entries.get_mut(&blob).expect("it is being obtained");
-        if let Some(failure) = entry.failure.clone().filter(|_| !entry.present) {
-            return answer(BlobMessage::Gone { blob, failure });
+        if !self.want(now, blob) && is_awaited {
+            self.hasten(blob, out);
         }
-        if is_relay {
+        let entry = self.entries.get_mut(&blob).expect("it is wanted");
+        if let Some(failure) = entry.failure.clone().filter(|_| entry.present.is_none()) {
+            return answer(out, BlobMessage::Gone { blob, failure });
+        }
+        if primary != out.me && primary != from {
             entry.lingers_until = (!entry.kept).then_some(now + LINGER);
-            answer(BlobMessage::Coming { blob });
+            answer(out, BlobMessage::Coming { blob });
         }
-        if entry.present {
-            out.push(Output::SendBlob { to: from.address, blob });
-        } else if !entry.askers.contains(&from.address) {
-            entry.askers.push(from.address);
+        if entry.present.is_none() && !entry.askers.contains(&from) {
+            entry.askers.push(from);
         }
+        self.offer(blob, from, view, out);
+    }
+
+    fn handle_read(&mut self, now: Time, from: Peer, mut read: Read, view: &View, me: Peer) {
+        if let Some(entry) = self.entries.get_mut(&read.blob) {
+            entry.lingers_until = entry.lingers_until.map(|_| now + LINGER);
+            // A first read is made before its reader has heard what the blob is copied for.
+            if read.edition.is_none() && read.purpose != Purpose::Awaited {
+                read.purpose = entry.purpose;
+            }
+        }
+        self.uploads.queue(now, Path::new(me, from, view), read);
+    }
+
+    fn request(&mut self, now: Time, blob: BlobId, source: Option<Peer>, view: &View, me: Peer) -> BlobRequest {
+        let entry = &self.entries[&blob];
+        let path = source.map(|source| Path::new(me, source, view));
+        let first = path.and_then(|path| self.downloads.first_read(now, blob, path, entry.urgency()));
+        BlobRequest { blob, is_awaited: entry.is_awaited, first }
     }
 
     pub fn poll(&mut self, now: Time, view: &View, out: &mut Outbox) -> Option<BlobEvent> {
         while let Some(&(_, blob)) = self.pulls.first().filter(|(at, _)| *at <= now) {
-            let Pull { tries, source, mut detour, .. } =
-                self.stop_pulling(blob).expect("a scheduled pull is in its entry");
-            let at = now + FIRST_RETRY * (1 << tries.min(MAX_RETRY_DOUBLINGS));
-            let passed = detour.passed();
-            self.schedule(blob, Pull { at, tries: tries + 1, source: None, detour });
-            let Some(config) = view.shards.get(&blob.owner()) else { continue };
-            if config.lost {
-                self.give_up(blob, Failure::Lost, out);
-                continue;
-            }
-            let kept = self.entries[&blob].kept;
-            let source = match (source, config.primary) {
-                (Some(source), _) => Some(source),
-                (None, Some(primary)) if primary != out.me => {
-                    if tries > 0 {
-                        out.bypasses.doubt(primary);
-                    }
-                    if let Some(relay) = out.bypasses.via(primary) {
-                        out.send(relay.address, Message::Blob(BlobMessage::Fetch { blob }));
-                        continue;
-                    }
-                    Some(primary.address)
-                }
-                (None, primary) => {
-                    self.events.extend(primary.map(|_| BlobEvent::Missing(blob)));
-                    // A primary whose own copy was damaged asks the others in turn. After a restart of all of them,
-                    // they are only learners, and stay so until it has the blob.
-                    for copy in returned(config, view).filter(|_| kept) {
-                        out.send(copy.address, Message::Blob(BlobMessage::Pull { blob }));
-                    }
-                    let copies = config.followers();
-                    copies.cycle().nth(tries as usize).filter(|_| kept).map(|copy| copy.address)
-                }
-            };
-            if let Some(source) = source {
-                let request = if kept { BlobMessage::Pull { blob } } else { BlobMessage::Seek { blob, passed } };
-                out.send(source, Message::Blob(request));
+            let pull = self.stop_pulling(blob).expect("a scheduled pull is in its entry");
+            if self.downloads.review(now, blob, FIRST_RETRY, out) {
+                self.schedule(blob, Pull { at: now + FIRST_RETRY, tries: 0, source: None, ..pull });
+            } else {
+                self.seek(now, blob, pull, view, out);
             }
         }
         self.events.pop_front()
     }
 
+    /// Call once all else has acted, so that the most urgent of this turn's pieces go first.
+    pub fn poll_transfers(&mut self, now: Time, out: &mut Outbox) {
+        self.downloads.poll(now, out);
+        let stock_of = |blob| self.entries.get(&blob)?.present.or_else(|| self.downloads.stock(blob));
+        self.uploads.poll(now, stock_of, out);
+    }
+
+    fn seek(&mut self, now: Time, blob: BlobId, pull: Pull, view: &View, out: &mut Outbox) {
+        let Pull { tries, source, mut detour, is_answered, .. } = pull;
+        let at = now + FIRST_RETRY * (1 << tries.min(MAX_RETRY_DOUBLINGS));
+        let passed = detour.passed();
+        self.schedule(blob, Pull { at, tries: tries + 1, source: None, detour, is_answered: false });
+        let Some(config) = view.shards.get(&blob.owner()) else { return };
+        if config.lost {
+            return self.give_up(now, blob, Failure::Lost, out);
+        }
+        let (me, kept) = (out.me, self.entries[&blob].kept);
+        let primary = config.primary.filter(|primary| *primary != me);
+        let source = match (source, primary) {
+            (Some(source), _) => Some(source),
+            (None, Some(primary)) => {
+                if tries > 0 && !is_answered {
+                    out.bypasses.doubt(primary);
+                }
+                if let Some(relay) = out.bypasses.via(primary) {
+                    let request = self.request(now, blob, None, view, me);
+                    return out.send(relay.address, Message::Blob(BlobMessage::Fetch(request)));
+                }
+                Some(primary.address)
+            }
+            (None, None) => {
+                self.events.extend(config.primary.map(|_| BlobEvent::Missing(blob)));
+                // A primary whose own copy was damaged asks the others in turn. After a restart of all of them,
+                // they are only learners, and stay so until it has the blob.
+                for copy in returned(config, view).filter(|_| kept) {
+                    let request = self.request(now, blob, None, view, me);
+                    out.send(copy.address, Message::Blob(BlobMessage::Pull(request)));
+                }
+                config.followers().cycle().nth(tries as usize).filter(|_| kept).map(|copy| copy.address)
+            }
+        };
+        if let Some(source) = source {
+            let primary = primary.filter(|primary| primary.address == source);
+            let request = self.request(now, blob, primary.filter(|_| tries == 0), view, me);
+            let message =
+                if primary.is_some() { BlobMessage::Seek { request, passed } } else { BlobMessage::Pull(request) };
+            out.send(source, Message::Blob(message));
+        }
+    }
+
     /// Whether the bytes may have just come from their writer.
     pub fn is_fresh(&self, blob: BlobId) -> bool {
-        self.entries.get(&blob).is_some_and(|entry| entry.present && !entry.freed)
+        self.entries.get(&blob).is_some_and(|entry| entry.present.is_some() && !entry.freed)
     }
 
     pub fn free(&mut self, blob: BlobId) {
@@ -370,14 +591,26 @@ impl Blobs {
             self.suspect(now, blob);
         } else {
             self.stop_pulling(blob);
-            if self.entries.remove(&blob).is_some_and(|entry| entry.present) {
+            self.downloads.cancel(now, blob, out);
+            if self.entries.remove(&blob).is_some_and(|entry| entry.present.is_some()) {
                 out.push(Output::RemoveBlob(blob));
             }
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.pulls.first().map(|(at, _)| *at), self.sweep_at])
+        earliest([
+            self.pulls.first().map(|(at, _)| *at),
+            self.sweep_at,
+            self.downloads.deadline(),
+            self.uploads.deadline(),
+        ])
+    }
+}
+
+fn decline(reader: Peer, read: Option<Read>, out: &mut Outbox) {
+    if let Some(read) = read {
+        out.send(reader.address, Message::Blob(BlobMessage::Declined { read: read.number }));
     }
 }
 

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Charter, Command, DiskOp, Incarnation, Message, NodeInfo, Peer, SessionId, Volume,
+    BlobId, CallerId, Charter, Command, DiskOp, Incarnation, Message, NodeInfo, PartialBlob, Peer, Piece, SessionId,
+    Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -43,8 +44,18 @@ pub enum Input {
     },
     Replayed(Replayed),
 
-    /// The blob's bytes are now on this node, from a client or from another node. They stay until they are removed.
-    BlobStored(BlobId),
+    /// This many bytes are now on this node, from a client or a copy. They stay until they are removed. If the blob was
+    /// here already, it keeps the bytes that it had.
+    BlobStored(BlobId, u64),
+    /// The piece's bytes are in its partial blob, which is made if need be.
+    PieceArrived(Box<Piece>),
+    /// A connection broke in the middle of a piece, for which this partial blob may have been made.
+    PieceBroke(PartialBlob),
+    /// Answers [`Output::SendPiece`], once the other node has the piece or the connection has broken.
+    PieceSent {
+        ticket: u64,
+        has_arrived: bool,
+    },
     BlobPersisted(BlobId),
     /// The bytes turned out to be damaged, and have been removed.
     BlobDamaged(BlobId),
@@ -80,11 +91,16 @@ pub enum Output {
     /// Run this on another thread, and answer with [`Input::Replayed`].
     Replay(Replay),
 
-    /// Best effort. The receiver gets [`Input::BlobStored`].
-    SendBlob {
+    /// The bytes are in `from`, or else in the whole blob. The receiver gets [`Input::PieceArrived`].
+    SendPiece {
         to: SocketAddr,
-        blob: BlobId,
+        ticket: u64,
+        from: Option<PartialBlob>,
+        piece: Box<Piece>,
     },
+    /// All of its pieces have come, and from now on it is the blob. No input follows.
+    CompleteBlob(PartialBlob),
+    DropPartial(PartialBlob),
     /// Write the blob to disk and sync it. Answered by [`Input::BlobPersisted`], unless it is removed first.
     PersistBlob(BlobId),
     /// Store the bytes of `from` under the name `to` as well. Answered by [`Input::BlobStored`].
@@ -92,7 +108,7 @@ pub enum Output {
         from: BlobId,
         to: BlobId,
     },
-    /// From memory and from disk. Loans and transfers that are under way run to their end.
+    /// From memory and from disk. Loans and pieces that are under way run to their end.
     RemoveBlob(BlobId),
 
     /// Always answered by [`Input::WorkerStarted`], however many tries that takes.

@@ -14,6 +14,7 @@ mod scheduling;
 mod shard;
 mod shards;
 mod spreading;
+mod transfer;
 
 pub use io::*;
 pub use node::Node;

@@ -43,7 +43,7 @@ impl Node {
             commons: Commons {
                 view: None,
                 copies,
-                blobs: Blobs::new(&disk.blobs),
+                blobs: Blobs::new(me, &disk.blobs),
                 outbox: Outbox::new(me),
                 chronicle: Chronicle::default(),
             },
@@ -70,12 +70,21 @@ impl Node {
             Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
             Input::Replayed(replayed) => self.shards.handle_replayed(now, &mut self.commons, replayed),
 
-            Input::BlobStored(blob) => {
-                self.commons.blobs.handle_stored(now, blob, self.commons.durability(), &mut self.commons.outbox);
+            Input::BlobStored(blob, size_bytes) => {
+                let Commons { view, blobs, outbox, .. } = &mut self.commons;
+                blobs.handle_stored(now, blob, size_bytes, view.as_deref(), outbox);
+            }
+            Input::PieceArrived(piece) => {
+                let Commons { view, blobs, outbox, .. } = &mut self.commons;
+                blobs.handle_piece(now, &piece, view.as_deref(), outbox);
+            }
+            Input::PieceBroke(partial) => self.commons.blobs.handle_piece_broke(partial, &mut self.commons.outbox),
+            Input::PieceSent { ticket, has_arrived } => {
+                self.commons.blobs.handle_piece_sent(now, ticket, has_arrived, &mut self.commons.outbox);
             }
             Input::BlobPersisted(blob) => self.commons.blobs.handle_persisted(blob),
             Input::BlobDamaged(blob) => {
-                self.commons.blobs.handle_damaged(now, blob, &mut self.commons.outbox);
+                self.commons.blobs.handle_damaged(now, blob);
                 self.commons.copies.handle_blob_damaged(now, blob);
                 self.shards.handle_blob_damaged(now, &mut self.commons, blob);
             }
@@ -108,6 +117,9 @@ impl Node {
             if self.stage != Stage::Living || !self.poll_parts(now) {
                 break;
             }
+        }
+        if self.stage == Stage::Living {
+            self.commons.blobs.poll_transfers(now, &mut self.commons.outbox);
         }
         self.poll_retirement(now);
         for output in &self.commons.outbox.outputs {
@@ -151,6 +163,7 @@ impl Node {
 
     pub fn account(&self, now: Time, query: &Query) -> Account {
         let mut account = self.commons.chronicle.account(now, query);
+        account.transfers = self.commons.blobs.report(now);
         self.shards.iter().for_each(|shard| shard.inspect(now, &self.commons.blobs, query, &mut account));
         account
     }
@@ -259,7 +272,7 @@ impl Node {
         commons.outbox.bypasses.handle_view(&view);
         self.global.handle_view(&view, me);
         let has_moved = |shard| before.as_ref().and_then(|before| before.primary(shard)) != view.primary(shard);
-        commons.blobs.hurry(now, |blob| has_moved(blob.owner()) || view.is_lost(blob.owner()));
+        commons.blobs.handle_view(now, &view, |blob| has_moved(blob.owner()) || view.is_lost(blob.owner()));
         self.shards.each(now, commons, Shard::handle_view);
         true
     }
@@ -279,6 +292,7 @@ impl Node {
             copies::Event::Demoted { shard } => self.shards.demote(now, &mut self.commons, shard),
             copies::Event::Saved { shard, through } => self.shards.handle_saved(now, &mut self.commons, shard, through),
             copies::Event::BlobCopied(blob) => {
+                self.commons.blobs.handle_copied(now, blob);
                 self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_copied(blob))
             }
             copies::Event::Keep { blob, from } => {

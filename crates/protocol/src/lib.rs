@@ -19,6 +19,7 @@ mod resources;
 mod spec;
 mod terms;
 mod time;
+mod transfer;
 mod validation;
 mod value;
 
@@ -33,6 +34,7 @@ pub use resources::*;
 pub use spec::*;
 pub use terms::*;
 pub use time::*;
+pub use transfer::*;
 pub use validation::*;
 pub use value::*;
 

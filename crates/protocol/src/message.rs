@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobId, CallerId, Duration, Failure, GroupId, NodeId, Peer, Resources, ShardId, Terms, coordination, replication,
+    BlobMessage, CallerId, Duration, GroupId, NodeId, Peer, Resources, ShardId, Terms, coordination, replication,
     session::Notice,
 };
 
@@ -188,22 +188,4 @@ pub enum Class {
     DisplacedActor,
     Actor,
     Task,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum BlobMessage {
-    /// Asks the primary of the blob's shard for the bytes, or for a referral to the relay after the first `passed`.
-    Seek { blob: BlobId, passed: u8 },
-    /// Pull from this node instead.
-    Refer { blob: BlobId, to: NodeId },
-    /// Asks for the bytes themselves. A node that lacks them fetches them first.
-    Pull { blob: BlobId },
-    /// A relay has heard the pull, so if the bytes are slow to come it is no use asking another.
-    Coming { blob: BlobId },
-    /// Answers the primary of the blob's shard, when its own bytes are gone: they are not here either.
-    Lacking { blob: BlobId },
-    /// The bytes can never be had again.
-    Gone { blob: BlobId, failure: Failure },
-    /// A pull from a node that cannot reach the primary. The relay must not be referred, or it might be to the asker.
-    Fetch { blob: BlobId },
 }

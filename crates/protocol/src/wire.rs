@@ -24,7 +24,7 @@ pub enum Hello {
     Status { view_after: u64 },
     /// Answered like [`Hello::Status`]. Later statuses show what came of it.
     Command(Command),
-    /// From another node, and answered in kind. Blobs then follow, unframed.
+    /// From another node, and answered in kind. Pieces of blobs then follow, and a byte comes back for each.
     Blobs,
     /// Answered by one [`NodeFrame::Observation`].
     Watch(Box<Query>),

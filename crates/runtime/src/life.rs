@@ -1,6 +1,7 @@
 //! One incarnation of a node: the event loop. Each turn reads all that is ready, tells the node, does what it says,
 //! and writes once to each connection.
 
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 use std::{io, mem, thread};
@@ -14,12 +15,12 @@ use upwell_protocol::{
     Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
 };
 
-use crate::blobs::Blobs;
+use crate::blobs::{Blobs, Partials};
 use crate::disk::VolumeWriter;
 use crate::host::Host;
 use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
-use crate::net::{Door, Peers, Transfers};
+use crate::net::{Door, Parcel, Peers, Receivers, Senders, Source};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
 use crate::sessions::{Sessions, Template};
@@ -71,7 +72,9 @@ pub struct Life<C> {
     blobs: Blobs,
     sessions: Sessions,
     peers: Peers,
-    transfers: Transfers,
+    senders: Senders,
+    receivers: Receivers,
+    partials: Arc<Partials>,
     /// The log's and the coordinator's, unless the node is embedded.
     volumes: Option<[VolumeWriter; 2]>,
     poll: Poll,
@@ -128,11 +131,14 @@ impl<C: Core> Life<C> {
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
         let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
+        let partials = Arc::<Partials>::default();
         Ok(Life {
             core: new_core(config, image, clock::now()),
             sessions: Sessions::new(host.unix.try_clone()?, template, registry)?,
             peers: Peers::new(peer.address, door, registry, tokens::PEERS)?,
-            transfers: Transfers::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
+            senders: Senders::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
+            receivers: Receivers::new(blobs.store.clone(), partials.clone(), mailbox.clone()),
+            partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
             spinner: Spinner::new(SPIN_WINDOW),
@@ -241,7 +247,7 @@ impl<C: Core> Life<C> {
             Meeting::Peer { connection, peer, dialed } => self.peers.met(now, connection, peer, dialed, inbox),
             Meeting::Missed { address, error } => self.peers.missed(now, address, &error, inbox),
             Meeting::Client { connection, hello } => self.sessions.add_remote(now, connection, hello, inbox),
-            Meeting::Blobs(connection) => self.transfers.receive(connection),
+            Meeting::Blobs(connection) => self.receivers.add(connection),
         }
     }
 
@@ -261,8 +267,9 @@ impl<C: Core> Life<C> {
         match news {
             News::Input(input) => self.core.handle(now, input),
             News::Stored(blob, content) => {
+                let size_bytes = content.size_bytes;
                 self.blobs.insert(blob, content);
-                self.core.handle(now, Input::BlobStored(blob));
+                self.core.handle(now, Input::BlobStored(blob, size_bytes));
             }
             News::Persisted(blob, content, file) => {
                 if self.blobs.persisted(blob, &content, file) {
@@ -304,7 +311,7 @@ impl<C: Core> Life<C> {
 
     fn status(&self) -> Status {
         let mut status = self.core.status();
-        status.counts.traffic = Traffic { blobs_sent: self.transfers.blobs_sent(), ..self.peers.traffic() };
+        status.counts.traffic = Traffic { blobs_sent: self.senders.blobs_sent(), ..self.peers.traffic() };
         status
     }
 
@@ -333,11 +340,22 @@ impl<C: Core> Life<C> {
                     self.mailbox.post(Event::Failed(error.into()));
                 }
             }
-            Output::SendBlob { to, blob } => {
-                if let Some(content) = self.blobs.expect(blob, inbox) {
-                    self.transfers.send(to, blob, content);
+            Output::SendPiece { to, ticket, from, piece } => {
+                let bytes = match from {
+                    Some(partial) => self.partials.get(partial).map(Source::Partial),
+                    None => self.blobs.expect(piece.of.blob, inbox).map(Source::Whole),
+                };
+                match bytes {
+                    Some(source) => self.senders.send(to, Parcel { ticket, piece: *piece, source }),
+                    None => inbox.push(Input::PieceSent { ticket, has_arrived: false }),
                 }
             }
+            Output::CompleteBlob(partial) => {
+                let buffer = self.partials.remove(partial).expect("its pieces have arrived").buffer();
+                self.blobs.remove(partial.blob);
+                self.blobs.insert(partial.blob, self.blobs.store.in_shared(buffer));
+            }
+            Output::DropPartial(partial) => drop(self.partials.remove(partial)),
             Output::PersistBlob(blob) => self.blobs.persist(blob, inbox),
             Output::CopyBlob { from, to } => {
                 if let Some(content) = self.blobs.expect(from, inbox) {

@@ -18,9 +18,6 @@ pub struct Costs {
     /// Of a rack's link to all others, each way. By default it is never the limit.
     #[arg(long)]
     pub rack_mbit: Option<f64>,
-    /// How long a link's queue grows before TCP slows down.
-    #[arg(long, default_value_t = 0.5)]
-    pub queue_ms: f64,
     /// For the disk to sync a small write.
     #[arg(long, default_value_t = 200.0)]
     pub sync_us: f64,

@@ -1,13 +1,11 @@
 //! The queues that a packet passes: its host's link, its rack's, the other rack's, and the other host's.
 //!
-//! Each is first come, first served, and loses nothing. Where a real one would drop a packet for being full, this one
-//! marks it, and the sender slows down as TCP would.
+//! Each is first come, first served, and loses nothing. Only the flow control of the nodes keeps it short.
 
 use upwell_protocol::{Duration, Time};
 use upwell_sim::Agenda;
 
 use crate::cluster::Mailboxes;
-use crate::costs::Costs;
 use crate::machine::Packet;
 use crate::shape::Shape;
 
@@ -20,9 +18,8 @@ pub struct Wire {
 
 impl Wire {
     /// Queues a packet that is ready at `now`, and moves its time on to when it has passed.
-    pub fn carry(&mut self, now: Time, packet: &mut Packet, mbit: f64, costs: &Costs) {
+    pub fn carry(&mut self, now: Time, packet: &mut Packet, mbit: f64) {
         let begins_at_us = self.free_at_us.max(now.0 as f64);
-        packet.is_marked |= begins_at_us - now.0 as f64 > costs.queue_ms * 1e3;
         self.free_at_us = begins_at_us + 8.0 * packet.size_bytes() as f64 / mbit;
         packet.at = Time(self.free_at_us as u64);
     }
@@ -58,12 +55,12 @@ impl Racks {
             match stage {
                 Stage::Up => {
                     let [up, _] = &mut self.wires[shape.rack_of(packet.sender())];
-                    up.carry(packet.at, &mut packet, mbit, &shape.costs);
+                    up.carry(packet.at, &mut packet, mbit);
                     self.waiting.add(packet.at, (Stage::Down, packet));
                 }
                 Stage::Down => {
                     let [_, down] = &mut self.wires[shape.rack_of(packet.to)];
-                    down.carry(packet.at, &mut packet, mbit, &shape.costs);
+                    down.carry(packet.at, &mut packet, mbit);
                     packet.post(&shape.costs, mailboxes);
                 }
             }

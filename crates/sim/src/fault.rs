@@ -2,7 +2,7 @@
 
 use upwell_protocol::Duration;
 
-use crate::cluster::{Cut, Damage, Noise};
+use crate::cluster::{Congestion, Cut, Damage, Noise};
 use crate::context::{DriverId, HostId};
 
 /// A fault that names a time ends by itself after it.
@@ -47,6 +47,7 @@ pub enum Fault {
     BreakLinks(Vec<Cut>),
     MendLinks,
     Noise(Noise, Duration),
+    Congest(Congestion, Duration),
     /// No blob gets from one node to another, though messages do.
     StallBlobs(Duration),
     ResetConnections(HostId),

@@ -27,7 +27,7 @@ pub use agenda::Agenda;
 pub use audit::{audit, finish_work};
 pub use broken_links::run_broken_links;
 pub use catastrophe::run_catastrophe;
-pub use cluster::{Cut, Damage, Noise, address_of, host_at};
+pub use cluster::{Bottleneck, Congestion, Cut, Damage, Noise, address_of, host_at};
 pub use context::{Activity, DriverId, HostId};
 pub use fault::{Death, Fault};
 pub use oracle::{Oracle, Promise, Violation};

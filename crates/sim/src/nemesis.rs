@@ -6,7 +6,7 @@ use enum_map::Enum;
 use upwell_protocol::{Durability, Duration, NodeId, ShardId, View};
 
 use crate::audit;
-use crate::cluster::{Cut, Damage, Host, Noise};
+use crate::cluster::{Bottleneck, Congestion, Cut, Damage, Host, Noise};
 use crate::context::HostId;
 use crate::fault::{Death, Fault};
 use crate::oracle::{Promise, Violation};
@@ -44,6 +44,7 @@ enum Kind {
     CutOneLink,
     Flap,
     Noise,
+    Congest,
     ResetConnections,
     BreakSession,
     CutOffDriver,
@@ -96,7 +97,7 @@ impl Nemesis {
     /// Many more faults, all of kinds that make shards move, and mostly with damage to disks among them.
     pub fn draw_dense(setup: &Setup) -> Self {
         use Kind::*;
-        let cuts = [Isolate, Isolate, CutOneWay, CutOneLink, Flap, Noise, Freeze, StallDisk];
+        let cuts = [Isolate, Isolate, CutOneWay, CutOneLink, Flap, Noise, Congest, Freeze, StallDisk];
         let stops = [KillNode, KillSeveral, Drain, PowerOffMachine, PowerOffEverything];
         let possible: Vec<_> = cuts.into_iter().chain(stops).filter(|kind| kind.is_survivable(setup)).collect();
         let mut rng = Rng::new(setup.seed, "dense faults");
@@ -240,6 +241,13 @@ impl Nemesis {
                 let (loss_percent, repeat_percent, delay_percent) = (percent(), percent(), percent());
                 let delay = self.rng.span_ms(5..=3_000);
                 Fault::Noise(Noise { loss_percent, repeat_percent, delay_percent, delay }, 2 * span)
+            }
+            Kind::Congest => {
+                let machine = machines[host];
+                let at =
+                    self.rng.pick(&[Bottleneck::Machine(machine), Bottleneck::RackOf(machine), Bottleneck::Everywhere]);
+                let queue = Duration::from_millis(self.rng.pick(&[0, 0, 50, 400, 1_500]));
+                Fault::Congest(Congestion { at, mbit: self.rng.pick(&[3, 30, 100]), queue }, 2 * span)
             }
             Kind::ResetConnections => Fault::ResetConnections(host),
             Kind::BreakSession => Fault::BreakSession(self.rng.try_pick(&sim.living_drivers())?),

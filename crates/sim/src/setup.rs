@@ -29,6 +29,7 @@ pub struct Setup {
 pub struct Costs {
     /// One way, between nodes.
     pub latency: Duration,
+    /// Of each direction of a machine's link.
     pub bandwidth_bytes_per_us: u64,
     /// One way, between a node and a client.
     pub session_latency: Duration,

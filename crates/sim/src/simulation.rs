@@ -99,6 +99,11 @@ impl Simulation {
         self.cx.oracle.accept_loss();
     }
 
+    /// The longest that any packet has waited behind the cluster's own.
+    pub fn longest_queue(&self) -> Duration {
+        self.cx.network.longest_queue()
+    }
+
     pub fn living_drivers(&self) -> Vec<DriverId> {
         (0..self.drivers.len()).filter(|driver| !self.drivers[*driver].is_gone).collect()
     }
@@ -222,6 +227,7 @@ impl Simulation {
             Fault::BreakLinks(cuts) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, Time(u64::MAX))),
             Fault::MendLinks => cx.network.mend(),
             Fault::Noise(noise, span) => cx.network.disturb(noise, lasting(span)),
+            Fault::Congest(congestion, span) => cx.network.congest(congestion, lasting(span)),
             Fault::StallBlobs(span) => cx.network.stall_blobs(lasting(span)),
             Fault::ResetConnections(host) => self.hosts[host].reset_connections(cx),
             Fault::BreakSession(driver) => self.drivers[driver].drop_session(cx),

@@ -3,11 +3,13 @@
 use bytes::Bytes;
 use upwell_client::Outgoing;
 use upwell_fuzz::{stored::peer, tls, wire};
-use upwell_link::blob::{Header, Stripe};
+use upwell_link::blob::encode_header;
 use upwell_link::frame;
 use upwell_protocol::watch::{Account, Observation, Usage};
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{BlobId, Command, Counts, ObjectId, Peer, Status, codec::encode};
+use upwell_protocol::{
+    BlobId, Command, Counts, Duration, Edition, ObjectId, PartialBlob, Peer, Piece, Status, codec::encode,
+};
 
 use crate::Seeds;
 
@@ -20,8 +22,10 @@ pub fn add(seeds: &mut Seeds) {
     let blob = ObjectId::from_bytes([1; ObjectId::BYTES]).task.blob();
     add_frames(blob, seeds);
     add_handshake(seeds);
-    for stripe in [None, Some(Stripe { transfer: 7, index: 1, count: 3 })] {
-        seeds.add("blob", &[&Header { blob, size_bytes: 9 << 20, stripe }.encode()]);
+    let of = PartialBlob { download: 7, blob, edition: Edition(3) };
+    for range in [0..0, 1 << 20..2 << 20] {
+        let piece = Piece { read: 1, of, range, size_bytes: 9 << 20, held: Duration::ZERO, window_bytes: 4 << 20 };
+        seeds.add("blob", &[&encode_header(&piece)]);
     }
     for buffers in [vec![], vec![&b"one"[..], b"two"]] {
         seeds.add("payload", &[&Outgoing { buffers, ..Outgoing::plain(PICKLE) }.to_bytes()]);

@@ -7,7 +7,7 @@ mod histogram;
 pub use histogram::{BOUNDS_US, Histogram};
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, CallerId, Demand, Incarnation, NodeId, ObjectId, Resources, ShardId, Status, TaskId};
+use crate::{ActorId, CallerId, Demand, Duration, Incarnation, NodeId, ObjectId, Resources, ShardId, Status, TaskId};
 
 /// The default asks for the counters alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +49,7 @@ pub struct Usage {
 pub struct Account {
     pub now_us: u64,
     pub totals: Totals,
+    pub transfers: Transfers,
     pub free: Resources,
     pub queued: u32,
     pub running: u32,
@@ -77,6 +78,42 @@ pub struct Totals {
     pub overhead: Histogram,
     /// A sample of the time from sending a batch of the log until every copy has it.
     pub saves: Histogram,
+}
+
+/// The blobs that a node exchanges with others. Counts are since this life began.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Transfers {
+    pub sending: Direction,
+    pub receiving: Direction,
+    /// Received, but had arrived before, or belonged to a download that had to start again.
+    pub repeated_bytes: u64,
+    pub congestion: Congestion,
+}
+
+/// What a node knows of its link, for those who can choose to send less.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Congestion {
+    /// For most of the last second or so, one direction had all that it could carry.
+    pub is_congested: bool,
+    /// In the worse direction.
+    pub queueing: Duration,
+    /// How fast recent checkpoints reached all of their replicas.
+    pub checkpoint_bytes_per_s: Option<u64>,
+}
+
+/// One direction of a node's link.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Direction {
+    /// In the order of [`crate::Purpose::ALL`].
+    pub moved_bytes: [u64; 3],
+    /// Could move now, but for flow control.
+    pub waiting_bytes: u64,
+    /// This and the rest leave out nodes on the same machine.
+    pub window_bytes: u64,
+    /// How much longer than its path's quickest a piece has lately taken.
+    pub queueing_us: u64,
+    /// For how long the link has had all that it could carry.
+    pub busy_us: u64,
 }
 
 /// What a worker tells its node, only for watchers.

@@ -3,6 +3,7 @@
 mod arena;
 mod files;
 mod pages;
+mod partial;
 mod persister;
 mod scrub;
 mod shelf;
@@ -13,6 +14,7 @@ use std::{env, io, sync::Arc};
 
 pub use arena::Buffer;
 use files::OnDisk;
+pub use partial::{Partial, Partials};
 use persister::Persister;
 use scrub::Rounds;
 pub use shelf::BlobFile;

@@ -17,7 +17,7 @@ use crate::log::{Throttle, log};
 use crate::mailbox::{Event, Mailbox, News};
 use crate::os::threads::{Chores, Priority};
 
-/// Larger blobs have threads and connections of their own, so that they never delay the small ones.
+/// Larger blobs are persisted by a thread of their own, so that they never delay the small ones.
 const SMALL_LIMIT_BYTES: u64 = 2 << 20;
 
 type Contents = Mutex<Map<u64, Weak<Content>>>;
@@ -39,7 +39,8 @@ pub struct Content {
     pub size_bytes: u64,
     last_used: AtomicU64,
     places: Mutex<Places>,
-    loading: Mutex<()>,
+    /// What was last read back. One that found no shared room lives only while it is in use, and is not read twice.
+    loading: Mutex<Weak<Buffer>>,
     contents: Arc<Contents>,
 }
 
@@ -69,7 +70,12 @@ impl Store {
     }
 
     pub fn in_memory(&self, buffer: Buffer) -> Arc<Content> {
-        self.add(buffer.bytes().len() as u64, Places { memory: Some(Arc::new(buffer)), disk: None })
+        self.in_shared(Arc::new(buffer))
+    }
+
+    /// For a buffer that others may still be reading.
+    pub fn in_shared(&self, buffer: Arc<Buffer>) -> Arc<Content> {
+        self.add(buffer.bytes().len() as u64, Places { memory: Some(buffer), disk: None })
     }
 
     pub fn on_disk(&self, size_bytes: u64, disk: Arc<OnDisk>) -> Arc<Content> {
@@ -98,8 +104,8 @@ impl Store {
 
     /// Blocks to read the bytes back if need be. With `None`, the event loop has been told what went wrong.
     pub fn load(&self, content: &Arc<Content>) -> Option<Arc<Buffer>> {
-        let _alone = content.loading.lock().unwrap();
-        if let Some(buffer) = self.resident(content) {
+        let mut loaded = content.loading.lock().unwrap();
+        if let Some(buffer) = self.resident(content).or_else(|| loaded.upgrade()) {
             return Some(buffer);
         }
         if self.is_closed() {
@@ -110,6 +116,8 @@ impl Store {
             Ok(buffer) => {
                 if buffer.offset().is_some() {
                     content.places.lock().unwrap().memory = Some(buffer.clone());
+                } else {
+                    *loaded = Arc::downgrade(&buffer);
                 }
                 return Some(buffer);
             }

@@ -4,12 +4,13 @@
 mod connection;
 mod door;
 mod peers;
-mod stripes;
+mod receivers;
+mod senders;
 mod switchboard;
-mod transfers;
 
 pub use connection::Connection;
 pub use door::Door;
 pub use peers::Peers;
+pub use receivers::Receivers;
+pub use senders::{Parcel, Senders, Source};
 pub use switchboard::{Line, Switchboard};
-pub use transfers::Transfers;

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io::Write, thread};
@@ -5,8 +6,8 @@ use std::{fs, io::Write, thread};
 use tempfile::tempdir;
 use upwell_link::{Key, frame, frame::FrameReader, tls::Tls};
 use upwell_node::{Input, Output};
-use upwell_protocol::Time;
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
+use upwell_protocol::{Edition, PartialBlob, Piece, Time};
 
 use super::rig::*;
 use crate::blobs::Blobs;
@@ -62,7 +63,7 @@ fn a_copy_outlives_its_original() {
     let mut driver = rig.local_driver();
     rig.put(&mut driver, 1, MB);
     rig.order([Output::CopyBlob { from: blob(1), to: blob(2) }, Output::RemoveBlob(blob(1))]);
-    hear!(rig, Input::BlobStored(stored) if stored == blob(2));
+    hear!(rig, Input::BlobStored(stored, _) if stored == blob(2));
     assert!(rig.get(&mut driver, &[2]) == [pattern(1, MB)]);
 }
 
@@ -210,22 +211,46 @@ fn damage_that_nobody_reads_is_found_in_the_background() {
     assert!(matches!(mail.recv_timeout(PATIENCE), Ok(Event::News(News::Damaged(_)))));
 }
 
+fn piece(number: u64, range: Range<u64>) -> Box<Piece> {
+    let of = PartialBlob { download: number, blob: blob(number), edition: Edition(0) };
+    Box::new(Piece { read: 0, of, range, size_bytes: 0, held: Duration::ZERO, window_bytes: 0 })
+}
+
 #[test]
-fn blobs_of_every_size_cross_between_nodes() {
-    let (dirs, key) = ([tempdir().unwrap(), tempdir().unwrap()], Key::generate());
-    let [from, to] = dirs.each_ref().map(|dir| Rig::new(dir.path(), &key));
+fn blobs_of_every_size_are_relayed_piece_by_piece_in_any_order() {
+    let (dirs, key) = ([(); 3].map(|()| tempdir().unwrap()), Key::generate());
+    let [from, relay, to] = dirs.each_ref().map(|dir| Rig::new(dir.path(), &key));
     let (mut writer, mut reader) = (from.local_driver(), to.local_driver());
     for (number, size_bytes) in (1..).zip([100_000, 0, 3 * MB, 10 * MB, MB]) {
         from.put(&mut writer, number, size_bytes);
-        let send = || Output::SendBlob { to: to.at.address, blob: blob(number) };
-        from.order([send(), send(), Output::RemoveBlob(blob(number))]);
-        hear!(to, Input::BlobStored(stored) if stored == blob(number));
+        let partial = piece(number, 0..0).of;
+        // The first reaches beyond the end, and the last overlaps the others.
+        let (half, end) = (size_bytes as u64 / 2, size_bytes as u64 + 7);
+        for (ticket, range) in (0..).zip([half..end, 0..half, half / 2..half + 1]) {
+            for (sender, receiver, from) in [(&from, &relay, None), (&relay, &to, Some(partial))] {
+                let piece = piece(number, range.clone());
+                sender.order([Output::SendPiece { to: receiver.at.address, ticket, from, piece }]);
+                hear!(receiver, Input::PieceArrived(piece) if piece.size_bytes == size_bytes as u64);
+                hear!(sender, Input::PieceSent { ticket: sent, has_arrived: true } if sent == ticket);
+            }
+        }
+        to.order([Output::CompleteBlob(partial)]);
         assert!(to.get(&mut reader, &[number]) == [pattern(number, size_bytes)]);
     }
 }
 
 #[test]
-fn a_blob_from_each_of_more_nodes_than_there_may_be_lanes_is_taken() {
+fn a_piece_that_cannot_be_delivered_is_reported() {
+    let (dirs, key) = ([tempdir().unwrap(), tempdir().unwrap()], Key::generate());
+    let (rig, stranger) = (Rig::new(dirs[0].path(), &key), Rig::new(dirs[1].path(), &Key::generate()));
+    let mut writer = rig.local_driver();
+    rig.put(&mut writer, 1, MB);
+    rig.order([Output::SendPiece { to: stranger.at.address, ticket: 7, from: None, piece: piece(1, 0..9) }]);
+    hear!(rig, Input::PieceSent { ticket: 7, has_arrived: false });
+}
+
+#[test]
+fn a_blob_from_each_of_more_nodes_than_there_may_be_streams_is_taken() {
     let (dir, key) = (tempdir().unwrap(), Key::generate());
     let (rig, tls, mut senders) = (Rig::new(dir.path(), &key), Tls::new(&key), Vec::new());
     for number in 0..1_100 {
@@ -233,8 +258,9 @@ fn a_blob_from_each_of_more_nodes_than_there_may_be_lanes_is_taken() {
         stream.sock.set_nodelay(true).unwrap();
         stream.write_all(&frame::encode(&Hello::Blobs)).unwrap();
         FrameReader::default().read_frame::<Hello>(&mut stream).unwrap();
-        stream.write_all(&[&blob(number).object().to_bytes()[..], &1u64.to_le_bytes(), &[7]].concat()).unwrap();
-        hear!(rig, Input::BlobStored(stored) if stored == blob(number));
+        let header = upwell_link::blob::encode_header(&Piece { size_bytes: 1, ..*piece(number, 0..1) });
+        stream.write_all(&[&header[..], &[7]].concat()).unwrap();
+        hear!(rig, Input::PieceArrived(piece) if piece.of.blob == blob(number));
         senders.push(stream);
     }
 }

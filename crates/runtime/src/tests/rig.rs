@@ -158,7 +158,7 @@ impl Rig {
 
     pub fn put(&self, driver: &mut Driver, number: u64, size_bytes: usize) {
         driver.write(blob(number), &pattern(number, size_bytes));
-        hear!(self, Input::BlobStored(stored) if stored == blob(number));
+        hear!(self, Input::BlobStored(stored, _) if stored == blob(number));
     }
 
     pub fn get(&self, driver: &mut Driver, numbers: &[u64]) -> Vec<Vec<u8>> {

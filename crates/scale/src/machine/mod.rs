@@ -5,7 +5,6 @@ mod network;
 mod pauses;
 mod runtime;
 mod sessions;
-mod transfers;
 
 use std::sync::Arc;
 

@@ -2,12 +2,12 @@
 
 use std::net::SocketAddr;
 
-use upwell_protocol::{Map, Message, Peer, PlacementMessage, Time, codec};
+use upwell_protocol::{Map, Message, Peer, Piece, PlacementMessage, Time, codec};
 use upwell_sim::host_at;
 
 use super::Context;
 use super::pauses::Pauses;
-use super::transfers::{Piece, Receipt};
+use crate::client::Content;
 use crate::cluster::Mailboxes;
 use crate::costs::Costs;
 use crate::meter::{Count, Meter};
@@ -23,17 +23,19 @@ pub struct Packet {
     pub to: usize,
     /// When it has passed the last stage that it was put through.
     pub at: Time,
-    /// It met a full queue.
-    pub is_marked: bool,
     pub cargo: Cargo,
 }
 
 pub enum Cargo {
     /// Each with its encoded size.
     Messages(Vec<(Message, u64)>),
-    Piece(Piece),
-    /// It passes no queue, and is marked if its piece was.
-    Receipt(Receipt),
+    Piece {
+        ticket: u64,
+        piece: Box<Piece>,
+        content: Content,
+    },
+    /// For the piece with this ticket. It passes no queue.
+    Receipt(u64),
 }
 
 impl Packet {
@@ -44,7 +46,7 @@ impl Packet {
     pub fn size_bytes(&self) -> u64 {
         match &self.cargo {
             Cargo::Messages(messages) => HEADER_BYTES + messages.iter().map(|(_, size_bytes)| size_bytes).sum::<u64>(),
-            Cargo::Piece(piece) => piece.receipt.size_bytes,
+            Cargo::Piece { piece, .. } => piece.length_bytes(),
             Cargo::Receipt(_) => 0,
         }
     }
@@ -125,11 +127,11 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Time, from: Peer, to: usize, cargo: Cargo, cx: &mut Context) {
-        let (mut packet, costs) = (Packet { from, to, at: now, is_marked: false, cargo }, &cx.shape.costs);
+        let (mut packet, costs) = (Packet { from, to, at: now, cargo }, &cx.shape.costs);
         if packet.passes_links(cx.shape) {
             cx.meter.add(Count::LinkBytes, packet.size_bytes());
             cx.meter.note_queue(cx.host.outgoing.backlog(now));
-            cx.host.outgoing.carry(now, &mut packet, costs.link_mbit, costs);
+            cx.host.outgoing.carry(now, &mut packet, costs.link_mbit);
             self.sent_at = self.pauses.release(self.sent_at.max(packet.at), costs);
             packet.at = self.sent_at;
         }
@@ -138,14 +140,8 @@ impl Link {
         self.departed.push(Packet { at: *ready_at, ..packet });
     }
 
-    pub fn acknowledge(&mut self, now: Time, from: Peer, to: Peer, receipt: Receipt, is_marked: bool) {
-        self.departed.push(Packet {
-            from,
-            to: host_at(to.address),
-            at: now,
-            is_marked,
-            cargo: Cargo::Receipt(receipt),
-        });
+    pub fn acknowledge(&mut self, now: Time, from: Peer, to: Peer, ticket: u64) {
+        self.departed.push(Packet { from, to: host_at(to.address), at: now, cargo: Cargo::Receipt(ticket) });
     }
 
     pub fn hear_from(&mut self, now: Time, peer: Peer) {

@@ -8,13 +8,12 @@ use std::time::Instant;
 
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, Peer, SessionId, Time, Value};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, PartialBlob, Peer, SessionId, Time, Value};
 use upwell_sim::host_at;
 
 use super::disk::Disk;
 use super::network::{self, Cargo, Link, Packet};
 use super::sessions::Sessions;
-use super::transfers::{Route, Transfers};
 use super::{Context, Event};
 use crate::client::{Content, Delivery, Upload};
 use crate::costs::micros;
@@ -30,9 +29,9 @@ pub struct Runtime {
     me: Peer,
     pub link: Link,
     pub has_ended: bool,
-    transfers: Transfers,
     disk: Disk,
     blobs: Map<BlobId, Content>,
+    partials: Map<PartialBlob, Content>,
     pub sessions: Sessions,
 
     inbox: Vec<Input>,
@@ -47,15 +46,15 @@ pub struct Runtime {
 
 impl Runtime {
     pub fn new(config: Config, starts_at: Time) -> Self {
-        let (has_ended, transfers, disk, blobs, sessions, inbox, owed_us, outputs) = Default::default();
+        let (has_ended, disk, blobs, partials, sessions, inbox, owed_us, outputs) = Default::default();
         Runtime {
             me: config.info.peer,
             link: Link::new(config.seed, starts_at),
             node: Node::new(config, DiskImage::default(), starts_at),
             has_ended,
-            transfers,
             disk,
             blobs,
+            partials,
             sessions,
             inbox,
             owed_us,
@@ -89,7 +88,7 @@ impl Runtime {
             Event::Approaching(mut packet) if packet.passes_links(cx.shape) => {
                 let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
                 cx.meter.note_queue(cx.host.incoming.backlog(now));
-                cx.host.incoming.carry(now, &mut packet, costs.link_mbit, costs);
+                cx.host.incoming.carry(now, &mut packet, costs.link_mbit);
                 cx.agenda.add(packet.at, Event::Packet(packet));
             }
             Event::Approaching(packet) | Event::Packet(packet) => self.receive(packet, cx),
@@ -129,21 +128,17 @@ impl Runtime {
         }
     }
 
-    fn receive(&mut self, Packet { from, cargo, is_marked, .. }: Packet, cx: &mut Context) {
+    fn receive(&mut self, Packet { from, cargo, .. }: Packet, cx: &mut Context) {
         let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
         self.link.hear_from(now, from);
         match cargo {
-            Cargo::Piece(piece) => {
-                cx.meter.add(Count::BlobBytesReceived, piece.receipt.size_bytes);
-                self.link.acknowledge(now, self.me, from, piece.receipt, is_marked);
-                if let Some((blob, content)) = piece.completes {
-                    self.store(blob, content, cx);
-                }
+            Cargo::Piece { ticket, piece, content } => {
+                cx.meter.add(Count::BlobBytesReceived, piece.length_bytes());
+                self.link.acknowledge(now, self.me, from, ticket);
+                self.partials.insert(piece.of, content);
+                self.input(Input::PieceArrived(piece), cx);
             }
-            Cargo::Receipt(receipt) => {
-                self.transfers.handle_receipt(now, receipt, is_marked);
-                self.send_pieces(now, receipt.route, cx);
-            }
+            Cargo::Receipt(ticket) => self.input(Input::PieceSent { ticket, has_arrived: true }, cx),
             Cargo::Messages(messages) => {
                 self.owed_us += costs.packet_us;
                 self.packets_heard += 1;
@@ -159,17 +154,9 @@ impl Runtime {
         }
     }
 
-    fn send_pieces(&mut self, now: Time, route: Route, cx: &mut Context) {
-        while let Some(piece) = self.transfers.next_piece(now, route) {
-            cx.meter.add(Count::BlobsSent, piece.completes.is_some().into());
-            cx.meter.add(Count::BlobBytesSent, piece.receipt.size_bytes);
-            self.link.send(now, self.me, route.to, Cargo::Piece(piece), cx);
-        }
-    }
-
     fn store(&mut self, blob: BlobId, content: Content, cx: &mut Context) {
         self.blobs.insert(blob, content);
-        self.input(Input::BlobStored(blob), cx);
+        self.input(Input::BlobStored(blob, content.size_bytes), cx);
     }
 
     fn input(&mut self, input: Input, cx: &mut Context) {
@@ -189,6 +176,11 @@ impl Runtime {
             cost_us += match output {
                 Output::Send { to, message } => self.link.queue(to, message, cx.shape.share_memory, costs, cx.meter),
                 Output::Reply { session, reply } => self.queue_reply(session, reply, cx),
+                Output::CompleteBlob(partial) => {
+                    lasting.retain(|output| !matches!(output, Output::RemoveBlob(blob) if *blob == partial.blob));
+                    self.blobs.extend(self.partials.remove(&partial).map(|content| (partial.blob, content)));
+                    0.0
+                }
                 output => {
                     let cost_us = match &output {
                         Output::Disk(_, DiskOp::Append { bytes, .. }) => costs.handling_us(bytes.len() as u64),
@@ -221,7 +213,7 @@ impl Runtime {
         let began = Instant::now();
         for input in self.inbox.drain(..) {
             // A removal that the node has already decided on must not strike the bytes that it is about to hear of.
-            if let Input::BlobStored(blob) = input {
+            if let Input::BlobStored(blob, _) = input {
                 self.node.poll(now, &mut self.outputs);
                 self.outputs.retain(|output| !matches!(output, Output::RemoveBlob(removed) if *removed == blob));
             }
@@ -252,11 +244,15 @@ impl Runtime {
                     cx.agenda.add(done_at, Event::Synced(volume, ticket));
                 }
             }
-            Output::SendBlob { to, blob } => {
-                let Some(content) = self.content(blob, cx) else { return };
-                let route = self.transfers.queue(now, host_at(to), blob, content);
-                self.send_pieces(now, route, cx);
+            Output::SendPiece { to, ticket, from, mut piece } => {
+                let partial = from.and_then(|partial| self.partials.get(&partial).copied());
+                let Some(content) = partial.or_else(|| self.content(piece.of.blob, cx)) else { return };
+                piece.fit(content.size_bytes);
+                cx.meter.add(Count::BlobsSent, piece.is_last().into());
+                cx.meter.add(Count::BlobBytesSent, piece.length_bytes());
+                self.link.send(now, self.me, host_at(to), Cargo::Piece { ticket, piece, content }, cx);
             }
+            Output::DropPartial(partial) => _ = self.partials.remove(&partial),
             Output::PersistBlob(blob) => {
                 let Some(content) = self.content(blob, cx) else { return };
                 cx.agenda.add(self.disk.persist(now, content, costs, cx.meter), Event::BlobWritten(blob));
@@ -275,7 +271,7 @@ impl Runtime {
                 let done_at = now + micros(costs.applying_us(replay.size_bytes() as u64));
                 cx.agenda.add(done_at, Event::Replay(replay.into()));
             }
-            Output::Send { .. } | Output::Reply { .. } | Output::Exit { .. } => {
+            Output::Send { .. } | Output::Reply { .. } | Output::CompleteBlob(_) | Output::Exit { .. } => {
                 unreachable!("writes are queued during the turn, and no node is told to drain")
             }
         }

@@ -135,10 +135,14 @@ impl Host {
     pub fn receive(&mut self, packet: Packet, cx: &mut Context) {
         match &self.process {
             Some(process) => self.handle(process.life, HostEvent::Packet(packet), cx),
-            None if self.powered && matches!(packet.cargo, Cargo::Message(..) | Cargo::Blob(..)) => {
-                cx.transmit(Packet { from: self.id, to: packet.from, cargo: Cargo::Refusal });
+            None => {
+                if let Some(breakage) = packet.breakage() {
+                    cx.after_about(cx.costs.latency, Event::Packet(breakage));
+                }
+                if self.powered && matches!(packet.cargo, Cargo::Message(..)) {
+                    cx.transmit(Packet { from: self.id, to: packet.from, cargo: Cargo::Refusal });
+                }
             }
-            None => {}
         }
     }
 

@@ -3,6 +3,7 @@
 mod blobs;
 mod disk;
 mod events;
+mod fabric;
 mod host;
 mod network;
 mod process;
@@ -11,5 +12,6 @@ mod writer;
 
 pub use disk::Damage;
 pub use events::HostEvent;
+pub use fabric::{Bottleneck, Congestion};
 pub use host::Host;
 pub use network::{Cut, Network, Noise, Packet, address_of, host_at};

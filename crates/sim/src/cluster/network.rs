@@ -2,19 +2,21 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use bytes::Bytes;
-use upwell_protocol::{BlobId, Duration, Map, Message, Peer, Time, codec};
+use upwell_protocol::{Duration, Map, Message, Peer, Piece, Time, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::blobs::Content;
+use super::fabric::{Congestion, Fabric};
 use crate::agenda::Agenda;
 use crate::context::{Event, HostId};
 use crate::rng::Rng;
 use crate::setup::{Costs, Setup};
 use crate::trace::{Detail, Trace};
-use crate::workload::BLOB_BYTES;
 
 const FIRST_ADDRESS: u32 = 0x0a00_0001;
 const PORT: u16 = 7000;
+/// About how long a connection that has lost a piece takes to break.
+const BREAKING_TIME: Duration = Duration::from_millis(300);
 
 pub fn address_of(host: HostId) -> SocketAddr {
     SocketAddr::from((Ipv4Addr::from(FIRST_ADDRESS + host as u32), PORT))
@@ -35,9 +37,29 @@ pub struct Packet {
 #[derive(Clone, Debug)]
 pub enum Cargo {
     Message(Peer, Message),
-    Blob(BlobId, Bytes),
+    Piece {
+        ticket: u64,
+        piece: Box<Piece>,
+        content: Content,
+    },
+    Acknowledgement(u64),
+    /// Tells the sender of a piece that no acknowledgement will come. It does not cross the network.
+    Breakage(u64),
     Refusal,
     Reset,
+}
+
+impl Packet {
+    /// What the sender of a piece is told if this is lost.
+    pub fn breakage(&self) -> Option<Packet> {
+        match self.cargo {
+            Cargo::Piece { ticket, .. } => {
+                Some(Packet { from: self.to, to: self.from, cargo: Cargo::Breakage(ticket) })
+            }
+            Cargo::Acknowledgement(ticket) => Some(Packet { cargo: Cargo::Breakage(ticket), ..*self }),
+            _ => None,
+        }
+    }
 }
 
 /// Nothing passes from one set of nodes to the other. The opposite direction takes a cut of its own.
@@ -67,6 +89,7 @@ pub struct Noise {
 
 pub struct Network {
     costs: Costs,
+    fabric: Fabric,
     /// Each with the time at which it ends.
     cuts: Vec<(Cut, Time)>,
     noise: (Noise, Time),
@@ -79,7 +102,7 @@ pub struct Network {
 impl Network {
     pub fn new(setup: &Setup) -> Self {
         let (cuts, noise, blobs_stalled_until, links, encoding) = Default::default();
-        Network { costs: setup.costs, cuts, noise, blobs_stalled_until, links, encoding }
+        Network { costs: setup.costs, fabric: Fabric::new(setup), cuts, noise, blobs_stalled_until, links, encoding }
     }
 
     pub fn cut(&mut self, cut: Cut, until: Time) {
@@ -92,6 +115,14 @@ impl Network {
 
     pub fn disturb(&mut self, noise: Noise, until: Time) {
         self.noise = (noise, until);
+    }
+
+    pub fn congest(&mut self, congestion: Congestion, until: Time) {
+        self.fabric.congest(congestion, until);
+    }
+
+    pub fn longest_queue(&self) -> Duration {
+        self.fabric.longest_queue
     }
 
     pub fn stall_blobs(&mut self, until: Time) {
@@ -115,19 +146,22 @@ impl Network {
                 trace.absorb(xxh3_64(&self.encoding));
                 self.encoding.len() as u64
             }
-            Cargo::Blob(..) => BLOB_BYTES,
-            Cargo::Refusal | Cargo::Reset => 0,
+            Cargo::Piece { piece, .. } => piece.length_bytes(),
+            Cargo::Acknowledgement(_) | Cargo::Breakage(_) | Cargo::Refusal | Cargo::Reset => 0,
         };
-        let is_stalled = matches!(packet.cargo, Cargo::Blob(..)) && now < self.blobs_stalled_until;
+        let is_stalled = matches!(packet.cargo, Cargo::Piece { .. }) && now < self.blobs_stalled_until;
         if is_stalled || self.is_cut(*from, *to, now) || rng.percent(noise.loss_percent) {
+            if let Some(breakage) = packet.breakage() {
+                agenda.add(now + rng.around(BREAKING_TIME), Event::Packet(breakage));
+            }
             return trace.tell(Detail::Everything, now, format_args!("n{from} -> n{to} lost {:?}", packet.cargo));
         }
 
-        let transfer = Duration::from_micros(size_bytes / self.costs.bandwidth_bytes_per_us);
+        let transfer = self.fabric.carry(now, *from, *to, size_bytes);
         let mut at = now + rng.around(self.costs.latency) + transfer;
         if rng.percent(noise.delay_percent) {
             at = at + rng.around(noise.delay / 2);
-        } else if !matches!(packet.cargo, Cargo::Blob(..)) {
+        } else if !matches!(packet.cargo, Cargo::Piece { .. }) {
             let last = self.links.entry((*from, *to)).or_default();
             at = at.max(*last);
             *last = at;

@@ -16,6 +16,7 @@ use crate::client::{Delivery, DriverEvent, End, Pipe, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
 use crate::hotline::Signal;
 use crate::oracle::Promise;
+use crate::workload::BLOB_BYTES;
 
 /// A node that is overdue this often in a row, with no input, would spin a real core.
 const MAX_IDLE_POLLS: u32 = 1_000;
@@ -82,7 +83,7 @@ impl Process {
             blobs: Blobs::default(),
             sessions: BTreeMap::new(),
         };
-        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone()));
+        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone(), life));
         for &blob in &disk.rotten {
             let scrubbed_at = cx.now() + cx.rng.span_ms(1..=LONGEST_SCRUB_MS);
             cx.agenda.add(scrubbed_at, Event::Host(life, HostEvent::RotFound(blob)));
@@ -212,7 +213,13 @@ impl Process {
     fn receive(&mut self, packet: Packet, cx: &mut Context) {
         match packet.cargo {
             Cargo::Message(from, message) => self.input(Input::Message { from, message }, cx),
-            Cargo::Blob(blob, bytes) => self.store(blob, bytes, cx),
+            Cargo::Piece { ticket, piece, content } => {
+                self.blobs.store_piece(&piece, content, &mut cx.oracle);
+                self.send(packet.from, Cargo::Acknowledgement(ticket), cx);
+                self.input(Input::PieceArrived(piece), cx);
+            }
+            Cargo::Acknowledgement(ticket) => self.input(Input::PieceSent { ticket, has_arrived: true }, cx),
+            Cargo::Breakage(ticket) => self.input(Input::PieceSent { ticket, has_arrived: false }, cx),
             Cargo::Refusal => self.input(Input::Refused(address_of(packet.from)), cx),
             Cargo::Reset => self.input(Input::Disconnected(address_of(packet.from)), cx),
         }
@@ -262,8 +269,8 @@ impl Process {
     }
 
     fn store(&mut self, blob: BlobId, bytes: Bytes, cx: &mut Context) {
-        self.blobs.store(blob, bytes);
-        self.input(Input::BlobStored(blob), cx);
+        self.blobs.store(blob, bytes, self.life);
+        self.input(Input::BlobStored(blob, BLOB_BYTES), cx);
     }
 
     fn input(&mut self, input: Input, cx: &mut Context) {
@@ -316,14 +323,19 @@ impl Process {
                 let done_at = cx.now() + cx.rng.span_ms(1..=LONGEST_REPLAY_MS);
                 cx.agenda.add(done_at, Event::Host(self.life, HostEvent::Replay(replay.into())));
             }
-            Output::SendBlob { blob, .. } if disk.rotten.contains(&blob) => {
-                cx.after_about(cx.costs.sync, Event::Host(self.life, HostEvent::RotFound(blob)));
+            Output::SendPiece { ticket, from: None, piece, .. } if disk.rotten.contains(&piece.of.blob) => {
+                cx.after_about(cx.costs.sync, Event::Host(self.life, HostEvent::RotFound(piece.of.blob)));
+                let breakage = Packet { from: self.life.host, to: self.life.host, cargo: Cargo::Breakage(ticket) };
+                cx.after_about(cx.costs.sync, Event::Packet(breakage));
             }
-            Output::SendBlob { to, blob } => {
-                if let Some(bytes) = self.blobs.read(blob, "send", &mut cx.oracle) {
-                    self.send(host_at(to), Cargo::Blob(blob, bytes), cx);
+            Output::SendPiece { to, ticket, from, mut piece } => {
+                piece.fit(BLOB_BYTES);
+                if let Some(content) = self.blobs.read_piece(from, &piece, &mut cx.oracle) {
+                    self.send(host_at(to), Cargo::Piece { ticket, piece, content }, cx);
                 }
             }
+            Output::CompleteBlob(partial) => self.blobs.complete(partial, &mut cx.oracle),
+            Output::DropPartial(partial) => self.blobs.drop_partial(partial),
             Output::PersistBlob(blob) => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
                 let at = self.writer.log_busy_until().max(cx.now()) + cx.rng.around(2 * cx.costs.sync);

@@ -23,10 +23,8 @@ pub const SEAL_DELAY: Duration = Duration::from_millis(100);
 
 /// Orders about blobs that one follower may have unfinished.
 pub const ORDERS_IN_FLIGHT: usize = 256;
-/// The most of those that may be about older blobs...
+/// The most of those that may be about older blobs, so that there is always room for new ones.
 pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
-/// ...and about how long they may queue behind each other, which new blobs may then have to as well.
-pub const OLD_ORDERS_QUEUEING: Duration = Duration::from_millis(30);
 
 /// The sizes that a simulation shrinks, so that short runs reach chunking, snapshots and the removal of segments.
 #[derive(Clone, Copy, Debug)]

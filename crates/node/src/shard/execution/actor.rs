@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, Body, Duration, Failure, SessionId, TaskId, Time, Value};
+use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value};
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
 use super::hotline::Hotline;
@@ -305,7 +305,8 @@ impl Host {
     /// Cuts the log once the checkpoint is copied. The actor goes on serving calls meanwhile.
     pub fn record_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
         let Checkpoint::Copying { index, state } = &self.checkpoint else { return };
-        if !keeper.secure(cx, ledger, Waiter::Job(self.job), state) {
+        let purpose = if self.is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
+        if !keeper.secure(cx, ledger, Waiter::Job(self.job), state, purpose) {
             return;
         }
         if ledger.tables().job(self.job).map(Job::indices).is_some_and(|steps| steps.start < *index) {

@@ -282,7 +282,7 @@ impl Ledger {
         let mut absent = None;
         for value in &mut values {
             let Some(blob) = value.blob().map(|blob| blob.id) else { continue };
-            if !cx.blobs.obtain(cx.now, blob) {
+            if !cx.blobs.obtain(cx.now, blob, cx.outbox) {
                 absent = Some(blob);
             } else if let Some(failure) = cx.blobs.failure(blob) {
                 *value = failure.clone().into();

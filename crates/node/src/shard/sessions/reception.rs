@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use upwell_protocol::session::{Notice, Op, Reply, Request};
-use upwell_protocol::{BlobId, CallerId, Durability, Invalid, SessionId, Value};
+use upwell_protocol::{BlobId, CallerId, Durability, Invalid, Purpose, SessionId, Value};
 use upwell_store::tables::{Record, Tables};
 
 use super::admission;
@@ -139,8 +139,8 @@ impl Reception<'_> {
                 price(ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
             }
             // Every value is tried, so that their copies are made side by side.
-            let uncopied =
-                values_of(request).filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value));
+            let uncopied = values_of(request)
+                .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));
             if uncopied.count() > 0 {
                 return;
             }

@@ -1,7 +1,7 @@
 //! Sees to it that a shard's blobs can be had again: by copying them before they are named, or by rebuilding them.
 
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Value};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Purpose, Value};
 use upwell_store::tables::{Custody, Record};
 
 use super::reruns::Reruns;
@@ -22,10 +22,18 @@ impl Keeper {
     }
 
     /// Returns whether a record may name this value now. Either way, [`Keeper::let_go`] must follow in the end.
-    pub fn secure(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, value: &Value) -> bool {
+    /// A later call may make the copying more urgent.
+    pub fn secure(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        waiter: Waiter,
+        value: &Value,
+        purpose: Purpose,
+    ) -> bool {
         let new =
             value.blob().filter(|blob| blob.rebuild_us == 0 && !ledger.tables().objects().contains(blob.id.object()));
-        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id))
+        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose))
     }
 
     /// The request that names this value must wait its turn, but its blob need not. [`Keeper::let_go`] must follow.
@@ -33,12 +41,12 @@ impl Keeper {
         let is_new =
             |blob: &&Blob| cx.blobs.is_present(blob.id) && !ledger.tables().objects().contains(blob.id.object());
         if let Some(blob) = value.blob().filter(is_new) {
-            self.start_copying(cx, blob.id);
+            self.start_copying(cx, blob.id, Purpose::Awaited);
         }
     }
 
-    fn copy(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, blob: BlobId) -> bool {
-        let copied = self.start_copying(cx, blob);
+    fn copy(&mut self, cx: &mut Context, ledger: &mut Ledger, waiter: Waiter, blob: BlobId, purpose: Purpose) -> bool {
+        let copied = self.start_copying(cx, blob, purpose);
         if !copied {
             ledger.unpark(blob.object(), waiter);
             ledger.park(blob.object(), waiter);
@@ -47,11 +55,16 @@ impl Keeper {
     }
 
     /// Returns whether the copies have the blob already.
-    fn start_copying(&mut self, cx: &mut Context, blob: BlobId) -> bool {
-        *self.copying.entry(blob).or_insert_with(|| {
+    fn start_copying(&mut self, cx: &mut Context, blob: BlobId, purpose: Purpose) -> bool {
+        let copied = *self.copying.entry(blob).or_insert_with(|| {
+            cx.blobs.handle_copying(cx.now, blob, purpose);
             cx.copies.keep_blob(cx.now, blob);
             false
-        })
+        });
+        if !copied && purpose == Purpose::Awaited {
+            cx.blobs.hasten_copying(blob, cx.view, cx.outbox);
+        }
+        copied
     }
 
     /// Copies a blob that has only lineage, if its bytes are here. Call it until it returns true.
@@ -62,7 +75,7 @@ impl Keeper {
         }
         if matches!(ledger.tables().objects().custody(blob), Some(Custody::Lineage { .. })) && cx.blobs.is_present(blob)
         {
-            if !self.start_copying(cx, blob) {
+            if !self.start_copying(cx, blob, Purpose::Awaited) {
                 return false;
             }
             ledger.commit(cx, Record::Copied(blob));
@@ -112,9 +125,9 @@ impl Keeper {
         let waiter = Waiter::Rebuild(id);
         let (recipe, index, blob) = match ledger.tables().objects().custody(id) {
             Some(Custody::Lineage { recipe, index, blob }) => (recipe, *index, *blob),
-            Some(Custody::Broken(failure)) => return cx.blobs.give_up(id, failure.clone(), cx.outbox),
+            Some(Custody::Broken(failure)) => return cx.blobs.give_up(cx.now, id, failure.clone(), cx.outbox),
             Some(Custody::Copied) if cx.blobs.is_nowhere(id, cx.view) => {
-                return cx.blobs.give_up(id, Failure::Lost, cx.outbox);
+                return cx.blobs.give_up(cx.now, id, Failure::Lost, cx.outbox);
             }
             _ => return self.end_rebuild(cx, ledger, id),
         };
@@ -132,7 +145,7 @@ impl Keeper {
                     return ledger.park(id.object(), waiter);
                 }
                 // What was lost once is copied this time.
-                if !self.copy(cx, ledger, waiter, id) {
+                if !self.copy(cx, ledger, waiter, id, Purpose::Awaited) {
                     return;
                 }
                 ledger.commit(cx, Record::Copied(id));

@@ -6,7 +6,6 @@ mod cursor;
 mod feed;
 mod link;
 mod orders;
-mod pace;
 
 use std::{net::SocketAddr, sync::Arc};
 

@@ -5,16 +5,17 @@ use std::collections::VecDeque;
 use upwell_protocol::replication::{Order, Receipt, ToFollower};
 use upwell_protocol::{BlobId, Duration, Map, Time};
 
-use super::{Context, blobs::Blobs, cursor::Cursor, pace::Pace};
+use super::{Context, blobs::Blobs, cursor::Cursor};
 use crate::copies::event::{Channel, Event};
-use crate::copies::limits::{FETCH_PATIENCE, ORDERS_IN_FLIGHT};
+use crate::copies::limits::{FETCH_PATIENCE, OLD_ORDERS_IN_FLIGHT, ORDERS_IN_FLIGHT};
 
 pub struct Orders {
     stream: u64,
     /// Blobs to speak of. What is said of each is decided when its turn comes, so the two queues cannot disagree.
     new: VecDeque<BlobId>,
     old: Vec<BlobId>,
-    pace: Pace,
+    /// The numbers of the unfinished orders about `old` blobs.
+    unfinished_old: Vec<u64>,
     swept: bool,
     /// Those that the follower is not known to have, each with the number of its order once that is given.
     lacking: Map<BlobId, Option<u64>>,
@@ -30,7 +31,7 @@ impl Orders {
             stream,
             new: VecDeque::new(),
             old: Vec::new(),
-            pace: Pace::new(),
+            unfinished_old: Vec::new(),
             swept: false,
             lacking: Map::default(),
             given: 0,
@@ -101,7 +102,7 @@ impl Orders {
     }
 
     pub fn poll(&mut self, now: Time, context: &Context, channel: Channel, events: &mut Vec<Event>) {
-        self.give_orders(now, context.blobs);
+        self.give_orders(context.blobs);
         let first = self.cursor.sent;
         if self.cursor.should_ask(now, !self.unfinished.is_empty()) || first < self.given {
             let orders =
@@ -118,20 +119,20 @@ impl Orders {
         self.cursor.timer.deadline()
     }
 
-    fn give_orders(&mut self, now: Time, blobs: &Blobs) {
+    fn give_orders(&mut self, blobs: &Blobs) {
         while self.unfinished.len() < ORDERS_IN_FLIGHT
             && let Some(blob) = self.new.pop_front()
         {
             self.speak_of(blob, blobs);
         }
-        self.pace.review(now, |order| self.unfinished.binary_search_by_key(&order, |(number, _)| *number).is_err());
+        self.unfinished_old.retain(|old| self.unfinished.binary_search_by_key(old, |(number, _)| *number).is_ok());
         while self.unfinished.len() < ORDERS_IN_FLIGHT
-            && self.pace.has_room()
+            && self.unfinished_old.len() < OLD_ORDERS_IN_FLIGHT
             && let Some(blob) = self.old.pop()
         {
             let next = self.given + 1;
             self.speak_of(blob, blobs);
-            (next..=self.given).for_each(|order| self.pace.note_given(now, order));
+            self.unfinished_old.extend(next..=self.given);
         }
         if !self.swept && blobs.are_swept() && self.new.is_empty() && self.old.is_empty() {
             self.swept = true;

@@ -1,0 +1,120 @@
+//! How many bytes may be in flight on one direction of a link, to all peers together.
+//!
+//! The window follows delay, as in FAST TCP and Swift: it grows while pieces take little longer than their path's
+//! quickest, and shrinks in proportion when they take more. Nodes that share a link see the same queue, so they share
+//! its capacity without knowing of each other.
+
+use upwell_protocol::{Duration, Purpose, Time};
+
+/// The queue that awaited bytes may build. Much less, and a busy core would pass for a full link.
+const AWAITED_QUEUEING: Duration = Duration::from_millis(10);
+/// Less, so that a node with only background bytes yields to a neighbour whose bytes are awaited.
+const BACKGROUND_QUEUEING: Duration = Duration::from_millis(5);
+pub const MIN_PIECE_BYTES: u64 = 16 << 10;
+const MAX_PIECE_BYTES: u64 = 1 << 20;
+/// Enough that the link stays busy while one is being acknowledged.
+const PIECES_IN_WINDOW: u64 = 4;
+const MIN_WINDOW_BYTES: u64 = 3 * MIN_PIECE_BYTES;
+const FIRST_WINDOW_BYTES: u64 = 128 << 10;
+const MAX_WINDOW_BYTES: u64 = 32 << 20;
+/// Added in each round trip whatever the delay, which evens out the windows of nodes that share a link.
+const FAIRNESS_BYTES: f64 = (8 << 10) as f64;
+/// The weight of a new sample in an average.
+const SMOOTHING: f64 = 0.125;
+/// About how far back [`Window::busy_share`] looks.
+const MEMORY: Duration = Duration::from_secs(1);
+
+pub fn piece_bytes(window_bytes: u64) -> u64 {
+    (window_bytes / PIECES_IN_WINDOW).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES)
+}
+
+/// What one piece showed.
+pub struct Sample {
+    pub bytes: u64,
+    pub purpose: Purpose,
+    pub took: Duration,
+    /// The quickest that its path has been.
+    pub base: Duration,
+    /// Whether a larger window would have been used.
+    pub was_limited: bool,
+}
+
+pub struct Window {
+    size_bytes: u64,
+    in_flight_bytes: u64,
+    /// Of the last sample: the time that it was allowed, over the time that it took.
+    last_ratio: f64,
+    shrunk_at: Time,
+    queueing: Duration,
+    busy: Duration,
+    busy_share: f64,
+    changed_at: Time,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (in_flight_bytes, shrunk_at, queueing, busy, busy_share, changed_at) = Default::default();
+        let (size_bytes, last_ratio) = (FIRST_WINDOW_BYTES, 1.0);
+        Window { size_bytes, in_flight_bytes, last_ratio, shrunk_at, queueing, busy, busy_share, changed_at }
+    }
+}
+
+impl Window {
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight_bytes + piece_bytes(self.size_bytes) <= self.size_bytes
+    }
+
+    pub fn is_busy(&self) -> bool {
+        2 * self.in_flight_bytes >= self.size_bytes
+    }
+
+    pub fn take(&mut self, now: Time, bytes: u64) {
+        self.count_time(now);
+        self.in_flight_bytes += bytes;
+    }
+
+    pub fn release(&mut self, now: Time, bytes: u64) {
+        self.count_time(now);
+        self.in_flight_bytes -= bytes;
+    }
+
+    pub fn adapt(&mut self, now: Time, Sample { bytes, purpose, took, base, was_limited }: Sample) {
+        self.count_time(now);
+        self.queueing = self.queueing.mul_f64(1.0 - SMOOTHING) + took.saturating_sub(base).mul_f64(SMOOTHING);
+        let allowed = base + if purpose == Purpose::Awaited { AWAITED_QUEUEING } else { BACKGROUND_QUEUEING };
+        let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
+        // One slow piece may only have waited for a core or a disk.
+        let kinder = ratio.max(std::mem::replace(&mut self.last_ratio, ratio));
+        let mut size = self.size_bytes as f64;
+        if kinder < 1.0 && now - self.shrunk_at >= took {
+            (size, self.shrunk_at) = (size * kinder.max(0.5), now);
+        } else if was_limited {
+            size += bytes as f64 * ((ratio - 1.0).clamp(0.0, 1.0) + FAIRNESS_BYTES / size);
+        }
+        self.size_bytes = (size as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    /// Zero once the link has been quiet for a while.
+    pub fn queueing(&self, now: Time) -> Duration {
+        if self.in_flight_bytes == 0 && now - self.changed_at > MEMORY { Duration::ZERO } else { self.queueing }
+    }
+
+    pub fn busy_time(&self, now: Time) -> Duration {
+        self.busy + if self.is_busy() { now - self.changed_at } else { Duration::ZERO }
+    }
+
+    /// The part of the recent past for which the window was in use.
+    pub fn busy_share(&self, now: Time) -> f64 {
+        let weight = (now - self.changed_at).div_duration_f64(MEMORY).min(1.0);
+        self.busy_share * (1.0 - weight) + if self.is_busy() { weight } else { 0.0 }
+    }
+
+    fn count_time(&mut self, now: Time) {
+        (self.busy, self.busy_share, self.queueing) = (self.busy_time(now), self.busy_share(now), self.queueing(now));
+        self.changed_at = now;
+    }
+}
