@@ -228,6 +228,8 @@ class Run:
         """Whether the job is sure to survive the death of its worker in this step."""
 
     @property
+    def deterministic(self) -> bool: ...
+    @property
     def finished(self) -> bool: ...
     @property
     def replaying(self) -> bool:

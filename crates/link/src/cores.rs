@@ -29,6 +29,30 @@ impl RunQueues {
     }
 }
 
+/// Tells how the thread that opened it has spent its life.
+pub struct ThreadTimer(Option<File>);
+
+#[derive(Clone, Copy)]
+pub struct ThreadTimes {
+    pub ran_us: u64,
+    /// Ready to run, and waiting for a core.
+    pub queued_us: u64,
+}
+
+impl ThreadTimer {
+    pub fn open() -> Self {
+        ThreadTimer(File::open("/proc/thread-self/schedstat").ok())
+    }
+
+    pub fn read(&self) -> Option<ThreadTimes> {
+        let mut line = [0; 64];
+        let length = self.0.as_ref()?.read_at(&mut line, 0).ok()?;
+        let mut fields_us =
+            str::from_utf8(&line[..length]).ok()?.split(' ').map(|ns| Some(ns.parse::<u64>().ok()? / 1000));
+        Some(ThreadTimes { ran_us: fields_us.next()??, queued_us: fields_us.next()?? })
+    }
+}
+
 /// All of the machine's, whichever of them this process may use.
 pub fn count() -> usize {
     // SAFETY: it has no preconditions.

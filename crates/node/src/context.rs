@@ -23,12 +23,21 @@ pub(crate) struct Commons {
     pub blobs: Blobs,
     pub outbox: Outbox,
     pub chronicle: Chronicle,
+    pub replays_go_first: bool,
 }
 
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, outbox, chronicle } = self;
-        Some(Context { now, view: view.as_deref()?, copies, blobs, outbox, chronicle })
+        let Commons { view, copies, blobs, outbox, chronicle, replays_go_first } = self;
+        Some(Context {
+            now,
+            view: view.as_deref()?,
+            copies,
+            blobs,
+            outbox,
+            chronicle,
+            replays_go_first: *replays_go_first,
+        })
     }
 
     pub fn durability(&self) -> Durability {
@@ -43,6 +52,7 @@ pub(crate) struct Context<'a> {
     pub blobs: &'a mut Blobs,
     pub outbox: &'a mut Outbox,
     pub chronicle: &'a mut Chronicle,
+    pub replays_go_first: bool,
 }
 
 impl Context<'_> {

@@ -20,6 +20,8 @@ pub struct Config {
     pub contacts: Vec<SocketAddr>,
     pub seed: u64,
     pub limits: Limits,
+    /// Whether a worker that is replaying can be put ahead of the others on its machine.
+    pub replays_go_first: bool,
     /// From the [`Output::Restart`] that ended the last life. After any other end, it is empty.
     pub legacy: Legacy,
 }

@@ -32,7 +32,8 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(Config { info, found, contacts, seed, limits, legacy }: Config, disk: DiskImage, now: Time) -> Self {
+    pub fn new(config: Config, disk: DiskImage, now: Time) -> Self {
+        let Config { info, found, contacts, seed, limits, replays_go_first, legacy } = config;
         let me = info.peer;
         let mut copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
         copies.inherit(legacy.0);
@@ -46,6 +47,7 @@ impl Node {
                 blobs: Blobs::new(me, &disk.blobs),
                 outbox: Outbox::new(me),
                 chronicle: Chronicle::default(),
+                replays_go_first,
             },
             shards: Shards::new(seed),
             stage: Stage::Living,

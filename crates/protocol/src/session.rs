@@ -224,10 +224,12 @@ pub struct Finish {
     pub results: Vec<Value>,
     /// Of all the results together. A replayed call is checked against it. Tasks may leave it at its default.
     pub digest: Digest,
-    /// The actor's state after this step, saved together with the results. A constructor has one if it can.
+    /// The actor's state after this step, saved together with the results. An undeclared constructor has one if it can.
     pub checkpoint: Option<Value>,
     /// How long the step took in its worker.
     pub took_us: u32,
+    /// How much of that a replay would have to spend again, given a core of its own. Tasks may leave it at zero.
+    pub work_us: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -101,6 +101,11 @@ impl Run {
     }
 
     #[getter]
+    fn deterministic(&self) -> bool {
+        self.run.spec.deterministic
+    }
+
+    #[getter]
     fn finished(&self) -> bool {
         self.run.finished
     }

@@ -127,6 +127,7 @@ impl<C: Core> Life<C> {
             contacts: options.contacts.clone(),
             seed: os::random()?,
             limits: Default::default(),
+            replays_go_first: threads::may_raise_priority(),
             legacy: mem::take(legacy),
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;

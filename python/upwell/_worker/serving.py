@@ -193,7 +193,9 @@ class Worker:
         if actor:
             if actor.is_exiting:
                 raise ActorExit
-            if (kind == "constructor" or actor.settings.checkpoint_every_call) and not run.finished:
+            # A declared constructor can be run again, so a program that makes many actors waits for no copies.
+            is_unrepeatable = kind == "constructor" and not run.deterministic
+            if (is_unrepeatable or actor.settings.checkpoint_every_call) and not run.finished:
                 checkpoint = actor.save()
         if self._output.unfinished:
             self._output.finish_lines()

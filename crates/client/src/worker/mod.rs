@@ -3,6 +3,7 @@
 mod bearing;
 mod cancellations;
 pub mod children;
+mod effort;
 pub mod nudge;
 pub mod performer;
 pub mod tally;
@@ -140,7 +141,8 @@ impl Worker<'_> {
         state.decline_if_late(now);
         let may_wait = step.unhurried && !step.is_task && checkpoint.is_none() && state.work.queued() > 0;
         let took_us = (now - step.began).as_micros().try_into().unwrap_or(u32::MAX);
-        let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us };
+        let work_us = if step.is_task { 0 } else { state.work.work_of_call_us(took_us) };
+        let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
         // An error is sealed even for a kept child, since it may well not be the same another time.
         let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
         let unkept = if is_plain { state.nursery.finish(own, finish) } else { Some(finish) };

@@ -9,6 +9,7 @@ use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
 use super::bearing::Bearing;
 use super::cancellations::Cancellations;
+use super::effort::EffortMeter;
 use super::vigil::Vigil;
 use crate::Delivery;
 
@@ -71,6 +72,7 @@ pub struct Work {
     pub turns: Vec<u8>,
     vigil: Vigil,
     pub bearing: Bearing,
+    effort: EffortMeter,
     idle_threads: usize,
     /// At least this many threads have been started, and have yet to ask for an order.
     promised_threads: usize,
@@ -204,6 +206,11 @@ impl Work {
         let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began, thread };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
+    }
+
+    /// How much of a step that has just ended a replay would have to spend again. Call it from the step's thread.
+    pub fn work_of_call_us(&mut self, took_us: u32) -> u32 {
+        if self.is_concurrent { took_us } else { self.effort.work_us(took_us) }
     }
 
     /// A kept child makes way for another like it.

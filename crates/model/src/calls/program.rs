@@ -47,7 +47,7 @@ pub fn call(id: TaskId, name: u8) -> Spec {
 
 pub fn finish(step: StepId, result: Option<Value>) -> Record {
     let (results, digest) = (result.into_iter().collect(), Default::default());
-    Record::Finish { step, finish: Finish { results, digest, checkpoint: None, took_us: 0 } }
+    Record::Finish { step, finish: Finish { results, digest, checkpoint: None, took_us: 0, work_us: 0 } }
 }
 
 pub fn made(event: &Event) -> Option<TaskId> {

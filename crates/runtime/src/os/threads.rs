@@ -34,6 +34,12 @@ pub fn hurry() {
     _ = [URGENT_NICE.min(inherited), inherited].into_iter().any(|nice| schedule(None, nice, URGENT_SLICE, flags));
 }
 
+/// Whether this user may make a thread less nice than it has been.
+pub fn may_raise_priority() -> bool {
+    let trial = || rustix::process::nice(1).and_then(|_| rustix::process::nice(-1)).is_ok();
+    thread::Builder::new().spawn(trial).is_ok_and(|thread| thread.join().unwrap_or(false))
+}
+
 /// A node that has lost a thread would answer heartbeats but do no work. A dead node is simply replaced.
 pub struct AbortOnPanic;
 

@@ -43,7 +43,7 @@ pub fn run(object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Option<u6
     caller.spend(cx.shape.costs.wake_us + cx.shape.costs.python_us + f64::from(length_us), cx);
     cx.meter.add(Count::TasksKept, 1);
     let results = vec![caller.pack(result.into(), cx)];
-    let finish = Finish { results, digest: Digest::default(), checkpoint: None, took_us: length_us };
+    let finish = Finish { results, digest: Digest::default(), checkpoint: None, took_us: length_us, work_us: 0 };
     assert!(caller.nursery.finish(spec.id, finish).is_none(), "a word is small enough to keep");
     caller.nursery.value(None, object).map(super::word_of)
 }

@@ -180,9 +180,9 @@ impl Process {
         let size_bytes = if is_constructor { result.size_bytes } else { self.state.size_bytes };
         self.state = Datum { size_bytes, ..result.clone() };
         let results = if finished || is_constructor { Vec::new() } else { vec![self.caller.pack(result, cx)] };
-        let checkpoint = if is_constructor { self.checkpoint(cx) } else { None };
+        let checkpoint = if is_constructor && !spec.deterministic { self.checkpoint(cx) } else { None };
         let took_us = (self.caller.clock - thread.began).as_micros() as u32;
-        self.report(spec.id, Finish { results, digest, checkpoint, took_us }, cx);
+        self.report(spec.id, Finish { results, digest, checkpoint, took_us, work_us: took_us }, cx);
         if let Some(Bundle { followers, loans, .. }) = self.bundle.take_if(|bundle| bundle.current == spec.id) {
             self.begin_next(followers, loans, cx);
         }

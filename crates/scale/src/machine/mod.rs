@@ -90,6 +90,7 @@ impl Machine {
             contacts: (0..CONTACTS.min(shape.nodes)).map(address_of).collect(),
             seed: self.rng.word(),
             limits: Limits::default(),
+            replays_go_first: true,
             legacy: Legacy::default(),
         };
         let delay = Duration::from_micros(self.rng.word() % START_WINDOW.as_micros() as u64);

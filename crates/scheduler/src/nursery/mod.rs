@@ -264,7 +264,10 @@ impl Nursery {
         news.push((litter.parent, Op::Submit { spec: child.spec(), digest, child: Some(Child { place, stage }) }));
         if let (&State::Finished { took_us, .. }, Some(result)) = (child.state(), child.result()) {
             let results = vec![Value::inline(result.to_vec())];
-            news.push((id, Op::Finish(Finish { results, digest: Digest::default(), checkpoint: None, took_us })));
+            news.push((
+                id,
+                Op::Finish(Finish { results, digest: Digest::default(), checkpoint: None, took_us, work_us: 0 }),
+            ));
         }
         self.litters.reveal(id);
     }

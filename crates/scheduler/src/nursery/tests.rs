@@ -35,7 +35,8 @@ fn nursery(takes: Duration) -> Nursery {
 
 fn run(nursery: &mut Nursery, position: u64) {
     nursery.start(Time(0), Some(PARENT), id(position)).expect("it is waiting");
-    let finish = Finish { results: vec![Value::done()], digest: Digest::default(), checkpoint: None, took_us: 1 };
+    let finish =
+        Finish { results: vec![Value::done()], digest: Digest::default(), checkpoint: None, took_us: 1, work_us: 0 };
     assert!(nursery.finish(id(position), finish).is_none());
 }
 

@@ -295,13 +295,14 @@ impl Work {
             Err(failure) => Value::from(failure.clone()),
         });
         let (results, digest) = (results.collect(), digest_of(&outcomes));
-        let saves = matches!(spec.kind, Kind::Actor(..)) || function.checkpoints == Checkpoints::WithEveryReply;
+        let is_undeclared_constructor = matches!(spec.kind, Kind::Actor(..)) && !spec.deterministic;
+        let saves = is_undeclared_constructor || function.checkpoints == Checkpoints::WithEveryReply;
         let checkpoint = if saves { self.checkpoint(cx) } else { None };
 
         let applied = self.actor.as_ref().map(|actor| actor.applied.clone()).unwrap_or_default();
         cx.oracle.finished(spec.id, Product { outcomes, readings: reader.readings, applied });
         let took_us = (cx.agenda.now() - began).as_micros() as u32;
-        let finish = Finish { results, digest, checkpoint, took_us };
+        let finish = Finish { results, digest, checkpoint, took_us, work_us: took_us };
         if let Some(finish) = self.caller.nursery.finish(spec.id, finish) {
             self.send_finish(spec.id, finish, cx);
         }

@@ -121,6 +121,7 @@ impl Host {
             contacts: self.others().take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),
             limits: self.limits,
+            replays_go_first: true,
             legacy: std::mem::take(&mut self.legacy),
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));

@@ -305,6 +305,11 @@ impl Step {
         self.spec.holds().filter(move |id| Some(*id) != disowned.map(ActorId::object)).chain(self.held.iter().copied())
     }
 
+    /// Whether it keeps any object alive.
+    pub fn holds_any(&self) -> bool {
+        self.holds().next().is_some()
+    }
+
     /// The holds that a call's arguments have on its own actor.
     pub fn holds_on_callee(&self) -> impl Iterator<Item = ObjectId> {
         self.spec.holds().filter(|id| !self.is_disowned && Some(*id) == self.spec.callee().map(ActorId::object))

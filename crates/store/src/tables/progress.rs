@@ -15,7 +15,7 @@ use super::{Tables, booking, cancel, errands, luggage, streams};
 pub(super) fn finish_step(
     d: &mut Delivery,
     id: StepId,
-    Finish { mut results, digest, checkpoint: state, took_us }: Finish,
+    Finish { mut results, digest, checkpoint: state, took_us, .. }: Finish,
 ) {
     let is_overruled = wind_up(d, id, &mut results);
     let tables = &mut *d.tables;

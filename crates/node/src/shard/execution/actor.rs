@@ -1,29 +1,18 @@
-//! Feeds one actor's log to the worker that hosts it, and decides when it takes a checkpoint.
+//! Feeds one actor's log to the worker that hosts it, and has it take checkpoints.
 
 use std::collections::VecDeque;
 
-use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value};
+use upwell_protocol::session::{Reply, Warning};
+use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Job, Progress, Record, StepId};
 
+use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
 use super::hotline::Hotline;
 use super::vitals::Vitals;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Ledger, Sight, Waiter};
 use crate::shard::upkeep::Keeper;
 
-/// About the most that a replay should take.
-const REPLAY_BUDGET: Duration = Duration::from_millis(2500);
-/// A busier actor takes its checkpoints sooner, to bound its log.
-const MAX_STEPS_BETWEEN_CHECKPOINTS: u64 = 20_000;
-/// Whoever takes over the shard reads the logs of all its actors before any of them answers, so they share this many...
-const MAX_STEPS_IN_SHARD: u64 = 100_000;
-/// ...but calls as few as this are not worth a checkpoint, however many actors there are.
-const MIN_STEPS_BETWEEN_CHECKPOINTS: u64 = 1000;
-/// Checkpoints come no more often than this many times their own cost.
-const CHECKPOINT_COST_RATIO: u32 = 50;
-/// What copying a checkpoint costs the cluster, beyond the actor's own pause.
-const COPY_COST_NS_PER_BYTE: u64 = 2;
 /// A concurrent actor has no such limit, since its calls may be waiting for one that is yet to be sent.
 const MAX_STEPS_IN_FLIGHT: usize = 256;
 /// A checkpoint waits behind the steps that are in flight, and so they add to a replay.
@@ -55,12 +44,8 @@ pub(crate) struct Host {
     /// Overlapping calls were still running when a checkpoint of the steps before this was tried. Unless others follow,
     /// it is tried again once they have finished.
     interrupted: Option<u64>,
-    /// The next checkpoint is due at the second time, or from the first if the log is long.
-    window: (Time, Time),
-    /// How long the last checkpoint took its worker.
-    last_pause: Duration,
-    /// How many steps make the log long.
-    max_uncovered: u64,
+    pub schedule: Schedule,
+    is_known_to_lag: bool,
     pub warned: bool,
     /// The worker has said that its replay may not take effect in the first run's order.
     pub is_unsure: bool,
@@ -78,6 +63,8 @@ pub(crate) struct Host {
 
 enum Checkpoint {
     None,
+    /// It is ordered as soon as the actor is off its hotline.
+    Granted,
     /// Of the state before step `index`.
     Ordered {
         index: u64,
@@ -99,9 +86,13 @@ pub(crate) fn end_if_replay_is_lost(cx: &mut Context, ledger: &mut Ledger, step:
     is_lost
 }
 
+fn cost_of(state: Option<&Value>, pause: Duration) -> Cost {
+    Cost { pause, blob_bytes: state.and_then(Value::blob).map_or(0, |blob| blob.size_bytes) }
+}
+
 impl Host {
     pub fn new(now: Time, job: TaskId, session: SessionId, gpus: Vec<u32>) -> Self {
-        let mut host = Host {
+        Host {
             job,
             session,
             gpus,
@@ -114,9 +105,8 @@ impl Host {
             scripted: 0,
             disowned: 0,
             interrupted: None,
-            window: (now, now),
-            last_pause: Duration::ZERO,
-            max_uncovered: MAX_STEPS_BETWEEN_CHECKPOINTS,
+            schedule: Schedule::new(now, job.position),
+            is_known_to_lag: false,
             warned: false,
             is_unsure: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
@@ -125,9 +115,7 @@ impl Host {
             hotline: None,
             rests_until: now,
             vitals: Vitals::default(),
-        };
-        host.plan_checkpoint(now, Duration::ZERO);
-        host
+        }
     }
 
     /// Lets the actor's calls overlap, and tells its new worker how they did before.
@@ -149,14 +137,6 @@ impl Host {
     pub fn last_cut(&self) -> StepId {
         let index = if let Checkpoint::Copying { index, .. } = self.checkpoint { index } else { 0 };
         StepId { job: self.job, index }
-    }
-
-    fn plan_checkpoint(&mut self, now: Time, cost: Duration) {
-        // Actors that were made together must not all pause, and fill the disks, together.
-        let scatter = (self.job.position ^ self.covered ^ now.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-        let budget = REPLAY_BUDGET - REPLAY_BUDGET / 1024 * scatter as u32;
-        let rest = cost * CHECKPOINT_COST_RATIO;
-        self.window = (now + rest, now + rest.max(budget));
     }
 
     /// The next step to send, with the values that it needs.
@@ -209,8 +189,8 @@ impl Host {
     }
 
     /// Whether the node has an order for the actor, whose log ends before step `end`.
-    pub fn is_needed(&self, now: Time, end: u64) -> bool {
-        self.is_leaving || self.next != Some(end) || self.checkpoint_at().is_some_and(|at| at <= now)
+    pub fn is_needed(&self, end: u64) -> bool {
+        self.is_leaving || self.next != Some(end) || matches!(self.checkpoint, Checkpoint::Granted)
     }
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
@@ -226,68 +206,113 @@ impl Host {
             ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
             return None;
         }
+        let cost = cost_of(Some(&checkpoint), Duration::ZERO);
         cx.reply(self.session, Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone() });
         (self.covered, self.is_restoring) = (first, true);
+        self.schedule.note_checkpoint(cx.now, cost);
         self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
         Some(first)
     }
 
-    pub fn handle_finished(&mut self, now: Time, step: StepId, took: Duration, with_checkpoint: bool) {
-        let affordable = (WORK_IN_FLIGHT.as_micros() / took.as_micros().max(1)) as usize;
+    pub fn handle_finished(&mut self, now: Time, step: StepId, effort: Effort, checkpoint: Option<&Value>) {
+        let affordable = (WORK_IN_FLIGHT.as_micros() / effort.took.as_micros().max(1)) as usize;
         let adapt = |max: usize| affordable.min(max + 1).clamp(MIN_STEPS_IN_FLIGHT, MAX_STEPS_IN_FLIGHT);
         self.max_in_flight = self.max_in_flight.map(adapt);
         if let Some(position) = self.in_flight.iter().position(|sent| *sent == step) {
             self.in_flight.remove(position);
         }
-        if with_checkpoint {
+        self.schedule.note_step(now, effort);
+        if checkpoint.is_some() {
             self.vitals.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);
-            self.plan_checkpoint(now, Duration::ZERO);
+            self.schedule.note_checkpoint(now, cost_of(checkpoint, Duration::ZERO));
         }
     }
 
-    pub fn share_log_with(&mut self, actors: usize) {
-        self.max_uncovered =
-            (MAX_STEPS_IN_SHARD / actors as u64).clamp(MIN_STEPS_BETWEEN_CHECKPOINTS, MAX_STEPS_BETWEEN_CHECKPOINTS);
-    }
-
-    pub fn checkpoint_at(&self) -> Option<Time> {
+    /// How many steps a checkpoint would cover, if one can be taken.
+    fn steps_to_cover(&self) -> Option<u64> {
         let uncovered = self.next.filter(|next| *next >= self.scripted)?.saturating_sub(self.covered);
-        let due = if uncovered >= self.max_uncovered { self.window.0 } else { self.window.1 };
-        let due = if self.is_leaving { Time(0) } else { due };
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         (uncovered > 0 && !is_futile && !self.keeps_no_history && matches!(self.checkpoint, Checkpoint::None))
-            .then_some(due)
+            .then_some(uncovered)
+    }
+
+    /// Asks for a turn to take a checkpoint, if one is due. Returns when to ask again.
+    pub fn request_checkpoint(&mut self, now: Time, pacer: &mut Pacer) -> Option<Time> {
+        let steps = self.steps_to_cover()?;
+        let times = [Urgency::Overdue, Urgency::Wanted].map(|urgency| (urgency, self.schedule.due_at(urgency, steps)));
+        let due = times.iter().find(|(_, at)| self.is_leaving || at.is_some_and(|at| at <= now));
+        match due {
+            Some((urgency, _)) if self.schedule.may_need_copying() && !self.is_leaving => {
+                pacer.request(now, self.job, *urgency)
+            }
+            Some(_) => {
+                pacer.withdraw(self.job);
+                self.grant_checkpoint();
+                return None;
+            }
+            None => {}
+        }
+        earliest(times.map(|(_, at)| at.filter(|at| *at > now))).map(|at| at.min(self.schedule.next_look(now)))
+    }
+
+    /// Returns whether the actor has a use for it.
+    pub fn grant_checkpoint(&mut self) -> bool {
+        let is_useful = self.steps_to_cover().is_some();
+        if is_useful {
+            self.checkpoint = Checkpoint::Granted;
+        }
+        is_useful
+    }
+
+    /// Warns if it is the network or the state's size that keeps a checkpoint back, and not the actor's own calls.
+    pub fn warn_if_far_behind(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        let is_held_back = self.steps_to_cover().is_some() || matches!(self.checkpoint, Checkpoint::Copying { .. });
+        if self.schedule.is_far_behind(cx.now)
+            && is_held_back
+            && let Some(spec) = ledger.tables().job(self.job).map(Job::spec)
+            && !std::mem::replace(&mut self.is_known_to_lag, true)
+        {
+            let text = format!(
+                "The checkpoints of {} are falling behind, because its state is large or the network is full. Nothing \
+                 is at risk, but if its machine died now, one such actor would take at least {} s to come back. A smaller \
+                 state, as from __upwell_save__, would help.",
+                spec.label,
+                self.schedule.replay_time().as_secs(),
+            );
+            let warning = Warning { key: format!("slow-recovery {}", spec.label), text };
+            ledger.commit(cx, Record::Warn(spec.driver, warning));
+        }
     }
 
     /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.
     pub fn is_packed(&self) -> bool {
         let is_idle = self.in_flight.is_empty() && self.hotline.is_none();
-        is_idle && matches!(self.checkpoint, Checkpoint::None) && self.checkpoint_at().is_none()
+        is_idle && matches!(self.checkpoint, Checkpoint::None) && self.steps_to_cover().is_none()
     }
 
-    pub fn order_checkpoint_if_due(&mut self, cx: &mut Context) {
+    pub fn order_checkpoint_if_granted(&mut self, cx: &mut Context) {
         if let Some(index) = self.next
-            && self.checkpoint_at().is_some_and(|at| at <= cx.now)
+            && matches!(self.checkpoint, Checkpoint::Granted)
         {
             self.checkpoint = Checkpoint::Ordered { index };
             cx.reply(self.session, Reply::Checkpoint);
         }
     }
 
-    pub fn handle_checkpoint(&mut self, now: Time, state: Option<Value>, took: Duration) {
+    pub fn handle_checkpoint(&mut self, now: Time, pacer: &mut Pacer, state: Option<Value>, took: Duration) {
         let Checkpoint::Ordered { index } = self.checkpoint else { return };
-        let size_bytes = state.as_ref().and_then(Value::blob).map_or(0, |blob| blob.size_bytes);
         self.interrupted = self.in_flight.front().filter(|running| running.index < index).map(|_| index);
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
         }
         if state.is_some() {
             self.vitals.note_checkpoint(now);
+            pacer.handle_copying(now, self.job);
+        } else {
+            pacer.withdraw(self.job);
         }
-        // One slow checkpoint may only have waited for a core, and must not put off the next for fifty times as long.
-        let pause = took.min(std::mem::replace(&mut self.last_pause, took));
-        self.plan_checkpoint(now, pause + Duration::from_nanos(size_bytes * COPY_COST_NS_PER_BYTE));
+        self.schedule.note_checkpoint(now, cost_of(state.as_ref(), took));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
     }
 
@@ -303,12 +328,13 @@ impl Host {
     }
 
     /// Cuts the log once the checkpoint is copied. The actor goes on serving calls meanwhile.
-    pub fn record_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
+    pub fn record_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, pacer: &mut Pacer) {
         let Checkpoint::Copying { index, state } = &self.checkpoint else { return };
         let purpose = if self.is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
         if !keeper.secure(cx, ledger, Waiter::Job(self.job), state, purpose) {
             return;
         }
+        pacer.handle_copied(cx.now, self.job);
         if ledger.tables().job(self.job).map(Job::indices).is_some_and(|steps| steps.start < *index) {
             ledger
                 .commit(cx, Record::Checkpoint { step: StepId { job: self.job, index: *index }, state: state.clone() });

@@ -11,6 +11,7 @@ use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::Blame;
 use super::booking::{self, BOOKING_PATIENCE};
+use super::checkpoints::{Effort, Pacer};
 use super::staffing::Staffing;
 use super::vitals::Vitals;
 use super::{bundle, hotline, outcome};
@@ -30,6 +31,7 @@ pub(crate) struct Executor {
     pub attempts: Map<TaskId, Attempt>,
     pub hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
+    checkpoints: Pacer,
     /// Workers that may be running kept children, which the node does not see.
     nurseries: Set<SessionId>,
     /// Kept children that have only just been submitted, and need no placing.
@@ -51,6 +53,7 @@ impl Executor {
             attempts: Map::default(),
             hosts: Map::default(),
             hosted_by: Map::default(),
+            checkpoints: Pacer::default(),
             nurseries: Set::default(),
             adopted: Set::default(),
             alarms: BTreeSet::new(),
@@ -104,6 +107,12 @@ impl Executor {
             let look_at = self.attempts.get_mut(&job).and_then(|attempt| booking::watch(cx, ledger, attempt));
             self.alarms.extend(look_at.map(|at| (at, job)));
         }
+        while let Some(actor) = self.checkpoints.poll(cx.now) {
+            match self.hosts.get_mut(&actor).is_some_and(Host::grant_checkpoint) {
+                true => self.pump(cx, ledger, keeper, actor),
+                false => self.checkpoints.withdraw(actor),
+            }
+        }
         loop {
             let mut waiting = self.staffing.take_unstaffed().into_iter();
             while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now)) {
@@ -119,7 +128,7 @@ impl Executor {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.alarms.first().map(|(at, _)| *at), self.staffing.deadline()])
+        earliest([self.alarms.first().map(|(at, _)| *at), self.checkpoints.deadline(), self.staffing.deadline()])
     }
 
     pub fn drain(&mut self) {
@@ -243,12 +252,16 @@ impl Executor {
 
     /// Gives an actor all that is ready for it.
     pub fn pump(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, actor: TaskId) {
-        let actors = self.hosts.len();
+        self.checkpoints.review(cx, self.hosts.values().map(|host| host.schedule.work()));
         let Some(host) = self.hosts.get_mut(&actor) else { return };
-        host.share_log_with(actors);
+        host.schedule.set_crowding(self.checkpoints.crowding);
         host.is_leaving = self.is_draining && !is_pinned(ledger, actor);
-        host.record_checkpoint(cx, ledger, keeper);
+        host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
+        host.warn_if_far_behind(cx, ledger);
         let session = host.session;
+        if host.hotline.is_some() {
+            self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
+        }
         if hotline::tend(cx, ledger, self, actor) {
             return;
         }
@@ -261,8 +274,8 @@ impl Executor {
             cx.reply(session, Reply::Run(run));
         }
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
-        host.order_checkpoint_if_due(cx);
-        self.alarms.extend(host.checkpoint_at().map(|at| (at, actor)));
+        self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
+        host.order_checkpoint_if_granted(cx);
     }
 
     pub fn handle_checkpoint(
@@ -276,7 +289,7 @@ impl Executor {
     ) {
         if let Some((actor, host)) = self.actor_on(session).and_then(|actor| Some((actor, self.hosts.get_mut(&actor)?)))
         {
-            host.handle_checkpoint(cx.now, state, took);
+            host.handle_checkpoint(cx.now, &mut self.checkpoints, state, took);
             self.pump(cx, ledger, keeper, actor);
         }
     }
@@ -327,7 +340,7 @@ impl Executor {
     /// The worker will not begin this step, because it is cancelled.
     pub fn withdraw(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId) {
         let id = self.end_attempt(cx.now, ledger, task).step;
-        self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, Duration::ZERO, false));
+        self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, Effort::default(), None));
         if let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) {
             let failure = Failure::Cancelled { function: step.spec.label.clone() };
             ledger.commit(cx, Record::Skip { step: id, failure });
@@ -382,6 +395,7 @@ impl Executor {
         if let Some(actor) = self.hosted_by.remove(&session) {
             hotline::close(cx, ledger, self, actor);
             let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
+            self.checkpoints.withdraw(actor);
             if let Some(blob) = host.drop_checkpoint() {
                 keeper.let_go(ledger, blob);
             }

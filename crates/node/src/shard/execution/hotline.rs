@@ -60,7 +60,7 @@ pub(crate) fn offer(
     let (actor, sight) = (attempt.streak.in_step_with()?, attempt.streak.sight_before_hotline()?);
     let (host, job) = (executor.hosts.get(&actor.task)?, tables.job(actor.task)?);
     let (first, callee) = (job.indices().end, host.session);
-    let is_free = host.hotline.is_none() && host.rests_until <= cx.now && !host.is_needed(cx.now, first);
+    let is_free = host.hotline.is_none() && host.rests_until <= cx.now && !host.is_needed(first);
     // A reply that has been shown must outlive a crash of the actor, and the end of a group would not wait for it.
     let is_in_group = [actor.task, task].iter().any(|id| tables.job(*id).is_none_or(|it| it.spec().group().is_some()));
     let is_sturdy = job.can_risk_a_crash() && !is_in_group;
@@ -129,8 +129,7 @@ pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
     let (Some(job), Some(queue)) = (ledger.tables().job(actor), ledger.tables().hotline(actor.actor())) else {
         return true;
     };
-    let mut is_over = queue != Queue::Nobody || host.is_needed(cx.now, job.indices().end);
-    let checkpoint_at = host.checkpoint_at();
+    let mut is_over = queue != Queue::Nobody || host.is_needed(job.indices().end);
     let hotline = host.hotline.as_mut().expect("it was looked at");
     if hotline.look_at <= cx.now {
         is_over |= std::mem::replace(&mut hotline.is_quiet, true);
@@ -148,7 +147,7 @@ pub(crate) fn tend(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executo
         }
         (_, Some(_)) => {}
         _ if is_over => cx.reply(host.session, Reply::HangUp),
-        _ => executor.alarms.extend(checkpoint_at.map(|at| (at, actor))),
+        _ => {}
     }
     hotline.closing_for = if is_over { Some(queue) } else { hotline.closing_for };
     true

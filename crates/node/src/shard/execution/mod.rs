@@ -5,6 +5,7 @@ mod attempt;
 mod blame;
 mod booking;
 mod bundle;
+mod checkpoints;
 mod executor;
 mod hang;
 pub(crate) mod hotline;

@@ -6,6 +6,7 @@ use upwell_store::tables::{Progress, Record};
 
 use super::actor::Host;
 use super::attempt::Attempt;
+use super::checkpoints::Effort;
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
@@ -30,7 +31,9 @@ pub(super) fn record(
     if let Some(host) = host {
         must_repeat |= host.is_unsure;
         host.vitals.note_step(cx, job, finish.took_us, is_new);
-        host.handle_finished(cx.now, id, took, is_new && finish.checkpoint.is_some());
+        let effort =
+            Effort { took, work: Duration::from_micros(finish.work_us.into()), holds_objects: step.holds_any() };
+        host.handle_finished(cx.now, id, effort, finish.checkpoint.as_ref().filter(|_| is_new));
         if !faithful && !must_repeat && !std::mem::replace(&mut host.warned, true) {
             let class = &job.spec().label;
             let text = format!("{class} was restored, but {}. Its state may differ from before.", divergence());
