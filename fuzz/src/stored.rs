@@ -56,7 +56,7 @@ fn remembers_contacts(file: Bytes) -> bool {
     let (machine, rack, labels) = Default::default();
     let info = NodeInfo { peer: peer(), machine, rack, resources: Resources::cpus(1), labels };
     let (files, now, mut events) = (Files::from([("cluster".to_owned(), file)]), Time::default(), Vec::new());
-    Coordinator::new(info, None, Vec::new(), files, 0, now).poll(now, &mut events);
+    Coordinator::new(info, None, Vec::new(), files, Default::default(), 0, now).poll(now, &mut events);
     !events.is_empty()
 }
 

@@ -1,5 +1,7 @@
 //! The command line, as its user writes it.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
 use std::{collections::BTreeMap, ffi::OsString, net::SocketAddr, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
@@ -76,6 +78,8 @@ pub struct Up {
     pub size: Size,
     #[command(flatten)]
     pub charter: Charter,
+    #[command(flatten)]
+    pub timeouts: Timeouts,
     /// Print JSON, as `status` does
     #[arg(long)]
     pub json: bool,
@@ -209,6 +213,8 @@ pub struct Node {
     pub size: Size,
     #[command(flatten)]
     pub charter: Charter,
+    #[command(flatten)]
+    pub timeouts: Timeouts,
 
     /// Founds the cluster whose address, chosen beforehand, is given by --join
     #[arg(long, hide = true, requires = "join")]
@@ -260,6 +266,36 @@ pub struct Charter {
     /// How long a gone driver's results stay readable [default: 3600]
     #[arg(long, value_name = "SECONDS")]
     pub retention_s: Option<u32>,
+}
+
+#[derive(Args, Clone, Copy, Default, Serialize, Deserialize)]
+#[command(next_help_heading = "Failure detection (give every node the same)")]
+pub struct Timeouts {
+    /// How long a node may be silent on a healthy network before it is declared dead. A crash is noticed at once
+    /// [default: 1.6]
+    #[arg(long, value_name = "SECONDS", value_parser = timeout_s)]
+    pub failure_timeout_s: Option<f64>,
+    /// How far each wait for a node may grow while the network is slow [default: 20]
+    #[arg(long, value_name = "SECONDS", value_parser = timeout_s)]
+    pub longest_timeout_s: Option<f64>,
+}
+
+impl Timeouts {
+    pub fn or_default(self) -> upwell_protocol::Timeouts {
+        let usual = upwell_protocol::Timeouts::default();
+        upwell_protocol::Timeouts {
+            failure: self.failure_timeout_s.map_or(usual.failure, Duration::from_secs_f64),
+            longest: self.longest_timeout_s.map_or(usual.longest, Duration::from_secs_f64),
+        }
+    }
+}
+
+/// With less, one late heartbeat would make a suspect.
+const TIMEOUTS_S: RangeInclusive<f64> = 1.0..=3600.0;
+
+fn timeout_s(text: &str) -> Result<f64, String> {
+    let seconds = text.parse().ok().filter(|seconds| TIMEOUTS_S.contains(seconds));
+    seconds.ok_or_else(|| format!("expected {} to {} seconds", TIMEOUTS_S.start(), TIMEOUTS_S.end()))
 }
 
 pub const DEFAULT_COPIES: u8 = 3;

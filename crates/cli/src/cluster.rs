@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use upwell_link::{Address, Key};
 use upwell_protocol::NodeId;
 
-use crate::args::Durability;
+use crate::args::{Durability, Timeouts};
 use crate::error::{At, Error};
 use crate::machine::Share;
 use crate::process::{self, Process};
@@ -40,6 +40,8 @@ pub struct Settings {
     pub durability: Durability,
     pub copies: u8,
     pub retention_s: u32,
+    #[serde(default)]
+    pub timeouts: Timeouts,
     /// False until the first `up` has succeeded. Until then nobody has the address, so there is nothing to lose.
     pub founded: bool,
 }
@@ -181,7 +183,7 @@ impl LocalNode<'_> {
     }
 
     fn command(&self, python: &Path) -> Command {
-        let Settings { share, durability, copies, retention_s, founded, .. } = &self.cluster.settings;
+        let Settings { share, durability, copies, retention_s, timeouts, founded, .. } = &self.cluster.settings;
         let mut command = Command::new(python);
         command.args(["-m", "upwell", "node", "--dir"]).arg(self.dir());
         command.arg("--log").arg(self.log());
@@ -195,6 +197,8 @@ impl LocalNode<'_> {
             format!("--resources={}", serde_json::json!(share.resources)),
             format!("--store-bytes={}", share.store_bytes),
         ]);
+        command.args(timeouts.failure_timeout_s.map(|seconds| format!("--failure-timeout-s={seconds}")));
+        command.args(timeouts.longest_timeout_s.map(|seconds| format!("--longest-timeout-s={seconds}")));
         // Never on a restart: with an emptied folder, the node would found a second cluster under the same key.
         if !founded && self.id == NodeId(1) {
             let durability = durability.to_possible_value().expect("no durability is hidden");

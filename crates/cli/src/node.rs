@@ -96,6 +96,7 @@ fn common_options(args: &Node, key: Key, python: &Path) -> Options {
         found: None,
         contacts: Vec::new(),
         key,
+        timeouts: args.timeouts.or_default(),
         store_bytes: share.store_bytes,
         // `-u` also stops C's stdio from holding back output, which would be lost with a worker that is killed.
         worker_command: vec![python.into(), "-u".into(), "-m".into(), "upwell._worker".into()],

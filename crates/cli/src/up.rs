@@ -52,6 +52,7 @@ fn found(dir: &Path, args: &Up, python: &Path) -> Result<(Cluster, Answers), Err
         durability: args.charter.durability.unwrap_or_default(),
         copies: args.charter.copies.unwrap_or(DEFAULT_COPIES).min(nodes.try_into().unwrap_or(u8::MAX)),
         retention_s: args.charter.retention_s.unwrap_or(DEFAULT_RETENTION_S),
+        timeouts: args.timeouts,
         founded: false,
     };
     let mut cluster = Cluster::create(dir, settings)?;
@@ -80,7 +81,7 @@ fn restart(cluster: Cluster, args: &Up, python: &Path) -> Result<(Cluster, Answe
     start_and_wait(&cluster, python).map(|answers| (cluster, answers))
 }
 
-fn changed_flag(settings: &Settings, Up { nodes, size, charter, .. }: &Up) -> Option<&'static str> {
+fn changed_flag(settings: &Settings, Up { nodes, size, charter, timeouts, .. }: &Up) -> Option<&'static str> {
     fn differs<T: PartialEq>(asked: Option<T>, configured: T) -> bool {
         asked.is_some_and(|asked| asked != configured)
     }
@@ -94,6 +95,8 @@ fn changed_flag(settings: &Settings, Up { nodes, size, charter, .. }: &Up) -> Op
         ("durability", differs(charter.durability, settings.durability)),
         ("copies", differs(charter.copies.map(|n| usize::from(n).min(endpoints.len())), settings.copies.into())),
         ("retention-s", differs(charter.retention_s, settings.retention_s)),
+        ("failure-timeout-s", differs(timeouts.failure_timeout_s.map(Some), settings.timeouts.failure_timeout_s)),
+        ("longest-timeout-s", differs(timeouts.longest_timeout_s.map(Some), settings.timeouts.longest_timeout_s)),
     ];
     flags.into_iter().find_map(|(flag, changed)| changed.then_some(flag))
 }

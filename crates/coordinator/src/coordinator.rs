@@ -3,7 +3,9 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use upwell_protocol::coordination::{Body, Message, Position, Request};
-use upwell_protocol::{Charter, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+use upwell_protocol::{
+    Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, Timeouts, View, earliest,
+};
 
 use crate::clock::Clock;
 use crate::courier::Courier;
@@ -28,6 +30,7 @@ enum Life {
 /// One node's part in coordinating the cluster. Call [`Coordinator::poll`] after any inputs, and at the deadline.
 pub struct Coordinator {
     info: NodeInfo,
+    timeouts: Timeouts,
     clock: Clock,
     random: Random,
     outbox: Outbox,
@@ -50,6 +53,7 @@ impl Coordinator {
         found: Option<Charter>,
         mut contacts: Vec<SocketAddr>,
         files: Files,
+        timeouts: Timeouts,
         seed: u64,
         now: Time,
     ) -> Self {
@@ -70,11 +74,12 @@ impl Coordinator {
         let mut coordinator = Coordinator {
             life: Life::Joining(Box::new(Joining::new(info.clone(), contacts))),
             info,
+            timeouts,
             clock: Clock::new(now),
             random,
             outbox,
             ledger,
-            office: Office::default(),
+            office: Office::new(timeouts),
             aligned: Position::default(),
             view: None,
             courier: Courier::default(),
@@ -186,7 +191,7 @@ impl Coordinator {
         let mine = self.ledger.position();
         let same_council = position.council == mine.council;
         let gets_no_answer = match body {
-            Body::Beat { .. } | Body::Request { .. } => true,
+            Body::Beat(_) | Body::Request { .. } => true,
             Body::Raft(_) | Body::Recovery(_) => !same_council,
             _ => false,
         };
@@ -231,15 +236,24 @@ impl Coordinator {
                     leader.handle_join(now, &state.view, *info, replaces);
                 }
             }
-            Body::Beat { heard } => {
+            Body::Beat(beat) => {
                 if let Life::Member(watch) = &mut self.life {
-                    watch.handle_beat(now, from, heard);
+                    watch.handle_beat(now, from, beat);
+                }
+            }
+            Body::Slow { between, round_trip_ms, forwarded } => {
+                let round_trip = Duration::from_millis(round_trip_ms.into());
+                between.into_iter().for_each(|node| self.office.delays.note(now, node, round_trip));
+                // One of them may have to take over, and would otherwise convict in haste.
+                let seats = self.ledger.state().filter(|_| !forwarded).into_iter().flat_map(|it| &it.council.seats);
+                for seat in seats.filter(|seat| **seat != self.info.peer) {
+                    self.outbox.send(seat.address, Body::Slow { between, round_trip_ms, forwarded: true });
                 }
             }
             Body::Ping => self.outbox.send(from.address, Body::Pong),
             Body::Pong => {
                 if let Some(leader) = &mut self.office.leader {
-                    leader.handle_pong(now, from);
+                    leader.handle_pong(now, from, &mut self.office.delays);
                 }
             }
             Body::Request { request, forwarded } => self.handle_request(now, request, forwarded),
@@ -261,7 +275,7 @@ impl Coordinator {
 
     fn handle_request(&mut self, now: Time, request: Request, forwarded: bool) {
         if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
-            return leader.handle_request(now, &state.view, request);
+            return leader.handle_request(now, &state.view, request, &self.office.delays);
         }
         match (self.leader_peer(), request) {
             // If the leader is dead, this is refused, and the election need not wait for a timeout.
@@ -317,12 +331,20 @@ impl Coordinator {
                 joining.poll(now, self.ledger.state().map(Arc::as_ref), &mut self.outbox);
             }
             Life::Member(watch) => {
-                for suspect in watch.poll(now, &mut self.outbox) {
-                    self.request(now, Request::Suspect(suspect));
-                }
+                let (suspects, slow) = (watch.poll(now, &mut self.outbox), watch.poll_slow());
+                slow.into_iter().for_each(|(neighbour, round_trip)| self.report_slow(now, neighbour, round_trip));
+                suspects.into_iter().for_each(|suspect| self.request(now, Request::Suspect(suspect)));
             }
             _ => {}
         }
+    }
+
+    fn report_slow(&mut self, now: Time, neighbour: NodeId, round_trip: Duration) {
+        let between = [self.info.peer.node, neighbour];
+        between.into_iter().for_each(|node| self.office.delays.note(now, node, round_trip));
+        let slow = Body::Slow { between, round_trip_ms: round_trip.as_millis() as u32, forwarded: false };
+        // Only a voter can know of no leader, and it passes the report on itself.
+        self.outbox.send(self.leader_peer().unwrap_or(self.info.peer).address, slow);
     }
 
     /// Returns whether a change was proposed.
@@ -347,7 +369,7 @@ impl Coordinator {
         let is_on_record = state.view.members.get(&me.node).is_some_and(|member| member.info.peer == me);
         let is_alive = topology::is_living(&state.view, me);
         if is_alive && matches!(self.life, Life::Joining(_)) {
-            self.life = Life::Member(Watch::default());
+            self.life = Life::Member(Watch::new(self.timeouts));
         }
         let fate = match &mut self.life {
             Life::Member(watch) if is_alive => {
@@ -359,7 +381,7 @@ impl Coordinator {
         };
         let reason = format!("node {} {fate}, as of view {}", me.node, state.view.version);
         self.outbox.announce(Event::Expelled { reason });
-        (self.life, self.office) = (Life::Expelled, Office::default());
+        (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
     }
 
     fn publish_view(&mut self) {

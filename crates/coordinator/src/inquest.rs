@@ -2,13 +2,19 @@
 //!
 //! With one judge, a broken link between two other nodes kills neither. And since joining takes the same round
 //! trip, a node that was declared dead stays out until its fault has healed.
+//!
+//! Congestion may come too suddenly to have been reported. So the voters are pinged along with each suspect, and no
+//! silence convicts until most of them have answered. If they were slow, the suspect may be too.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
-use upwell_protocol::coordination::{Body, State};
-use upwell_protocol::{Duration, Peer, Time};
+use upwell_protocol::coordination::{Body, Council, State};
+use upwell_protocol::{Duration, Peer, Time, Timeouts};
 
-use crate::patience::{self, Patience};
+use crate::delays::{self, Delays};
 use crate::{outbox::Outbox, topology};
 
 /// How often a suspect is asked before the leader's patience ends.
@@ -25,29 +31,51 @@ struct Case {
     next_ping: Time,
     widened: bool,
     convicted: Option<Time>,
+    /// The nodes that have answered since it was opened, and how soon. Only voters are kept.
+    controls: BTreeMap<Peer, Duration>,
 }
 
-#[derive(Default)]
+impl Case {
+    /// How long most voters took to answer, once they have.
+    fn control_time(&self, me: Peer, council: &Council) -> Option<Duration> {
+        let answered = |seat: &Peer| if *seat == me { Some(Duration::ZERO) } else { self.controls.get(seat).copied() };
+        let mut times: Vec<_> = council.seats.iter().filter_map(answered).collect();
+        times.sort_unstable();
+        times.get(council.majority() - 1).copied()
+    }
+}
+
 pub(crate) struct Inquest {
+    timeouts: Timeouts,
     cases: BTreeMap<Peer, Case>,
     answered: BTreeMap<Peer, Time>,
     /// When the cases were opened of those that were lately declared dead. Their answers may yet come.
     closed: BTreeMap<Peer, Time>,
-    patience: Patience,
+    /// The voters that have been pinged for comparison, and have yet to answer.
+    controls: BTreeSet<Peer>,
 }
 
 impl Inquest {
+    pub fn new(timeouts: Timeouts) -> Self {
+        let (cases, answered, closed, controls) = Default::default();
+        Inquest { timeouts, cases, answered, closed, controls }
+    }
+
     pub fn open(&mut self, now: Time, peer: Peer) {
-        self.cases.entry(peer).or_insert(Case { opened: now, next_ping: now, widened: false, convicted: None });
+        let case = Case { opened: now, next_ping: now, widened: false, convicted: None, controls: BTreeMap::new() };
+        self.cases.entry(peer).or_insert(case);
     }
 
     pub fn dismiss(&mut self, peer: Peer) {
         self.cases.remove(&peer);
     }
 
-    pub fn acquit(&mut self, now: Time, peer: Peer) {
+    pub fn acquit(&mut self, now: Time, peer: Peer, delays: &mut Delays) {
         if let Some(opened) = self.cases.remove(&peer).map(|case| case.opened).or_else(|| self.closed.remove(&peer)) {
-            self.patience.note_answer(now, peer.node, now - opened);
+            delays.note_answer(now, peer.node, now - opened);
+        }
+        if self.controls.remove(&peer) {
+            self.cases.values_mut().for_each(|case| _ = case.controls.entry(peer).or_insert(now - case.opened));
         }
         self.answered.insert(peer, now);
     }
@@ -76,12 +104,17 @@ impl Inquest {
         Some(if self.cases.values().all(|case| case.convicted.is_some()) { first } else { first + GATHER_FOR })
     }
 
-    pub fn poll(&mut self, now: Time, me: Peer, state: &State, outbox: &mut Outbox) {
+    pub fn poll(&mut self, now: Time, me: Peer, state: &State, delays: &Delays, outbox: &mut Outbox) {
         self.answered.retain(|_, at| now - *at < VOUCH_FOR);
-        self.closed.retain(|_, opened| now - *opened < patience::MOST);
-        let patience = self.patience.at(now);
+        self.closed.retain(|_, opened| now - *opened < self.timeouts.longest);
+        let (timeouts, council) = (self.timeouts, &state.council);
+        let patience_with = |peer: &Peer, control_time: Duration| {
+            let grace = delays.grace(now, [me.node, peer.node]).max(delays::grace(control_time));
+            timeouts.with_grace(timeouts.verdict(), grace)
+        };
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
+            let patience = patience_with(peer, case.control_time(me, council).unwrap_or(timeouts.longest));
             if now - case.opened >= patience {
                 case.convicted.get_or_insert(now);
             }
@@ -93,10 +126,18 @@ impl Inquest {
         unwatched.into_iter().for_each(|peer| self.open(now, peer));
         let over = self.cases.extract_if(.., |peer, _| *peer == me || !topology::is_living(&state.view, *peer));
         self.closed.extend(over.map(|(peer, case)| (peer, case.opened)));
+        let mut pinged = BTreeSet::new();
         for (peer, case) in self.cases.iter_mut().filter(|(_, case)| now >= case.next_ping) {
-            case.next_ping = now + patience / PINGS;
-            outbox.send(peer.address, Body::Ping);
+            case.next_ping = now + patience_with(peer, Duration::ZERO) / PINGS;
+            pinged.insert(*peer);
+            if case.control_time(me, council).is_none() {
+                let silent = council.seats.iter().filter(|seat| **seat != me && !case.controls.contains_key(seat));
+                self.controls.extend(silent.clone());
+                pinged.extend(silent);
+            }
         }
+        self.controls.retain(|control| council.seats.contains(control));
+        pinged.into_iter().for_each(|peer| outbox.send(peer.address, Body::Ping));
     }
 
     pub fn deadline(&self) -> Option<Time> {

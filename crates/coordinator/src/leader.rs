@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{mem, net::SocketAddr};
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
-use upwell_protocol::{Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, ShardChange, Time, View, earliest};
+use upwell_protocol::{
+    Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, ShardChange, ShardId, Time, Timeouts, View, earliest,
+};
 
 use crate::plan::{self, Draft, Evictions, Offer, Offers};
-use crate::{inquest::Inquest, outbox::Outbox, topology};
+use crate::{delays::Delays, inquest::Inquest, outbox::Outbox, petitions, slow_copies::SlowCopies, topology};
 
 /// Every member pays for every view, so the pause between views grows with the cluster.
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(50);
@@ -17,7 +19,9 @@ const FOUNDER_CALL_INTERVAL: Duration = Duration::from_millis(300);
 
 pub(crate) struct Leader {
     me: Peer,
+    timeouts: Timeouts,
     inquest: Inquest,
+    slow_copies: SlowCopies,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
     changes: BTreeSet<ShardChange>,
@@ -31,12 +35,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time, me: Peer, state: &State) -> Self {
-        let mut inquest = Inquest::default();
+    pub fn new(now: Time, me: Peer, state: &State, timeouts: Timeouts) -> Self {
+        let mut inquest = Inquest::new(timeouts);
         inquest.open(now, state.leader);
         Leader {
             me,
+            timeouts,
             inquest,
+            slow_copies: SlowCopies::default(),
             joins: BTreeMap::new(),
             withdrawals: Vec::new(),
             changes: BTreeSet::new(),
@@ -67,7 +73,7 @@ impl Leader {
         self.joins.len()
     }
 
-    pub fn handle_request(&mut self, now: Time, view: &View, request: Request) {
+    pub fn handle_request(&mut self, now: Time, view: &View, request: Request, delays: &Delays) {
         match request {
             Request::Suspect(peer) => self.inquest.open(now, peer),
             Request::Withdraw(peer, duty) => {
@@ -79,12 +85,20 @@ impl Leader {
             Request::Change(ShardChange::Offer { shard, version, from, reach, intact }) => {
                 self.has_news |= self.offers.record(view, shard, Offer { from, reach, intact, version });
             }
+            Request::Change(ShardChange::Evict { shard, copy, .. })
+                if !self.may_evict(now, view, shard, copy, delays) => {}
             Request::Change(change) => self.has_news |= plan::is_current(view, &change) && self.changes.insert(change),
         }
     }
 
-    pub fn handle_pong(&mut self, now: Time, from: Peer) {
-        self.inquest.acquit(now, from);
+    fn may_evict(&mut self, now: Time, view: &View, shard: ShardId, copy: Peer, delays: &Delays) -> bool {
+        let ends = view.primary(shard).into_iter().chain([copy]).map(|peer| peer.node);
+        let grace = self.timeouts.with_grace(Duration::ZERO, delays.grace(now, ends));
+        grace.is_zero() || self.slow_copies.is_overdue(now, shard, copy, grace, petitions::pause(view.members.len()))
+    }
+
+    pub fn handle_pong(&mut self, now: Time, from: Peer, delays: &mut Delays) {
+        self.inquest.acquit(now, from, delays);
         self.has_news |= self.candidates.contains(&from);
     }
 
@@ -92,9 +106,9 @@ impl Leader {
         self.inquest.handle_refused(now, address);
     }
 
-    pub fn poll(&mut self, now: Time, state: &State, outbox: &mut Outbox) {
+    pub fn poll(&mut self, now: Time, state: &State, delays: &Delays, outbox: &mut Outbox) {
         let view = &state.view;
-        self.inquest.poll(now, self.me, state, outbox);
+        self.inquest.poll(now, self.me, state, delays, outbox);
         self.has_news |= self.evictions.poll(now);
         let Some(founder) = view.members.get(&view.registry.home()).filter(|founder| !founder.alive) else {
             self.next_founder_call = None;

@@ -5,12 +5,14 @@
 //! - Every node keeps the state in its `ledger`, passes news down a tree, and keeps `watch` on two neighbours.
 //! - Up to five nodes sit on the `council`, a Raft group that commits one delta at a time.
 //! - The council's `leader` holds an `inquest` on each suspect, and works out the next delta by the rules in `plan`.
+//! - Each wait for a node grows with the `delays` that have been reported of it.
 //! - If most of the council has restarted, `recovery` forms another from all of their disks.
 
 mod clock;
 mod coordinator;
 mod council;
 mod courier;
+mod delays;
 mod disk;
 mod genesis;
 mod inquest;
@@ -19,11 +21,11 @@ mod leader;
 mod ledger;
 mod office;
 mod outbox;
-mod patience;
 mod petitions;
 mod plan;
 mod random;
 mod recovery;
+mod slow_copies;
 mod topology;
 mod watch;
 

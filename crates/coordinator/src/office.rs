@@ -1,9 +1,10 @@
 //! A node's part in the council, if it has any: its seat, the leader's desk, and the recovery of a lost majority.
 
 use upwell_protocol::coordination::{CouncilId, RaftMessage, State};
-use upwell_protocol::{NodeInfo, Peer, Time, earliest};
+use upwell_protocol::{NodeInfo, Peer, Time, Timeouts, earliest};
 
 use crate::council::Seat;
+use crate::delays::Delays;
 use crate::genesis::GENESIS;
 use crate::leader::Leader;
 use crate::ledger::Ledger;
@@ -11,14 +12,20 @@ use crate::outbox::Outbox;
 use crate::random::Random;
 use crate::recovery::Recovery;
 
-#[derive(Default)]
 pub(crate) struct Office {
+    timeouts: Timeouts,
+    /// It outlasts councils and leaders.
+    pub delays: Delays,
     seat: Option<Seat>,
     pub leader: Option<Leader>,
     pub recovery: Option<Recovery>,
 }
 
 impl Office {
+    pub fn new(timeouts: Timeouts) -> Self {
+        Office { timeouts, delays: Delays::default(), seat: None, leader: None, recovery: None }
+    }
+
     pub fn is_seated(&self) -> bool {
         self.seat.is_some()
     }
@@ -34,7 +41,7 @@ impl Office {
 
     /// The state has a council that this node has not seen before. A leader that it seats again keeps its desk.
     pub fn handle_council(&mut self, now: Time, info: &NodeInfo, state: &State, random: &mut Random) {
-        self.seat = Seat::take(now, info.peer, state, random.draw());
+        self.seat = Seat::take(now, info.peer, state, self.timeouts, random.draw());
         self.recovery = Recovery::new(now, info, &state.council, CouncilId(random.draw()));
         self.leader.take_if(|_| self.seat.is_none() || state.leader != info.peer);
     }
@@ -69,19 +76,20 @@ impl Office {
         random: &mut Random,
     ) -> bool {
         let Some(seat) = &mut self.seat else { return false };
-        seat.poll(now, ledger, outbox);
+        self.delays.poll(now);
+        seat.poll(now, &self.delays, ledger, outbox);
         let Some(state) = ledger.state().filter(|state| state.council.id == seat.council()) else { return false };
         if !seat.is_in_charge(now) {
             self.leader = None;
             return false;
         }
 
-        let leader = self.leader.get_or_insert_with(|| Leader::new(now, info.peer, state));
+        let leader = self.leader.get_or_insert_with(|| Leader::new(now, info.peer, state, self.timeouts));
         if state.view.version == GENESIS && seat.can_propose() {
             leader.handle_join(now, &state.view, info.clone(), None);
         }
         let delta = seat.can_propose().then(|| leader.plan(now, state, CouncilId(random.draw()), seat.is_worn_out()));
-        leader.poll(now, state, outbox);
+        leader.poll(now, state, &self.delays, outbox);
         let Some(delta) = delta.flatten() else { return false };
         seat.propose(delta, ledger, outbox);
         true

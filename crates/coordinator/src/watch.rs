@@ -1,36 +1,86 @@
-//! Each member's part in failure detection. It only raises suspicions: the leader decides.
+//! Each member's part in failure detection. It only raises suspicions, and reports slow links: the leader decides.
 
-use upwell_protocol::coordination::Body;
-use upwell_protocol::{Duration, Peer, Time, earliest};
+use upwell_protocol::coordination::{Beat, Body};
+use upwell_protocol::{Duration, NodeId, Peer, Time, Timeouts, earliest};
 
+use crate::delays::{self, NOTABLE, Peak};
 use crate::outbox::Outbox;
 
 const BEAT_INTERVAL: Duration = Duration::from_millis(250);
-const SUSPECT_AFTER: Duration = Duration::from_millis(1000);
+/// A link that stays slow is reported this often, or at once if its round trip has doubled.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Neighbour {
     peer: Peer,
     last_beat: Time,
+    /// When that beat left, on the neighbour's clock.
+    last_sent_at: Option<Time>,
     /// Put off by each beat that shows the link to work in both directions.
     suspect_at: Time,
+    /// The latest round trip. Of beats that arrive together after a break, only the last says how the link is now.
+    sample: Option<Duration>,
+    last_round_trip: Duration,
+    round_trip: Peak,
+    /// The last round trip that was reported, and when.
+    reported: (Duration, Time),
+    unreported: Option<Duration>,
 }
 
-#[derive(Default)]
+impl Neighbour {
+    fn patience(&self, now: Time, timeouts: Timeouts) -> Duration {
+        timeouts.with_grace(timeouts.suspicion(), delays::grace(self.round_trip.get(now)))
+    }
+
+    fn is_heard(&self, now: Time, timeouts: Timeouts) -> bool {
+        now - self.last_beat < self.patience(now, timeouts)
+    }
+
+    fn take_sample(&mut self, now: Time) {
+        let Some(latest) = self.sample.take() else { return };
+        // A node that pauses makes one round trip long. A queue makes the next one long too.
+        let lasting = latest.min(std::mem::replace(&mut self.last_round_trip, latest));
+        self.round_trip.note(now, lasting);
+        let (reported, at) = self.reported;
+        if lasting > NOTABLE && (lasting >= reported * 2 || now - at >= REPORT_INTERVAL) {
+            (self.reported, self.unreported) = ((lasting, now), Some(lasting));
+        }
+    }
+}
+
 pub(crate) struct Watch {
+    timeouts: Timeouts,
     neighbours: Vec<Neighbour>,
     next_beat: Time,
 }
 
 impl Watch {
+    pub fn new(timeouts: Timeouts) -> Self {
+        Watch { timeouts, neighbours: Vec::new(), next_beat: Time(0) }
+    }
+
     /// Called for each new state. That may have a new leader, who has heard no reports, so they are repeated at once.
     pub fn set_neighbours(&mut self, now: Time, peers: Vec<Peer>) {
+        // If it is this node's own link that is slow, it will be for a new neighbour too.
+        let round_trip = self.neighbours.iter().map(|it| it.round_trip).min_by_key(|peak| peak.get(now));
         self.neighbours.retain(|neighbour| peers.contains(&neighbour.peer));
-        for neighbour in self.neighbours.iter_mut().filter(|neighbour| now - neighbour.last_beat >= SUSPECT_AFTER) {
+        for neighbour in self.neighbours.iter_mut().filter(|neighbour| !neighbour.is_heard(now, self.timeouts)) {
             neighbour.suspect_at = now;
         }
         for peer in peers {
             if !self.includes(peer) {
-                self.neighbours.push(Neighbour { peer, last_beat: now, suspect_at: now + SUSPECT_AFTER });
+                let mut neighbour = Neighbour {
+                    peer,
+                    last_beat: now,
+                    last_sent_at: None,
+                    suspect_at: now,
+                    sample: None,
+                    last_round_trip: Duration::ZERO,
+                    round_trip: round_trip.unwrap_or_default(),
+                    reported: (Duration::ZERO, now),
+                    unreported: None,
+                };
+                neighbour.suspect_at = now + neighbour.patience(now, self.timeouts);
+                self.neighbours.push(neighbour);
             }
         }
     }
@@ -39,12 +89,12 @@ impl Watch {
         self.neighbours.iter().any(|neighbour| neighbour.peer == peer)
     }
 
-    pub fn handle_beat(&mut self, now: Time, from: Peer, heard: bool) {
-        if let Some(neighbour) = self.neighbours.iter_mut().find(|neighbour| neighbour.peer == from) {
-            neighbour.last_beat = now;
-            if heard {
-                neighbour.suspect_at = now + SUSPECT_AFTER;
-            }
+    pub fn handle_beat(&mut self, now: Time, from: Peer, Beat { heard, sent_at_us, echo_us }: Beat) {
+        let Some(neighbour) = self.neighbours.iter_mut().find(|neighbour| neighbour.peer == from) else { return };
+        (neighbour.last_beat, neighbour.last_sent_at) = (now, Some(Time(sent_at_us)));
+        neighbour.sample = echo_us.map(|echo_us| (now - Time(echo_us)).min(self.timeouts.longest));
+        if heard {
+            neighbour.suspect_at = now + neighbour.patience(now, self.timeouts);
         }
     }
 
@@ -52,8 +102,11 @@ impl Watch {
     pub fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Vec<Peer> {
         if now >= self.next_beat {
             self.next_beat = now + BEAT_INTERVAL;
-            for neighbour in &self.neighbours {
-                outbox.send(neighbour.peer.address, Body::Beat { heard: now - neighbour.last_beat < SUSPECT_AFTER });
+            for neighbour in &mut self.neighbours {
+                neighbour.take_sample(now);
+                let echo_us = neighbour.last_sent_at.map(|at| (at + (now - neighbour.last_beat)).0);
+                let beat = Beat { heard: neighbour.is_heard(now, self.timeouts), sent_at_us: now.0, echo_us };
+                outbox.send(neighbour.peer.address, Body::Beat(beat));
             }
         }
         let mut suspects = Vec::new();
@@ -62,6 +115,11 @@ impl Watch {
             suspects.push(neighbour.peer);
         }
         suspects
+    }
+
+    /// The neighbours whose links are to be reported as slow, with their round trips.
+    pub fn poll_slow(&mut self) -> Vec<(NodeId, Duration)> {
+        self.neighbours.iter_mut().filter_map(|it| Some((it.peer.node, it.unreported.take()?))).collect()
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::session::{Notice, Warning};
 use upwell_protocol::watch::{Account, ErrorGroup, Incident, Print, Query, Remark, Span, Subject, Totals, What};
-use upwell_protocol::{Duration, Duty, Map, NodeId, SessionId, ShardId, Spec, Time, View};
+use upwell_protocol::{Duration, Duty, Map, NodeId, Peer, SessionId, ShardId, Spec, Time, View};
 use upwell_store::tables::{MoveReason, Record, Tables};
 
 const SPANS: usize = 2_048;
@@ -102,6 +102,13 @@ impl Chronicle {
         }
         for shard in view.shards_changed_since(before) {
             let is_mine = |view: &View| view.primary(shard).is_some_and(|primary| primary.node == me);
+            if let Some((old, new)) = before.and_then(|it| it.shards.get(&shard)).zip(view.shards.get(&shard))
+                && is_mine(view)
+            {
+                let is_living = |copy: &&Peer| view.living(copy.node).is_some_and(|info| info.peer == **copy);
+                let dropped = old.followers().filter(is_living).filter(|copy| new.holders().all(|it| it != *copy));
+                self.totals.copies_dropped += dropped.count() as u64;
+            }
             // A new shard has no copies at first, which is no incident.
             let was_whole = before.is_some_and(|before| before.has_all_copies(shard));
             if !is_mine(view) {

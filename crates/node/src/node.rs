@@ -38,7 +38,7 @@ impl Node {
         let mut copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
         copies.inherit(legacy.0);
         Node {
-            coordinator: Coordinator::new(info, found, contacts, disk.coordinator, seed, now),
+            coordinator: Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now),
             global: Global::default(),
             silence: SilenceDetector::default(),
             commons: Commons {

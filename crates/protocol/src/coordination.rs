@@ -97,9 +97,12 @@ pub enum Body {
         replaces: Option<Incarnation>,
     },
 
-    /// Between neighbours on the ring. `heard` says that the receiver's own beats are arriving.
-    Beat {
-        heard: bool,
+    Beat(Beat),
+    /// For the leader, who passes it on to the other voters: beats between these two have lately been slow.
+    Slow {
+        between: [NodeId; 2],
+        round_trip_ms: u32,
+        forwarded: bool,
     },
     Ping,
     Pong,
@@ -116,6 +119,17 @@ pub enum Body {
 
     Raft(RaftMessage),
     Recovery(RecoveryMessage),
+}
+
+/// Between neighbours on the ring.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    /// The receiver's own beats are arriving.
+    pub heard: bool,
+    /// On the sender's clock.
+    pub sent_at_us: u64,
+    /// The `sent_at_us` of the receiver's last beat, plus the time since that came. It is one round trip old on arrival.
+    pub echo_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

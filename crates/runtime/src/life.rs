@@ -8,7 +8,7 @@ use std::{io, mem, thread};
 
 use mio::{Events, Poll};
 use upwell_link::Spinner;
-use upwell_node::{Config, Input, Legacy, Node, Output};
+use upwell_node::{Config, Input, Legacy, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
@@ -126,7 +126,7 @@ impl<C: Core> Life<C> {
             found: options.found.take(),
             contacts: options.contacts.clone(),
             seed: os::random()?,
-            limits: Default::default(),
+            limits: Limits { timeouts: options.timeouts, ..Limits::default() },
             replays_go_first: threads::may_raise_priority(),
             legacy: mem::take(legacy),
         };

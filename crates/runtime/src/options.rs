@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 use upwell_link::Key;
-use upwell_protocol::{Charter, NodeId, Peer, Resources};
+use upwell_protocol::{Charter, NodeId, Peer, Resources, Timeouts};
 
 pub struct Options {
     /// `None` for an embedded node, which keeps nothing, spills to the temporary folder and has no TCP port.
@@ -23,6 +23,7 @@ pub struct Options {
     /// Any nodes of the cluster to join.
     pub contacts: Vec<SocketAddr>,
     pub key: Key,
+    pub timeouts: Timeouts,
     /// The size of the shared memory. Only the part in use costs anything.
     pub store_bytes: u64,
     /// The program and arguments of the template from which workers are forked.

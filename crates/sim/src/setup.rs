@@ -82,6 +82,7 @@ impl Setup {
             // Small enough that a short run takes snapshots, sends them in chunks and removes segments.
             let unit_bytes = rng.pick(&[256, 1024]);
             setup.limits = Limits {
+                timeouts: setup.limits.timeouts,
                 message_bytes: unit_bytes,
                 window_bytes: 16 * unit_bytes,
                 snapshot_after_bytes: 4 * unit_bytes,

@@ -47,6 +47,7 @@ pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -
     page.split("tasks_started_total", "Tasks started here, by where they were made.", "made", &started);
     page.one("errors_total", "Exceptions, crashes, and jobs that the engine ended.", totals.errors);
     page.one("crashes_total", "Jobs whose worker died under them.", totals.crashes);
+    page.one("copies_dropped_total", "Living copies that were replaced, as for being slow.", totals.copies_dropped);
     page.one("values_rebuilt_total", "Lost values that were recomputed.", counts.blobs_rebuilt);
     page.one("worker_cpu_seconds_total", "Processor time of workers.", usage.worker_cpu_us as f64 / 1e6);
     page.one("free_cpus", "CPUs that no task, actor or group holds.", account.free.cpu as f64 / UNIT as f64);

@@ -14,18 +14,15 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, Message};
 use raft::{Config, INVALID_ID, RawNode, StateRole, storage::MemStorage};
 use upwell_protocol::coordination::{Body, Council, CouncilId, Delta, Proposal, RaftKind, RaftMessage, Rank, State};
-use upwell_protocol::{Duration, Peer, Time, codec};
+use upwell_protocol::{Duration, Peer, Time, Timeouts, codec};
 
-use crate::{ledger::Ledger, outbox::Outbox, random::Random};
+use crate::{delays::Delays, ledger::Ledger, outbox::Outbox, random::Random};
 
 /// Half as often as beats on the ring, so that leading four voters costs an idle node no more than its two neighbours
 /// do.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Heartbeats also repair lost appends, so they quicken while something is uncommitted.
 const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-const LEADER_SILENCE: Duration = Duration::from_millis(1200);
-/// A leader that has not heard from a majority for this long steps down.
-const MAJORITY_SILENCE: Duration = Duration::from_millis(1700);
 /// How long a new council waits for the leader of the last one to take office again.
 const HANDOVER: Duration = Duration::from_millis(300);
 /// Seats stand for election this far apart, so that votes are seldom split.
@@ -39,6 +36,9 @@ pub(crate) struct Seat {
     council: Council,
     raft: RawNode<MemStorage>,
     random: Random,
+    timeouts: Timeouts,
+    /// How much longer than usual to wait, since this node's link or the leader's is slow.
+    grace: Duration,
     /// A delta on its way to disk, and the term that it is for.
     staged: Option<(u64, Arc<Delta>)>,
     /// Until then, this seat is expected to lead although it has not been elected yet.
@@ -51,7 +51,7 @@ pub(crate) struct Seat {
 
 impl Seat {
     /// `None` unless `me` has a seat on the state's council.
-    pub fn take(now: Time, me: Peer, state: &State, seed: u64) -> Option<Seat> {
+    pub fn take(now: Time, me: Peer, state: &State, timeouts: Timeouts, seed: u64) -> Option<Seat> {
         let council = state.council.clone();
         let config = Config {
             id: raft_id(&council, me)?,
@@ -67,6 +67,8 @@ impl Seat {
             me,
             raft: RawNode::new(&config, storage, &logger).expect("the configuration is valid"),
             random: Random::new(seed),
+            timeouts,
+            grace: Duration::ZERO,
             staged: None,
             heir_until: (state.leader == me).then_some(now + HANDOVER),
             last_heard: vec![now; council.seats.len()],
@@ -123,7 +125,7 @@ impl Seat {
         let _ = self.raft.step(wire::incoming(sender, self.raft.raft.id, message));
         match kind {
             RaftKind::Append | RaftKind::Heartbeat if self.leader() == Some(from) => {
-                self.next_campaign = now + LEADER_SILENCE + self.turn(from);
+                self.next_campaign = now + self.timeouts.leader_silence() + self.turn(from);
                 self.campaign_interval = STAGGER;
             }
             // Give the candidate time to win.
@@ -143,10 +145,12 @@ impl Seat {
     }
 
     /// Fires timers, sends what Raft has to say, and gives the ledger what has been accepted or committed.
-    pub fn poll(&mut self, now: Time, ledger: &mut Ledger, outbox: &mut Outbox) {
+    pub fn poll(&mut self, now: Time, delays: &Delays, ledger: &mut Ledger, outbox: &mut Outbox) {
+        let concerned = [self.me].into_iter().chain(self.leader()).map(|peer| peer.node);
+        self.grace = self.timeouts.with_grace(Duration::ZERO, delays.grace(now, concerned));
         if self.is_leader() {
             self.lead(now);
-        } else if now >= self.next_campaign {
+        } else if now >= self.campaign_at() {
             self.campaign(now);
         }
         if let Some((term, delta)) = self.staged.take_if(|_| outbox.is_synced())
@@ -180,8 +184,16 @@ impl Seat {
         if self.is_leader() {
             (self.council.seats.len() > 1).then(|| self.next_heartbeat())
         } else {
-            Some(self.next_campaign)
+            Some(self.campaign_at())
         }
+    }
+
+    /// An election that is begun again before its votes can arrive never ends. Nor does one in which all stand before
+    /// they can hear of each other, so the seats spread out over the grace.
+    fn campaign_at(&self) -> Time {
+        let is_awaiting_answer = self.leader().is_some() || self.raft.raft.state != StateRole::Follower;
+        let grace = self.grace * (self.raft.raft.id as u32 + 1) / 4;
+        self.next_campaign + if is_awaiting_answer { grace } else { Duration::ZERO }
     }
 
     fn is_leader(&self) -> bool {
@@ -205,8 +217,9 @@ impl Seat {
 
     fn lead(&mut self, now: Time) {
         self.last_heard[self.raft.raft.id as usize - 1] = now;
-        self.next_campaign = now + LEADER_SILENCE;
-        if self.last_heard.iter().filter(|at| now - **at < MAJORITY_SILENCE).count() < self.council.majority() {
+        self.next_campaign = now + self.timeouts.leader_silence();
+        let silence = self.timeouts.majority_silence() + self.grace;
+        if self.last_heard.iter().filter(|at| now - **at < silence).count() < self.council.majority() {
             self.forget_leader();
         } else if now >= self.next_heartbeat() {
             self.last_heartbeat = now;

@@ -46,6 +46,9 @@ pub struct Cluster {
     pub now: Time,
     pub loss_percent: u64,
     pub slowest_message: Duration,
+    /// How long each message waits at each of these nodes' links, going either way.
+    pub queues: Map<usize, Duration>,
+    pub timeouts: Timeouts,
     /// Directed links that drop everything.
     pub cuts: Set<(usize, usize)>,
     pub proves_learners: bool,
@@ -66,6 +69,8 @@ impl Cluster {
             now: Time(1),
             loss_percent: 0,
             slowest_message: ms(1),
+            queues: Map::default(),
+            timeouts: Timeouts::default(),
             cuts: Set::default(),
             proves_learners: true,
             views: BTreeMap::new(),
@@ -131,7 +136,8 @@ impl Cluster {
         let incarnation = Incarnation(self.below(u64::MAX));
         let node = &mut self.nodes[index];
         node.info.peer.incarnation = incarnation;
-        node.process = Some(Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), 7, self.now));
+        node.process =
+            Some(Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), self.timeouts, 7, self.now));
         self.schedule(self.now, index, Happening::CopiesTurn(incarnation));
     }
 
@@ -277,7 +283,8 @@ impl Cluster {
         if self.cuts.contains(&(from, to)) || self.below(100) < self.loss_percent {
             return;
         }
-        let at = self.now + self.delay();
+        let queueing: Duration = [from, to].iter().filter_map(|end| self.queues.get(end)).sum();
+        let at = self.now + queueing + self.delay();
         if self.nodes.get(to).is_some_and(|node| node.process.is_some()) {
             self.schedule(at, to, Happening::Message(sender, message));
         } else {

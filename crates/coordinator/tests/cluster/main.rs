@@ -1,6 +1,7 @@
 //! Whole clusters of coordinators, run from a seed.
 
 mod checks;
+mod congestion;
 mod crowds;
 mod harness;
 mod membership;

@@ -14,7 +14,8 @@ fn expulsions(cluster: &Cluster) -> u32 {
 fn an_embedded_node_is_ready_at_once_and_then_does_nothing() {
     let info = Cluster::of(1, 0).nodes[0].info.clone();
     let charter = Charter { durability: Durability::None, copies: 1, ..CHARTER };
-    let mut coordinator = Coordinator::new(info.clone(), Some(charter), Vec::new(), Files::new(), 0, Time(0));
+    let mut coordinator =
+        Coordinator::new(info.clone(), Some(charter), Vec::new(), Files::new(), Timeouts::default(), 0, Time(0));
     let mut events = Vec::new();
     coordinator.poll(Time(0), &mut events);
     assert!(matches!(events[..], [Event::ViewChanged]), "{events:?}");

@@ -73,6 +73,8 @@ pub struct Totals {
     pub kept: u64,
     pub errors: u64,
     pub crashes: u64,
+    /// Living copies that the shards led here have lost: for being slow, or to make way for better placed ones.
+    pub copies_dropped: u64,
     /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed
     /// by the node or, on a hotline, by the caller. Waiting for a core, and saves that precede a read, are not in it.
     pub overhead: Histogram,

@@ -60,6 +60,7 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         rack: None,
         labels: Default::default(),
         resources: Resources::cpus(1),
+        timeouts: Default::default(),
         found: Some(Charter { durability: Durability::Disk, copies: 1, retention_s: 1 }),
         contacts: Vec::new(),
         key: key.clone(),

@@ -1,13 +1,14 @@
 //! Sizes and waits.
 
-use upwell_protocol::Duration;
+use upwell_protocol::{Duration, Timeouts};
 
 /// The first wait for an answer before asking again. Later waits grow to [`LONGEST_RETRY`].
 pub const FIRST_RETRY: Duration = Duration::from_millis(50);
 pub const LONGEST_RETRY: Duration = Duration::from_millis(200);
-/// How long a copy that saves wait for may make no progress.
-pub const BACKUP_PATIENCE: Duration = Duration::from_secs(1);
-pub const LEARNER_PATIENCE: Duration = Duration::from_secs(5);
+/// A copy that saves do not wait for may make no progress for this many times as long as one that they do.
+pub const LEARNER_PATIENCE_RATIO: u32 = 5;
+/// So may any, while none of the shard's others is making progress either. The fault is then probably not theirs.
+pub const COMMON_STALL_RATIO: u32 = 5;
 /// How long a follower that answers may take over one blob, which can be gigabytes.
 pub const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a primary looks for a blob that it lacks at one copy, before it tries the next.
@@ -26,7 +27,8 @@ pub const ORDERS_IN_FLIGHT: usize = 256;
 /// The most of those that may be about older blobs, so that there is always room for new ones.
 pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
 
-/// The sizes that a simulation shrinks, so that short runs reach chunking, snapshots and the removal of segments.
+/// What can be set. A simulation shrinks the sizes, so that short runs reach chunking, snapshots and the removal of
+/// segments.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// An entry, a chunk, a message and a part of a letter each end at about this size, so that none holds up other
@@ -41,6 +43,7 @@ pub struct Limits {
     pub open_jobs: usize,
     /// How many shards ask the registry for a name, once there are more nodes than the square of this.
     pub name_fan_out: usize,
+    pub timeouts: Timeouts,
 }
 
 impl Default for Limits {
@@ -52,6 +55,7 @@ impl Default for Limits {
             segment_bytes: 8 << 20,
             open_jobs: 16 << 10,
             name_fan_out: 4,
+            timeouts: Timeouts::default(),
         }
     }
 }

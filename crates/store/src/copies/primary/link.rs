@@ -2,11 +2,11 @@
 //! and asking to have it proven or evicted.
 
 use upwell_protocol::replication::{Position, ToFollower, ToPrimary};
-use upwell_protocol::{BlobId, Peer, ShardChange, Time, earliest};
+use upwell_protocol::{BlobId, Duration, Peer, ShardChange, Time, earliest};
 
 use super::{Context, blobs::Blobs, feed::Feed, orders::Orders};
 use crate::copies::event::{Channel, Event};
-use crate::copies::limits::{BACKUP_PATIENCE, LEARNER_PATIENCE, OLD_ORDERS_IN_FLIGHT};
+use crate::copies::limits::{COMMON_STALL_RATIO, LEARNER_PATIENCE_RATIO, OLD_ORDERS_IN_FLIGHT};
 use crate::copies::{log::Log, timer::Timer};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -144,14 +144,22 @@ impl Link {
         earliest(streams.chain([self.invite_timer.deadline(), self.proposal_timer.deadline()]))
     }
 
+    /// Whether the follower has owed progress for so long.
+    pub fn has_stalled_for(&self, time: Duration) -> bool {
+        match &self.streams {
+            None => self.invite_timer.waited() >= time,
+            Some(streams) => streams.feed.waited() >= time || streams.orders.is_overdue(time),
+        }
+    }
+
     fn wanted_change(&self, context: &Context) -> Option<ShardChange> {
         let (shard, version) = (context.shard, context.config.version);
-        let patience = if self.standing == Standing::Learning { LEARNER_PATIENCE } else { BACKUP_PATIENCE };
-        let overdue = match &self.streams {
-            None => self.invite_timer.waited() >= patience,
-            Some(streams) => streams.feed.waited() >= patience || streams.orders.is_overdue(patience),
+        let ratio = match self.standing {
+            Standing::Learning => LEARNER_PATIENCE_RATIO,
+            _ if context.are_all_stalled => COMMON_STALL_RATIO,
+            _ => 1,
         };
-        if overdue {
+        if self.has_stalled_for(context.limits.timeouts.suspicion() * ratio) {
             return Some(ShardChange::Evict { shard, version, copy: self.peer });
         }
         let complete = self.standing == Standing::Closing && self.streams.as_ref()?.are_complete(context);

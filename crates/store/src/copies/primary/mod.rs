@@ -54,6 +54,7 @@ struct Context<'a> {
     durable: Position,
     blobs: &'a Blobs,
     holdings: &'a Holdings,
+    are_all_stalled: bool,
 }
 
 impl Primary {
@@ -189,7 +190,9 @@ impl Primary {
         self.blobs.search(now, &self.config, holdings, out);
         self.cut(log);
         let Self { shard, limits, opening, saved, ref config, ref blobs, .. } = *self;
-        let context = Context { shard, config, limits, log, opening, saved, durable, blobs, holdings };
+        let is_stalled = |link: &Link| link.has_stalled_for(limits.timeouts.suspicion() / 2);
+        let are_all_stalled = self.links.len() > 1 && self.links.iter().all(is_stalled);
+        let context = Context { shard, config, limits, log, opening, saved, durable, blobs, holdings, are_all_stalled };
         self.links.iter_mut().for_each(|link| link.poll(now, &context, out));
     }
 

@@ -10,6 +10,7 @@ use super::{Dice, coordinator::Coordinator, disk::Disk};
 use crate::copies::{Contents, Copies, Event, Limits};
 
 pub const LIMITS: Limits = Limits {
+    timeouts: upwell_protocol::Timeouts::USUAL,
     message_bytes: 400,
     window_bytes: 3_000,
     snapshot_after_bytes: 4_000,

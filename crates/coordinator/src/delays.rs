@@ -1,0 +1,108 @@
+//! How slow the network has lately been, as far as this node knows.
+//!
+//! On a congested network the living are slow too. Each that was declared dead would add the traffic of a recovery, and
+//! its neighbours would be the next to be asked. So every wait for a node is longer by a multiple of how slow it has been.
+
+use std::collections::BTreeMap;
+
+use upwell_protocol::{Duration, NodeId, Time};
+
+/// A quicker round trip is no sign of congestion.
+pub(crate) const NOTABLE: Duration = Duration::from_millis(100);
+/// A full queue drops packets, and TCP takes a few round trips to send one again.
+const MARGIN: u32 = 6;
+/// Once so many nodes are slow, any other may be next. Fewer may have been slow by their own fault.
+const WITNESSES: usize = 8;
+const MEMORY: Duration = Duration::from_secs(30);
+/// Thousands of nodes may be slow, which is too many to rank for each message.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How much longer to wait for something that has had a round trip like this.
+pub(crate) fn grace(round_trip: Duration) -> Duration {
+    round_trip.saturating_sub(NOTABLE) * MARGIN
+}
+
+/// The longest of some recent round trips.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Peak {
+    round_trip: Duration,
+    at: Time,
+}
+
+impl Peak {
+    pub fn note(&mut self, now: Time, round_trip: Duration) {
+        if round_trip >= self.get(now) {
+            *self = Peak { round_trip, at: now };
+        }
+    }
+
+    /// It fades over the second half of its life, so that a lesser one can take its place without a gap.
+    pub fn get(&self, now: Time) -> Duration {
+        let left = MEMORY.saturating_sub(now - self.at).div_duration_f32(MEMORY / 2);
+        if left >= 1.0 { self.round_trip } else { self.round_trip.mul_f32(left) }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Delays {
+    slow: BTreeMap<NodeId, Peak>,
+    /// The same, and suspects that answered late. One of those by itself has probably just paused.
+    witnesses: BTreeMap<NodeId, Peak>,
+    /// The round trip that [`WITNESSES`] nodes reach, as of the last poll.
+    common: Duration,
+    next_poll: Time,
+}
+
+impl Delays {
+    pub fn note(&mut self, now: Time, node: NodeId, round_trip: Duration) {
+        if round_trip > NOTABLE {
+            self.slow.entry(node).or_default().note(now, round_trip);
+            self.note_answer(now, node, round_trip);
+        }
+    }
+
+    pub fn note_answer(&mut self, now: Time, node: NodeId, took: Duration) {
+        if took > NOTABLE {
+            self.witnesses.entry(node).or_default().note(now, took);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) {
+        if now < self.next_poll {
+            return;
+        }
+        self.next_poll = now + POLL_INTERVAL;
+        self.slow.retain(|_, peak| peak.get(now) > NOTABLE);
+        self.witnesses.retain(|_, peak| peak.get(now) > NOTABLE);
+        let mut times: Vec<_> = self.witnesses.values().map(|peak| peak.get(now)).collect();
+        let rank = times.len().checked_sub(WITNESSES);
+        self.common = rank.map_or(Duration::ZERO, |rank| *times.select_nth_unstable(rank).1);
+    }
+
+    /// How much longer than usual to wait for an exchange among these nodes.
+    pub fn grace(&self, now: Time, nodes: impl IntoIterator<Item = NodeId>) -> Duration {
+        let own = nodes.into_iter().filter_map(|node| Some(self.slow.get(&node)?.get(now)));
+        grace(own.fold(self.common, Duration::max))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_node_earns_grace_for_itself_and_many_earn_it_for_all_until_they_are_forgotten() {
+        let (mut delays, took, stranger) = (Delays::default(), Duration::from_millis(500), [NodeId(100)]);
+        let mut now = Time(0);
+        for node in (0..WITNESSES as u32).map(NodeId) {
+            now = now + POLL_INTERVAL;
+            assert_eq!(delays.grace(now, stranger), Duration::ZERO);
+            (0..20).for_each(|_| delays.note(now, node, took));
+            delays.poll(now);
+            assert_eq!(delays.grace(now, [node]), grace(took));
+        }
+        assert_eq!(delays.grace(now, stranger), grace(took));
+        delays.poll(now + MEMORY);
+        assert_eq!(delays.grace(now + MEMORY, [NodeId(0)]), Duration::ZERO);
+    }
+}
