@@ -37,7 +37,7 @@ def main() -> bool:
     if args.verb == "run":
         from chaos.testbed import run, sandbox
 
-        sandbox.enter()
+        sandbox.enter("chaos")
         folder = (args.records or Path(tempfile.mkdtemp(prefix="upwell-chaos-"))).absolute()
         print(f"Seed {args.seed}, for {args.seconds:g} s. Records and logs are in {folder}", flush=True)
         run.run(folder, args.seed, args.seconds, args.only, args.cpus)

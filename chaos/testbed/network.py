@@ -69,3 +69,17 @@ class Network:
         sh(*host.command("tc", "qdisc", "add", "dev", "eth0", "root", *bucket))
         yield
         sh(*host.command("tc", "qdisc", "delete", "dev", "eth0", "root"))
+
+
+@contextlib.contextmanager
+def congested(hosts: list[Host], mbit_s: int, queue_ms: int) -> Iterator[None]:
+    """Caps each host's link both ways. Packets queue for so long at each end, and then are dropped."""
+    bucket = ["root", "tbf", "rate", f"{mbit_s}mbit", "burst", "32kb", "limit", queue_ms * mbit_s * 125]
+    with contextlib.ExitStack() as healing:
+        for host in hosts:
+            # The queue would otherwise take or drop 64 kB at a time.
+            sh(*host.command("ip", "link", "set", "dev", "eth0", "gso_max_size", 16_000))
+            for tc, device in (host.command("tc"), "eth0"), (["tc"], host.name):
+                sh(*tc, "qdisc", "add", "dev", device, *bucket)
+                healing.callback(sh, *tc, "qdisc", "delete", "dev", device, "root")
+        yield

@@ -14,12 +14,12 @@ def sh(*command, stdin: str | None = None) -> None:
     subprocess.run(list(map(str, command)), input=stdin, text=True, check=True, stdout=subprocess.DEVNULL)
 
 
-def enter() -> None:
+def enter(module: str) -> None:
     """Starts this program again inside, unless it is there already."""
     if os.environ.get(INSIDE):
         sh("mount", "-t", "tmpfs", "chaos", "/run")  # Where `ip` keeps namespaces, and where the disks will be.
         return
-    again = [sys.executable, "-m", "chaos", *sys.argv[1:]]
+    again = [sys.executable, "-m", module, *sys.argv[1:]]
     if os.geteuid() != 0:
         print("Namespaces and loop mounts need root, so this runs under sudo.", flush=True)
         os.execvp("sudo", ["sudo", *again])

@@ -1,0 +1,1 @@
+"""Real nodes on a network that can fill."""
