@@ -15,8 +15,11 @@ pub const TURN_BYTES: usize = 256 << 10;
 /// The most room that an empty queue keeps.
 const KEPT_ROOM_BYTES: usize = 64 << 10;
 /// TCP backs off for up to minutes. A connection is given up before that, so that traffic resumes soon after a
-/// partition heals.
-const UNACKNOWLEDGED_LIMIT_MS: u32 = 3_000;
+/// partition heals. A slow one is given longer: see [`slowness`].
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(3);
+/// Enough for a handshake, or for a packet to be lost twice.
+const GRACE_ROUND_TRIPS: u32 = 8;
+const LONGEST_GRACE: Duration = Duration::from_secs(60);
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -159,10 +162,20 @@ impl AsFd for Connection {
 
 pub fn tune(tcp: impl AsFd) -> io::Result<()> {
     sockopt::set_tcp_nodelay(&tcp, true)?;
-    sockopt::set_tcp_user_timeout(&tcp, UNACKNOWLEDGED_LIMIT_MS)?;
+    adjust_timeout(&tcp)?;
     sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(&tcp, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_socket_keepalive(&tcp, true)?)
+}
+
+/// What to add to any timeout on this connection, for the time that its packets take. On a healthy network it is next to nothing.
+pub fn slowness(tcp: impl AsFd) -> Duration {
+    (crate::os::round_trip(tcp.as_fd()).unwrap_or_default() * GRACE_ROUND_TRIPS).min(LONGEST_GRACE)
+}
+
+/// Call now and then while the connection is in use.
+pub fn adjust_timeout(tcp: impl AsFd) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(&tcp, (UNACKNOWLEDGED_LIMIT + slowness(&tcp)).as_millis() as u32)?)
 }
 
 /// Of either family. It never raises SIGPIPE, whatever the host process does about that.

@@ -8,6 +8,7 @@ use mio::{Events, Poll, Token};
 use upwell_link::{Error, tls::Tls};
 use upwell_protocol::{Duration, Peer, Time, wire::Hello};
 
+use super::connection::slowness;
 use super::{Connection, Switchboard};
 use crate::log::Throttle;
 use crate::mailbox::{Event, Mailbox, Meeting};
@@ -192,6 +193,7 @@ impl Porter {
         let strangers = || self.lines.iter().filter(|(_, line)| !line.state.dialed);
         let crowded_out = strangers().take(strangers().count().saturating_sub(STRANGERS_LIMIT));
         let late = self.lines.iter().filter(|(_, line)| line.state.deadline <= now);
+        let late = late.filter(|(_, line)| line.state.deadline + slowness(&line.connection) <= now);
         for number in crowded_out.chain(late).map(|(number, _)| number).collect::<Vec<_>>() {
             self.turn_away(number, Error::Io(io::ErrorKind::TimedOut.into()));
         }

@@ -8,6 +8,7 @@ use upwell_link::{Error, frame};
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
+use super::connection::adjust_timeout;
 use super::{Connection, Door, Switchboard};
 use crate::log::log;
 use crate::mailbox::Inbox;
@@ -108,6 +109,7 @@ impl Peers {
         inbox: &mut Inbox,
     ) {
         let address = dialed.unwrap_or(peer.address);
+        let _ = adjust_timeout(&connection);
         let number = match self.links.add(connection, Link { peer, address, opened: now, used: None }) {
             Ok(number) => number,
             Err(error) => return self.missed(now, address, &Error::Io(error), inbox),
@@ -208,6 +210,10 @@ impl Peers {
     fn sweep(&mut self, now: Time, inbox: &mut Inbox) {
         self.attempts.retain(|_, attempt| attempt.dialing || attempt.due().is_some());
         let last_use = |link: &Link| link.used.unwrap_or(link.opened);
+        for (_, link) in self.links.iter().filter(|(_, link)| now - last_use(&link.state) < RECENT) {
+            // If the connection has broken, reading it will say so.
+            let _ = adjust_timeout(&link.connection);
+        }
         let mut by_use: Vec<_> = self.links.iter().map(|(number, link)| (last_use(&link.state), number)).collect();
         by_use.sort_unstable();
         let silences: Vec<_> = by_use.iter().map(|(used, _)| now - *used).collect();

@@ -27,6 +27,7 @@ use crate::os::threads::{self, Priority};
 
 /// Long enough for a handshake behind a queue of seconds.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+const ADJUSTMENT_GAP: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(20);
 /// A blob that had to be read back from disk stays in memory for this long after its last piece.
 const LOADED_LINGER: Duration = Duration::from_secs(1);
@@ -197,8 +198,13 @@ impl Sender {
 
     /// However slow the peer is, this goes on for as long as TCP does.
     fn serve(&mut self, connection: &mut tls::Stream) -> io::Result<()> {
+        let mut adjusted_at = clock::now();
         loop {
             let now = clock::now();
+            if now - adjusted_at >= ADJUSTMENT_GAP {
+                adjusted_at = now;
+                connection::adjust_timeout(&connection.sock)?;
+            }
             self.loaded.retain(|(_, used_at)| now - *used_at < LOADED_LINGER);
             let mut queue = self.stream.queue.lock().unwrap();
             let is_idle = queue.waiting.is_empty() && self.unacknowledged.is_empty();

@@ -8,7 +8,8 @@ pub mod signals;
 pub mod threads;
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::Duration;
 
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -34,4 +35,16 @@ pub fn allow_many_files() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let last = maximum.unwrap_or(u64::MAX).min(FILES_PREPARED_FOR) - 1;
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32);
+}
+
+/// As TCP has lately measured it. Zero until the other side has answered.
+pub fn round_trip(tcp: BorrowedFd) -> io::Result<Duration> {
+    // SAFETY: the structure is all integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (room, mut size_bytes) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size_bytes` to `room`, which is that large.
+    match unsafe { libc::getsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, room, &mut size_bytes) } {
+        0 => Ok(Duration::from_micros(info.tcpi_rtt.into())),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
