@@ -68,6 +68,18 @@ pub struct Mail {
     pub first: u64,
     /// Each is encoded, since only the store knows what a letter is.
     pub letters: Vec<Bytes>,
+    pub inquiry: Option<Inquiry>,
+}
+
+/// Letters are sent again only once they are known to be lost. A sender that has waited long asks, and numbers its questions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Have the `first` letters all come? If so, the answer is an ordinary acknowledgement.
+    Question(u64),
+    Gap {
+        question: u64,
+        received: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

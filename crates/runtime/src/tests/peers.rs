@@ -16,7 +16,7 @@ fn node(key: &Key) -> (Rig, TempDir) {
 
 fn mail(to: &Rig, first: u64, size_bytes: usize) -> Output {
     let letters = vec![pattern(first, size_bytes).into()];
-    let mail = Mail { from: ShardId(0), to: ShardId(0), view: 0, acknowledged: 0, first, letters };
+    let mail = Mail { from: ShardId(0), to: ShardId(0), view: 0, acknowledged: 0, first, letters, inquiry: None };
     Output::Send { to: to.at.address, message: Message::Mail(mail) }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{Duration, Mail, Map, Peer, Relayable, ShardId, Time, earliest};
+use upwell_protocol::{Duration, Inquiry, Mail, Map, Peer, Relayable, ShardId, Time, earliest};
 use upwell_store::tables::{Channel, Record};
 
 use super::ledger::{Deferred, Ledger};
@@ -11,6 +11,7 @@ use crate::context::Context;
 
 /// An acknowledgement waits this long for a letter to travel with.
 const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(20);
+/// After this long without an acknowledgement, the sender asks whether its letters have come.
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DOUBLINGS: u32 = 3;
 const MAX_MAIL_BYTES: usize = 128 << 10;
@@ -40,6 +41,9 @@ struct Route {
     sent_to: Option<Peer>,
     retry_at: Option<Time>,
     retries: u32,
+    questions: u64,
+    /// How many questions had been asked when letters were last sent again. Their answers are out of date.
+    stale_questions: u64,
     /// How many of the other shard's letters are saved here.
     received: u64,
     acknowledge_at: Option<Time>,
@@ -82,7 +86,7 @@ impl Mailer {
         if mail.view > cx.view.version {
             return self.early.extend((self.early.len() < MAX_EARLY_MAILS).then_some(mail));
         }
-        let Mail { from, acknowledged, first, letters, .. } = mail;
+        let Mail { from, acknowledged, first, letters, inquiry, .. } = mail;
         if ledger.tables().post().is_closed(from) {
             return;
         }
@@ -93,8 +97,20 @@ impl Mailer {
             let route = self.route(from);
             (route.retry_at, route.retries) = (None, 0);
         }
-        // After a gap nothing can be taken. The sender's timer will fill it.
-        if letters.is_empty() || first > received {
+        match inquiry {
+            Some(Inquiry::Gap { question, received }) => self.route(from).handle_gap(question, received),
+            Some(Inquiry::Question(question)) if first > received => {
+                let inquiry = Some(Inquiry::Gap { question, received });
+                let (from, to, view) = (ledger.shard, from, cx.view.version);
+                if let Some(primary) = cx.view.primary(to) {
+                    let mail = Mail { from, to, view, acknowledged: 0, first: 0, letters: Vec::new(), inquiry };
+                    cx.outbox.route(primary, Relayable::Mail(mail));
+                }
+            }
+            _ => {}
+        }
+        // After a gap nothing can be taken. The sender will ask.
+        if first > received || (letters.is_empty() && !matches!(inquiry, Some(Inquiry::Question(_)))) {
             return;
         }
         for envelope in letters.into_iter().skip((received - first) as usize) {
@@ -122,25 +138,42 @@ impl Mailer {
 }
 
 impl Route {
+    fn handle_gap(&mut self, question: u64, received: u64) {
+        if (self.stale_questions + 1..=self.questions).contains(&question) {
+            self.rewind(received);
+        }
+    }
+
+    fn rewind(&mut self, to: u64) {
+        (self.sent, self.retry_at, self.retries) = (self.sent.min(to), None, 0);
+        self.stale_questions = self.questions;
+        while let Some((_, size_bytes)) = self.in_flight.pop_back_if(|(end, _)| *end > to) {
+            self.bytes_in_flight -= size_bytes;
+        }
+    }
+
     fn poll(&mut self, cx: &mut Context, from: ShardId, to: ShardId, channel: &Channel) {
         let primary = cx.view.primary(to);
         if std::mem::replace(&mut self.sent_to, primary) != primary {
-            (self.sent, self.retry_at, self.retries) = (0, None, 0);
+            self.rewind(0);
         }
-        if self.retry_at.take_if(|at| *at <= cx.now).is_some() {
-            (self.sent, self.retries) = (0, self.retries + 1);
-            if let Some(primary) = primary.filter(|_| self.retries > 1) {
-                cx.outbox.bypasses.doubt(primary);
-            }
-        }
-        let is_void = |(end, _): &mut (u64, usize)| *end <= channel.acknowledged || self.sent == 0;
-        while let Some((_, size_bytes)) = self.in_flight.pop_front_if(is_void) {
+        while let Some((_, size_bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= channel.acknowledged) {
             self.bytes_in_flight -= size_bytes;
         }
         self.sent = self.sent.max(channel.acknowledged);
-        // While the other side is silent, one letter is enough to find out when it is back.
-        let window = if self.retries > 1 { 1 } else { MAX_LETTERS_IN_FLIGHT };
-        let end = self.sendable.min(channel.acknowledged + window);
+        let (view, acknowledged) = (cx.view.version, self.received);
+        let mail =
+            |first, letters, inquiry| Relayable::Mail(Mail { from, to, view, acknowledged, first, letters, inquiry });
+        if self.retry_at.take_if(|at| *at <= cx.now).is_some()
+            && let Some(primary) = primary
+        {
+            (self.retries, self.questions) = (self.retries + 1, self.questions + 1);
+            if self.retries > 1 {
+                cx.outbox.bypasses.doubt(primary);
+            }
+            cx.outbox.route(primary, mail(self.sent, Vec::new(), Some(Inquiry::Question(self.questions))));
+        }
+        let end = self.sendable.min(channel.acknowledged + MAX_LETTERS_IN_FLIGHT);
         while (self.sent < end && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT)
             || self.acknowledge_at.is_some_and(|at| at <= cx.now)
         {
@@ -157,8 +190,7 @@ impl Route {
                 self.bytes_in_flight += size_bytes;
             }
             if let Some(primary) = primary {
-                let mail = Mail { from, to, view: cx.view.version, acknowledged: self.received, first, letters };
-                cx.outbox.route(primary, Relayable::Mail(mail));
+                cx.outbox.route(primary, mail(first, letters, None));
             }
         }
         if self.sent > channel.acknowledged {
