@@ -5,7 +5,7 @@ use upwell_protocol::watch::{JobReport, Outcome, Query, State};
 use upwell_protocol::{ActorId, NodeId, ObjectId, View};
 
 use crate::line::{Error, Line, Sighting, unix_s};
-use crate::words;
+use crate::{congestion, words};
 
 /// Each link costs a question to every node.
 const MAX_LINKS: usize = 8;
@@ -17,6 +17,8 @@ pub struct Explanation {
     pub chain: Vec<Link>,
     /// How the chain ends, if not in its root.
     pub remark: Option<&'static str>,
+    /// Set while the subject is unfinished and some node's link is full.
+    pub congestion: Option<String>,
     /// Oldest first, as far as living nodes remember.
     pub story: Vec<Moment>,
     #[serde(skip)]
@@ -37,7 +39,8 @@ pub struct Moment {
 }
 
 pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
-    let mut explanation = Explanation { chain: Vec::new(), remark: None, story: Vec::new(), job: None };
+    let mut explanation =
+        Explanation { chain: Vec::new(), remark: None, congestion: None, story: Vec::new(), job: None };
     let (mut next, mut seen) = (Some(subject), Vec::new());
     while let Some(id) = next {
         if seen.contains(&id.task) {
@@ -52,6 +55,11 @@ pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error>
         let job = sightings.iter().find_map(|it| Some((it.node(), it.seen.account.jobs.first()?)));
         if seen.is_empty() {
             (explanation.story, explanation.job) = (story(id, &sightings), job.map(|(_, job)| job.clone()));
+            let has_ended =
+                |it: &Sighting| it.seen.account.outcome.as_ref().is_some_and(|it| !matches!(it, Outcome::Pending));
+            let transfers = sightings.iter().map(|it| (it.node(), &it.seen.account.transfers));
+            explanation.congestion =
+                congestion::describe(transfers).filter(|_| job.is_some() || !sightings.iter().any(has_ended));
         }
         let view = line.view()?;
         explanation.chain.push(job.map_or_else(|| absent(id, &sightings, &view), |(node, job)| link(job, node, &view)));

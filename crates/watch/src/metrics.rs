@@ -1,7 +1,7 @@
 //! One node's figures, in Prometheus's text format. No label ever comes from a user's program.
 
 use upwell_protocol::UNIT;
-use upwell_protocol::watch::{BOUNDS_US, Histogram, Observation};
+use upwell_protocol::watch::{BOUNDS_US, Direction, Histogram, Observation, Transfers};
 
 #[derive(Default)]
 struct Page(String);
@@ -23,6 +23,28 @@ impl Page {
     fn split(&mut self, name: &str, help: &str, label: &str, values: &[(&str, u64)]) {
         self.heading(name, "counter", help);
         values.iter().for_each(|(which, value)| self.sample(&format!("{name}{{{label}=\"{which}\"}}"), value));
+    }
+
+    fn directions(&mut self, name: &str, help: &str, transfers: &Transfers, value: fn(&Direction) -> f64) {
+        self.heading(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
+        for (which, direction) in [("sending", &transfers.sending), ("receiving", &transfers.receiving)] {
+            self.sample(&format!("{name}{{direction=\"{which}\"}}"), value(direction));
+        }
+    }
+
+    fn transfers(&mut self, all: &Transfers) {
+        let by_purpose =
+            |it: Direction| Vec::from_iter(["awaited", "repair", "checkpoint"].into_iter().zip(it.moved_bytes));
+        self.split("blob_sent_bytes_total", "Large values sent to other nodes.", "purpose", &by_purpose(all.sending));
+        self.split("blob_received_bytes_total", "Those received.", "purpose", &by_purpose(all.receiving));
+        self.one("blob_repeated_bytes_total", "Those that were received twice, or in vain.", all.repeated_bytes);
+        self.directions("blob_waiting_bytes", "Held back by flow control.", all, |it| it.waiting_bytes as f64);
+        self.directions("link_window_bytes", "How much may be in flight.", all, |it| it.window_bytes as f64);
+        let help = "How much longer than their quickest pieces have lately taken.";
+        self.directions("link_queueing_seconds", help, all, |it| it.queueing_us as f64 / 1e6);
+        let help = "For how long the link has had all that it could carry.";
+        self.directions("link_busy_seconds_total", help, all, |it| it.busy_us as f64 / 1e6);
+        self.one("link_congested", "Whether the network is this node's limit.", u8::from(all.congestion.is_congested));
     }
 
     fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
@@ -62,6 +84,7 @@ pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -
     page.one("messages_sent_total", "Messages to other nodes.", counts.traffic.messages_sent);
     page.one("message_bytes_sent_total", "Their size.", counts.traffic.message_bytes_sent);
     page.one("connections", "Open connections to other nodes.", counts.traffic.connections_open);
+    page.transfers(&account.transfers);
     let help = "From handing a step to a free worker until its result is back, less the time that it ran.";
     page.histogram("overhead_seconds", help, &totals.overhead);
     page.histogram("save_seconds", "A sample of the time until every copy has a batch of the log.", &totals.saves);

@@ -6,6 +6,7 @@ use serde::Serialize;
 use upwell_protocol::watch::{Histogram, Observation, Query, State};
 use upwell_protocol::{NodeId, Outage, Peer, View};
 
+use crate::congestion;
 use crate::history::{ErrorRow, Event, History};
 use crate::line::{Error, Line, NODES_PER_S, Sighting, unix_s};
 use crate::listing::{NodeRow, SpanRow, WorkRow, spans_of};
@@ -67,6 +68,8 @@ pub struct Snapshot {
     pub shards: usize,
     pub shards_short: usize,
     pub outages: Vec<String>,
+    /// Set while some node's link is full.
+    pub congestion: Option<String>,
     pub spans: Vec<SpanRow>,
     pub actors: Vec<WorkRow>,
     pub tasks: Vec<WorkRow>,
@@ -196,6 +199,7 @@ impl Monitor {
             shards: view.shards.len(),
             shards_short: view.shards.keys().filter(|shard| !view.has_all_copies(**shard)).count(),
             outages: outages.take(OUTAGES_SHOWN).map(|outage| outage.to_string()).collect(),
+            congestion: congestion::describe(self.nodes.iter().map(|(node, it)| (*node, &it.latest.account.transfers))),
             spans: self.spans.clone(),
             actors: rows(actors),
             tasks: rows(tasks),

@@ -104,12 +104,12 @@ function showErrors(errors) {
   if (!errors.length) byId("errors").append(element("div", "None.", "empty"));
 }
 
-export function show({ nodes, shards, shards_short, outages, events, actors, tasks, errors }) {
+export function show({ nodes, shards, shards_short, outages, congestion, events, actors, tasks, errors }) {
   const up = nodes.filter((node) => node.state !== "down").length;
   setPill("health", `${up} of ${nodes.length} nodes up`, up < nodes.length);
   const copies = shards_short ? `${shards_short} of ${shards} shards short of copies` : "every shard has its copies";
   setPill("copies", copies, shards_short);
-  setAlert(outages.join("\n"));
+  setAlert(outages.concat(congestion ?? []).join("\n"));
   showNodes(nodes);
   showErrors(errors);
   showEvents(events);
@@ -131,13 +131,13 @@ export function showTrouble(text) {
   setAlert(text);
 }
 
-export function showExplanation({ chain = [], remark, story = [] }) {
+export function showExplanation({ chain = [], remark, congestion, story = [] }) {
   const dialog = byId("explanation");
   const moment = ({ ago_s, text }) => element("li", ago_s == null ? text : `${duration(ago_s * 1e6)} ago: ${text}`);
   dialog.firstElementChild.replaceChildren(
     element("h2", "What it waits for"),
     element("ol", chain.map((link) => element("li", [link.text, element("code", link.id)]))),
-    element("p", remark ?? "", "failure"),
+    element("p", [congestion, remark].filter(Boolean).join(" "), "failure"),
     element("h2", "Its story"),
     element("ul", story.map(moment)),
   );

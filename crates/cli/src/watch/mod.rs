@@ -72,6 +72,7 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
             say(format_args!("{indent}  {}", link.id));
         }
     }
+    explanation.congestion.iter().for_each(say);
     if let Some(remark) = explanation.remark {
         say(remark);
     }

@@ -55,7 +55,7 @@ fn screen(mut snapshot: Snapshot) -> String {
             point.calls_per_s
         )
     }));
-    lines.extend(snapshot.outages.iter().cloned());
+    lines.extend(snapshot.outages.iter().chain(&snapshot.congestion).cloned());
 
     let cells = |it: &NodeRow| {
         let (busy, calls) = (format!("{} of {}", or_dash(it.busy_cpus, 1), it.cpus), or_dash(it.calls_per_s, 0));
