@@ -158,7 +158,7 @@ class QuickLedger(Ledger.__ray_actor_class__):
 def sprint(name, size, ledger, folder, steps, may_end):
     """A seeded rollout in lock step with its ledger. It makes a brief child at each step, and lets some replies escape.
 
-    If it `may_end`, the ledger is killed or the sprint cancelled. A dead attempt may then have seen more.
+    If it `may_end`, the ledger is killed or the sprint cancelled. It then returns no full list of replies to check.
     """
     dice, escapes = random.Random(name), Escapes(folder)
     actions, replies, chain, latest = [], [], "", {}
@@ -176,8 +176,7 @@ def sprint(name, size, ledger, folder, steps, may_end):
         if dice.random() < 0.03:
             escapes.let_out(dice.choice(ESCAPES), f"{name}#{step}", ref, reply)
             escapes.let_out(dice.choice(["task-by-ref", "result"]), f"{name}/{step}", reward, digest(f"{name}/{step}"))
-            if not may_end:
-                sight(folder, f"{name}#{step}", reply, "parent")
+            sight(folder, f"{name}#{step}", reply, "parent")
         if step % 16 == 15:
             take_cue(folder)
         actions.append(action)

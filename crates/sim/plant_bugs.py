@@ -114,7 +114,9 @@ BUGS = {
         "Service::Hotline { task, .. } if *task == caller => Some(spec)",
         "Service::Hotline { .. } => Some(spec)",
     ),
-    "kill-across-a-hotline": ("store/src/tables/errands.rs", "|it| it.service.is_exclusive()", "|_| false"),
+    "kill-across-a-hotline": ("store/src/tables/errands.rs", "booking::must_hold_kills", "|_| false"),
+    "kill-before-a-reply-is-repeated": ("store/src/tables/booking.rs", "actor.unsure_before = end", "_ = end"),
+    "show-a-shared-child-unsaved": ("node/src/shard/log/private.rs", "self.0.get(&task) == Some(&Unread)", "false"),
     "drop-what-a-dead-actor-answered": (
         "node/src/shard/sessions/reception.rs",
         "Standing::Early => caller.closed = Some(for_good)",

@@ -2,9 +2,11 @@
 //! promise that it sees broken.
 //!
 //! A value is *shown* when a driver or an undeclared step reads it. A declared step only *glimpses* values, since
-//! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is.
+//! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is. Even so, every read
+//! of one object must agree, since a step has side effects.
 
 mod actors;
+mod glimpses;
 mod ledger;
 mod notebook;
 mod seats;
@@ -29,6 +31,7 @@ pub use violation::{Promise, Violation};
 use crate::context::{HostId, Life};
 use crate::workload::{Checkpoints, Datum, Function, FunctionId, Library};
 use actors::Actors;
+use glimpses::Glimpses;
 use ledger::{Entry, Ledger};
 use notebook::Notebook;
 use seats::{Seats, Stay};
@@ -46,6 +49,7 @@ pub struct Oracle {
     doubtful_cancels: Set<TaskId>,
     callers: Set<CallerId>,
     shown: Shown,
+    glimpses: Glimpses,
     /// What each declared step's first attempt got from each of its reads.
     first_glimpses: Map<(TaskId, usize), u64>,
     pub(crate) notebook: Notebook,
@@ -71,6 +75,7 @@ impl Oracle {
             doubtful_cancels: Set::default(),
             callers: Set::default(),
             shown: Shown::default(),
+            glimpses: Glimpses::default(),
             first_glimpses: Map::default(),
             notebook: Notebook::default(),
             has_liar: false,
@@ -269,6 +274,10 @@ impl Oracle {
     /// Whatever is read must be what that very submission made, or an error that it has earned.
     pub(crate) fn glimpsed(&mut self, reading: &Reading) {
         let Reading { object, outcome } = reading;
+        if !self.library.has_liar() && !self.has_loss {
+            let verdict = self.glimpses.add(reading);
+            self.judge(verdict);
+        }
         match outcome {
             _ if self.ledger.product(reading).is_some() => {}
             Ok(datum) if let Some(part) = self.stream_part(*object) => {
@@ -284,7 +293,7 @@ impl Oracle {
     }
 
     /// A declared step's `nth` read gives the same in every attempt, saved or not, unless something that the engine
-    /// cannot replay has interfered: a false claim, a loss, or a kill that overtook a call.
+    /// cannot replay has interfered: a false claim, or a kill that came before a call that had to be made anew.
     pub(crate) fn reread(&mut self, step: TaskId, nth: usize, reading: &Reading) {
         let Ok(datum) = &reading.outcome else { return };
         let first = *self.first_glimpses.entry((step, nth)).or_insert(datum.number);

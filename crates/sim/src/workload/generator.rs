@@ -6,7 +6,7 @@ use upwell_protocol::{Duration, NodeId, Placement};
 
 use super::scenes::{self, Rollout};
 use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood, stepping};
-use super::{extras, groups};
+use super::{extras, groups, overtaking};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
@@ -128,6 +128,11 @@ impl Workload {
         for _ in 0..rng.pick(&[0, 0, 1, 3]) {
             let placement = generator.soft_placement();
             scripts.push(extras::draw(&mut generator.library, &mut rng, placement, workers_crash).script);
+        }
+        let mut rng = Rng::new(seed, "overtaking");
+        for _ in 0..rng.pick(&[0, 0, 1, 3]) {
+            let placement = generator.soft_placement();
+            scripts.push(overtaking::draw(&mut generator.library, &mut rng, placement).script);
         }
         Workload { library: generator.library, scripts }
     }

@@ -5,6 +5,7 @@ mod datum;
 pub mod extras;
 mod generator;
 pub mod groups;
+pub mod overtaking;
 mod program;
 pub mod scenes;
 pub mod stepping;

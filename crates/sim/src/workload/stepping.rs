@@ -131,11 +131,10 @@ pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, pla
     }
     let interruptions = rng.within(0..=6);
     for reply in (1 + rollouts..).take(interruptions) {
-        // With two rollouts there is no booking, and a cancellation may overtake what one glimpsed before it died.
         let cancel = Cancel { slot: reply, force: false, recursive: false };
         let order = match rng.below(4) {
             0 => vec![Kill { actor: 0, restart: rng.percent(50) }],
-            1 if rollouts == 1 => vec![Call(0, unwanted.with(&[], &[])), Compute(rng.around(step_time)), cancel],
+            1 => vec![Call(0, unwanted.with(&[], &[])), Compute(rng.around(step_time)), cancel],
             _ => vec![Call(0, star.with(&[], &[]))],
         };
         let pause = rng.around((step_time + Duration::from_millis(1)) * (steps / interruptions) as u32);

@@ -6,6 +6,7 @@ mod drains;
 mod drivers;
 mod jobs;
 mod links;
+mod overtaking;
 mod values;
 
 use upwell_protocol::{Duration, NodeId, Placement};

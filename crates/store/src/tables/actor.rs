@@ -24,7 +24,9 @@ pub struct Actor {
     /// Calls that overtook an earlier one, because the route to the actor changed.
     early: BTreeMap<(ShardId, Turn), Call>,
     pub(super) service: Service,
-    /// The kills and cancellations that wait for the service to stop being exclusive.
+    /// The steps before this one may have been answered, to declared code, in a part of the log that was lost.
+    pub(super) unsure_before: u64,
+    /// The kills and cancellations that wait for those steps, or for the service to stop being exclusive.
     pub(super) held: Vec<Errand>,
     /// Its state rests on this record, besides those that order its calls.
     #[serde(skip)]
@@ -60,6 +62,7 @@ impl Actor {
             due: BTreeMap::new(),
             early: BTreeMap::new(),
             service: Service::Anyone,
+            unsure_before: 0,
             held: Vec::new(),
             upset_at: Lsn(0),
             trail: Vec::new(),

@@ -14,6 +14,8 @@ pub struct Annex {
     /// How often the worker has died in each open call.
     pub(super) crashes: BTreeMap<u64, u32>,
     pub(super) restarts: u32,
+    /// A run of this task that was lost with its node may have read results of its children that were not saved.
+    pub(super) has_unsure_children: bool,
     /// A concurrent actor's account of how its calls took turns, in pieces, each with the last cut that it outlasts.
     pub(super) turns: Vec<(u64, Bytes)>,
 }

@@ -8,7 +8,8 @@
 //! A streak may go on by a [`upwell_protocol::hotline`]. The actor then runs ahead of the log, so others wait too.
 //!
 //! In both cases kills and cancellations are *held*. They might otherwise fail a call whose reply the task has seen,
-//! and acted on.
+//! and acted on. They stay held until the streak's calls have been answered again, even if the task has ended by then,
+//! since other declared code may have read those replies too. No reply outside a streak is shown before it is saved.
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 
 use super::actor::Actor;
 use super::delivery::Delivery;
-use super::job::Job;
+use super::job::{Job, Step};
 use super::record::Errand;
 use super::{Effect, Tables, cancel, errands};
 
@@ -153,6 +154,40 @@ pub(super) fn upset(job: &mut Job, lsn: Lsn) {
     }
 }
 
+/// Whether this call's reply follows from a saved log in which no kill or cancellation could get ahead of it.
+pub(super) fn protects(job: &Job, call: &Step) -> bool {
+    protected_streak(job).is_some_and(|since| since <= call.rests_on)
+}
+
+/// The end of a placement group waits for nothing, and an actor that keeps no history repeats nothing.
+fn protected_streak(job: &Job) -> Option<Lsn> {
+    let (_, since) = job.actor.as_ref()?.service.streak()?;
+    (job.spec().group().is_none() && !job.spec().keeps_no_history()).then_some(since)
+}
+
+pub(super) fn must_hold_kills(job: &Job) -> bool {
+    job.actor.as_ref().is_some_and(|actor| actor.service.is_exclusive()) || job.unsure_calls().next().is_some()
+}
+
+/// The calls that what is held would fail or alter, unless a booking holds it anyway. The last comes first.
+pub(super) fn calls_in_the_way(job: &Job) -> Vec<u64> {
+    let Some(actor) = job.actor.as_ref().filter(|actor| !actor.service.is_exclusive()) else { return Vec::new() };
+    let first_affected = |errand: &Errand| match errand {
+        Errand::Cancel(it) => job.unsure_calls().find(|index| job.step(*index).is_some_and(|s| s.spec.id == it.task)),
+        _ => Some(0),
+    };
+    let first = actor.held.iter().filter_map(first_affected).min().unwrap_or(u64::MAX);
+    job.unsure_calls().take_while(|index| *index >= first).collect()
+}
+
+/// One of the job's steps is no longer open.
+pub(super) fn note_answer(d: &mut Delivery, id: TaskId) {
+    let has_held = |job: &&Job| job.actor.as_ref().is_some_and(|actor| !actor.held.is_empty());
+    if d.tables.job(id).filter(has_held).is_some_and(|job| !must_hold_kills(job)) {
+        release_held(d, id.actor());
+    }
+}
+
 pub(super) fn hold(d: &mut Delivery, id: ActorId, errand: Errand) {
     d.tables.jobs.actor_mut(id).expect("it has a service").held.push(errand);
     d.effects.extend([Effect::Called(id.task), Effect::Held(id)]);
@@ -238,10 +273,10 @@ pub(super) fn release_held(d: &mut Delivery, id: ActorId) {
     }
 }
 
-/// Carries out what is held for a booking. That stays, in case the actor lives on.
+/// Carries out what is held, unless for a hotline. A booking stays, in case the actor lives on.
 pub(super) fn force_held(d: &mut Delivery, id: ActorId) {
     let actor = d.tables.jobs.actor_mut(id);
-    let held = actor.filter(|actor| actor.service.is_booked()).map(|actor| std::mem::take(&mut actor.held));
+    let held = actor.filter(|actor| queue(actor).is_none()).map(|actor| std::mem::take(&mut actor.held));
     for errand in held.into_iter().flatten() {
         match errand {
             Errand::Cancel(it) => {
@@ -271,6 +306,15 @@ fn actors_where(tables: &Tables, test: impl Fn(&Actor) -> bool) -> Vec<ActorId> 
 
 /// The log may have lost its end, so every streak that was under way becomes a booking, and hotlines are gone.
 pub(super) fn resume(d: &mut Delivery) {
+    for (_, job) in d.tables.jobs.open_mut() {
+        let (end, has_children) = (job.indices().end, job.step(0).is_some_and(|step| !step.children.is_empty()));
+        let was_in_streak = protected_streak(job).is_some();
+        match &mut job.actor {
+            Some(actor) if was_in_streak => actor.unsure_before = end,
+            None if has_children => job.annex.get_or_insert_default().has_unsure_children = true,
+            _ => {}
+        }
+    }
     book_streaks(d.tables);
     actors_where(d.tables, |actor| queue(actor).is_some()).into_iter().for_each(|actor| hang_up(d, actor));
     d.effects.extend(actors_where(d.tables, |actor| !actor.held.is_empty()).into_iter().map(Effect::Held));

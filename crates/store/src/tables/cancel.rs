@@ -45,7 +45,9 @@ pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
     }
     let Some(step) = find(d, job, cancel) else { return };
     match d.tables.jobs.actor(job.actor()) {
-        Some(actor) if actor.service.is_unsure_of(step.index) => booking::hold(d, job.actor(), Errand::Cancel(cancel)),
+        Some(actor) if actor.service.is_unsure_of(step.index) || step.index < actor.unsure_before => {
+            booking::hold(d, job.actor(), Errand::Cancel(cancel))
+        }
         _ => mark(d, step, cancel),
     }
 }
@@ -102,6 +104,7 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     step.progress = Progress::Skipped;
     let spec = step.spec.clone();
     d.fail(&spec, &failure);
+    booking::note_answer(d, id.job);
 }
 
 /// Fails a call that is still in its lane, if this is one. What is left of it goes on without its arguments, since

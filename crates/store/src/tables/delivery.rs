@@ -72,7 +72,7 @@ impl Delivery<'_> {
     fn marks(&self, from: ShardId, value: &Value) -> Marks {
         match from == self.tables.shard {
             true => Marks::at(self.lsn),
-            false => Marks { copied: if value.refs.is_empty() { Lsn(0) } else { self.lsn }, reproducible: Lsn(0) },
+            false => Marks { copied: if value.refs.is_empty() { Lsn(0) } else { self.lsn }, ..Marks::default() },
         }
     }
 

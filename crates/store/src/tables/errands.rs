@@ -10,11 +10,12 @@ pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
     d.send(d.tables.host(actor), Letter::ToActor { actor, errand });
 }
 
-/// A kill waits while the actor serves one task alone.
+/// A kill waits while the actor serves one task alone, or has yet to repeat a reply that may have been shown.
 pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
-    let is_exclusive = d.tables.jobs.actor(actor).is_some_and(|it| it.service.is_exclusive());
     match errand {
-        Errand::Kill { .. } | Errand::Orphan if is_exclusive => booking::hold(d, actor, errand),
+        Errand::Kill { .. } | Errand::Orphan if d.tables.job(actor.task).is_some_and(booking::must_hold_kills) => {
+            booking::hold(d, actor, errand)
+        }
         _ => run_at_once(d, actor, errand),
     }
 }

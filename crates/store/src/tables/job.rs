@@ -153,6 +153,16 @@ impl Job {
         self.crashes
     }
 
+    /// The open calls whose replies a lost run may have been shown, the last first.
+    pub(super) fn unsure_calls(&self) -> impl Iterator<Item = u64> {
+        let end = self.actor.as_ref().map_or(0, |actor| actor.unsure_before);
+        (self.cut.max(1)..end).rev().filter(|index| self.is_open(*index))
+    }
+
+    pub fn has_unsure_children(&self) -> bool {
+        self.annex.as_ref().is_some_and(|annex| annex.has_unsure_children)
+    }
+
     pub fn is_dead(&self) -> bool {
         self.actor.as_ref().is_some_and(|actor| actor.death.is_some())
     }

@@ -283,6 +283,16 @@ impl Tables {
         self.jobs.actor(actor).is_some_and(|actor| !actor.held.is_empty())
     }
 
+    /// The calls that a held kill or cancellation is waiting for, once no booking is. The last comes first.
+    pub fn calls_in_the_way(&self, actor: ActorId) -> Vec<StepId> {
+        let indices = self.job(actor.task).map(booking::calls_in_the_way).unwrap_or_default();
+        indices.into_iter().map(|index| StepId { job: actor.task, index }).collect()
+    }
+
+    pub fn has_held_kill(&self, actor: ActorId) -> bool {
+        self.jobs.actor(actor).is_some_and(|actor| actor.held.iter().any(|it| !matches!(it, record::Errand::Cancel(_))))
+    }
+
     /// This shard's best guess at where the actor is.
     pub fn host(&self, actor: ActorId) -> ShardId {
         let heard = self.objects.host(actor).filter(|host| *host != self.shard);

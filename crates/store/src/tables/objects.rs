@@ -64,6 +64,8 @@ pub struct Marks {
     pub copied: Lsn,
     /// For declared code, which dies with this node and replays the same: the value can be reproduced.
     pub reproducible: Lsn,
+    /// That holds only while nobody could cancel the task that made it.
+    pub needs_privacy: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,7 +101,7 @@ pub(super) enum Chore {
 
 impl Marks {
     pub(super) fn at(lsn: Lsn) -> Self {
-        Marks { copied: lsn, reproducible: lsn }
+        Marks { copied: lsn, reproducible: lsn, needs_privacy: false }
     }
 }
 

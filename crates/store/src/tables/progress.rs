@@ -26,7 +26,10 @@ pub(super) fn finish_step(
     if is_overruled || is_slow(took_us) || (keeps_no_history && id.index == 0) {
         booking::upset(job, d.lsn);
     }
-    let basis = job.basis_of(job.step(id.index).expect("a running step is in its job"));
+    let step = job.step(id.index).expect("a running step is in its job");
+    // What a task has made of an actor's replies is safe from a kill only once it is saved.
+    let is_protected = if is_actor { booking::protects(job, step) } else { step.history.is_empty() };
+    let basis = job.basis_of(step);
     let step = job.step_mut(id.index);
     assert_eq!(step.progress, Progress::Open, "a result is sealed once");
     step.progress = Progress::Finished(digest);
@@ -38,8 +41,8 @@ pub(super) fn finish_step(
         blobs.push(blob.id.object());
     }
     let (task, shard) = (step.spec.id, tables.shard);
-    let is_implied = step.spec.deterministic && !is_overruled;
-    let marks = Marks { copied: d.lsn, reproducible: if is_implied { basis } else { d.lsn } };
+    let is_implied = step.spec.deterministic && is_protected && !is_overruled;
+    let marks = Marks { copied: d.lsn, reproducible: if is_implied { basis } else { d.lsn }, needs_privacy: !is_actor };
     if is_actor && task == id.job {
         // A constructor has no results: the one that its spec may list is the registry's to give.
     } else if task.owner() == shard {
@@ -49,7 +52,7 @@ pub(super) fn finish_step(
     }
     d.tables.objects.release_all(blobs);
     match state {
-        _ if !is_actor => drop(remove_job(d, id.job)),
+        _ if !is_actor => return drop(remove_job(d, id.job)),
         _ if keeps_no_history => {
             let freed = d.tables.jobs.named(id.job).forget(id.index);
             d.tables.objects.release_all(freed);
@@ -57,6 +60,7 @@ pub(super) fn finish_step(
         Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
         None => {}
     }
+    booking::note_answer(d, id.job);
 }
 
 /// Ends what only some steps have: a stream, and a cancellation. Returns whether the step was cancelled.

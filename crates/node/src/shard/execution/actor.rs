@@ -161,11 +161,7 @@ impl Host {
                 return None;
             }
         }
-        let (needs, sight, rests_on) = (step.spec.needs.clone(), Sight::of(&step.spec), step.rests_on);
-        if sight == Sight::Declared && ledger.tables().streak(self.job.actor()).is_none() {
-            // The reply waits only for the call's place in the order, which can be saved while the call runs.
-            ledger.hasten(rests_on);
-        }
+        let (needs, sight) = (step.spec.needs.clone(), Sight::of_arguments(&step.spec));
         let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, sight);
         self.stalled = values.is_err();
         let (id, values) = (StepId { job: self.job, index }, values.ok()?);

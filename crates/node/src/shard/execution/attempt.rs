@@ -27,6 +27,8 @@ pub(crate) struct Attempt {
     pub parent: Option<TaskId>,
     /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
     pub is_timed: bool,
+    /// The children that it has made private.
+    pub private: Vec<TaskId>,
     position: usize,
     /// One more than the highest place of a child that it has submitted.
     children: usize,
@@ -55,6 +57,7 @@ impl Attempt {
             streak: Streak::default(),
             parent: None,
             is_timed: false,
+            private: Vec::new(),
             position: 0,
             children: 0,
         }

@@ -65,7 +65,8 @@ fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, si
         let Some(job) = local.take_next(&shape, is_wanted) else { break };
         let mut run = order(ledger, StepId { job, index: 0 }, Vec::new(), Vec::new());
         // A task whose values cannot be shown yet is queued again when they can.
-        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, Sight::of(&run.spec)) {
+        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, Sight::of_arguments(&run.spec))
+        {
             size_bytes += run.spec.args.len() + values.iter().map(Value::inline_bytes).sum::<usize>();
             run.values = values;
             runs.push(run);

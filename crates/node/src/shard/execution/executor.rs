@@ -173,7 +173,7 @@ impl Executor {
             self.pump(cx, ledger, keeper, id);
             return true;
         }
-        let (needs, sight) = (job.spec().needs.clone(), Sight::of(job.spec()));
+        let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec()));
         let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, sight) else {
             self.staffing.release(id);
             return true;
@@ -349,8 +349,9 @@ impl Executor {
     }
 
     /// The next task of its bundle, if there is one, inherits its worker and all that it had taken.
-    fn end_attempt(&mut self, now: Time, ledger: &Ledger, task: TaskId) -> Attempt {
+    fn end_attempt(&mut self, now: Time, ledger: &mut Ledger, task: TaskId) -> Attempt {
         let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
+        ledger.private.remove_all(&attempt.private);
         if !self.hosts.contains_key(&attempt.step.job) {
             if attempt.blocked > 0 {
                 self.staffing.unblock(now, attempt.session, task);

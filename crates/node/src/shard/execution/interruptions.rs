@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{ActorId, Duration, Failure, SessionId, TaskId, Time};
-use upwell_store::tables::{Record, StepId};
+use upwell_store::tables::{Job, Record, StepId};
 
 use super::executor::Executor;
-use super::hang::HangWatch;
+use super::hang::{Finding, HangWatch, give_up_calls};
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
@@ -78,30 +78,42 @@ impl Interruptions {
 
     /// Call this before starting jobs, so that a cancelled step is not run again. Returns a worker that must go.
     pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Option<SessionId> {
+        let mut doomed = None;
         self.suspects.retain(|actor, watch| {
-            if ledger.tables().has_held(*actor) && watch.has_hung(cx.now, ledger, executor, *actor) {
-                ledger.commit(cx, Record::Hung(*actor));
+            let is_due = doomed.is_none() && ledger.tables().has_held(*actor);
+            match is_due.then(|| watch.look(cx.now, ledger, executor, *actor)).flatten() {
+                Some(Finding::Hung) => ledger.commit(cx, Record::Hung(*actor)),
+                Some(Finding::Stranded) => {
+                    doomed = executor.worker_of(actor.task);
+                    give_up_calls(cx, ledger, *actor);
+                }
+                None => {}
             }
             ledger.tables().has_held(*actor)
         });
-        let mut doomed = None;
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
             let function = || ledger.tables().step(*step).expect("a cancelled step is open").spec.label.clone();
             let may_have_overlapped =
                 ledger.tables().job(step.job).is_some_and(|job| job.spec().is_concurrent() && job.has_state());
+            // It must not live to read the cancellation of a child whose result it may have read before.
+            let must_not_go_on =
+                cancel.recursive && ledger.tables().job(step.job).is_some_and(Job::has_unsure_children);
             let failure = match Whereabouts::of(executor, cancel.task) {
                 // Other calls may have seen the turns that it took in an earlier run, so a replay needs them.
                 Whereabouts::Queued if may_have_overlapped => return true,
                 Whereabouts::Queued => Failure::Cancelled { function: function() },
                 // It will be running, or queued again, in a moment.
                 Whereabouts::Bundled => return true,
-                Whereabouts::Sent(worker) if cancel.force && step.job == cancel.task => {
+                Whereabouts::Sent(worker) if (cancel.force || must_not_go_on) && step.job == cancel.task => {
                     if doomed.is_some() {
                         return true;
                     }
                     doomed = Some(worker);
-                    Failure::Aborted { function: function() }
+                    match cancel.force {
+                        true => Failure::Aborted { function: function() },
+                        false => Failure::Cancelled { function: function() },
+                    }
                 }
                 Whereabouts::Sent(worker) => {
                     if told.replace(worker) != Some(worker) {

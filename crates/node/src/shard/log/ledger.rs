@@ -8,6 +8,7 @@ use upwell_protocol::{
 };
 use upwell_store::tables::{Effect, Marks, Record, Tables};
 
+use super::private::PrivateChildren;
 use super::snapshots::Snapshots;
 use super::stopwatch::Stopwatch;
 use crate::context::Context;
@@ -34,6 +35,7 @@ pub(crate) struct Ledger {
     flush_at: Option<Time>,
     /// The shards that letters are in no hurry to reach, and where the last such letter ends.
     pooling: (BTreeSet<ShardId>, Lsn),
+    pub private: PrivateChildren,
     pub snapshots: Snapshots,
     pub stopwatch: Stopwatch,
     gate: BTreeMap<(Lsn, u64), Deferred>,
@@ -73,6 +75,8 @@ pub(crate) enum Sight {
     Undeclared,
     /// Once it can be reproduced.
     Declared,
+    /// The same, for an argument of a step that is about to start.
+    DeclaredArgument,
     /// The same, but the reply to the call in the record at `call` rests on an earlier record.
     InStreak { call: Lsn, rests_on: Lsn },
 }
@@ -82,11 +86,20 @@ impl Sight {
         if spec.deterministic { Sight::Declared } else { Sight::Undeclared }
     }
 
-    fn needs(self, marks: Marks) -> Lsn {
+    pub fn of_arguments(spec: &Spec) -> Self {
+        if spec.deterministic { Sight::DeclaredArgument } else { Sight::Undeclared }
+    }
+
+    fn needs(self, task: TaskId, marks: Marks, private: &PrivateChildren) -> Lsn {
+        let may_be_cancelled = || match self {
+            Sight::DeclaredArgument => !private.may_show_as_argument(task),
+            _ => !private.may_show_to_holder(task),
+        };
         match self {
             Sight::Undeclared => marks.copied,
+            _ if marks.needs_privacy && may_be_cancelled() => marks.copied,
             Sight::InStreak { call, rests_on } if marks.reproducible == call => rests_on,
-            Sight::Declared | Sight::InStreak { .. } => marks.reproducible,
+            Sight::Declared | Sight::DeclaredArgument | Sight::InStreak { .. } => marks.reproducible,
         }
     }
 }
@@ -113,6 +126,7 @@ impl Ledger {
             awaited_soon: end,
             flush_at: None,
             pooling: Default::default(),
+            private: PrivateChildren::default(),
             snapshots,
             stopwatch: Stopwatch::default(),
             gate: BTreeMap::new(),
@@ -239,8 +253,8 @@ impl Ledger {
 
     /// How far the log must be saved before these objects, which are sealed, are shown.
     pub fn showable_at(&self, objects: impl Iterator<Item = ObjectId>, sight: Sight) -> Lsn {
-        let marks = objects.filter_map(|id| self.tables.objects().value(id)).map(|(_, marks)| marks);
-        marks.map(|marks| sight.needs(marks)).max().unwrap_or_default()
+        let marks = objects.filter_map(|id| Some((id.task, self.tables.objects().value(id)?.1)));
+        marks.map(|(task, marks)| sight.needs(task, marks, &self.private)).max().unwrap_or_default()
     }
 
     /// Whether the objects are all sealed. Those before `sealed` are known to be.

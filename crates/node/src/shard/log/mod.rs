@@ -4,6 +4,7 @@ mod ledger;
 mod lookout;
 mod mailer;
 pub(crate) mod name_route;
+mod private;
 mod snapshots;
 mod stopwatch;
 mod sweeper;

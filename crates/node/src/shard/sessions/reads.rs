@@ -167,6 +167,9 @@ impl Reads {
                 let all_sealed = ledger.await_seals(waiter, &read.objects, *sealed);
                 match all_sealed.and_then(|()| ledger.gather(cx, waiter, shown, shown.len(), read.reader.sight)) {
                     Ok(values) => {
+                        if read.reader.sight != Sight::Undeclared {
+                            shown.iter().for_each(|object| ledger.private.note_read(object.task));
+                        }
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
                             cx.reply(id.session, Reply::Values { number: id.number, values });

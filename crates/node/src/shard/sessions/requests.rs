@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
-use upwell_protocol::{CallerId, Digest, Duration, Failure, Kind, ObjectId, SessionId, Spec, TaskId};
+use upwell_protocol::{
+    CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
+};
 use upwell_store::tables::{Answer, By, Job, Record, Tables, is_news};
 
 use super::long_history::warn_if_long;
@@ -62,6 +64,7 @@ impl Desk<'_> {
             _ => Haste::Urgent,
         };
         if !is_repeat {
+            self.ledger.private.note_request(&op);
             self.carry_out(cx, asker, lease, op);
         }
         if confirm {
@@ -206,6 +209,9 @@ impl Desk<'_> {
 
     fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest, child: Option<Child>) {
         let (proposed, callee) = (spec.id, spec.callee());
+        // A group may be removed by others, and a node may not come back.
+        let can_always_run = spec.group().is_none()
+            && !matches!(spec.demand(), Some(Demand { placement: Placement::Node { soft: false, .. }, .. }));
         if callee.is_none() {
             self.prepare_for(cx, asker, &spec);
         }
@@ -218,6 +224,16 @@ impl Desk<'_> {
                 None => Record::Submit { by, spec },
             }
         });
+        if let Some(child) = child.filter(|_| can_always_run && id == proposed)
+            && let Some(parent) = self.executor.attempt(asker.id.session, asker.reader.task)
+        {
+            parent.private.push(id);
+            self.ledger.private.add(id);
+            // A kept child is begun only for its reader.
+            if child.stage == Stage::Begun {
+                self.ledger.private.note_read(id);
+            }
+        }
         match child.map(|child| child.stage) {
             Some(Stage::Asking) => self.executor.tell_if_brief(cx, self.ledger, asker.id.session, id),
             Some(Stage::Begun) => self.executor.adopt(cx.now, self.ledger, asker.id.session, asker.reader.task, id),
