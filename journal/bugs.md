@@ -370,3 +370,11 @@ A report of load is not answered, so the node never doubted those links, and the
 waited for as long as the links stayed broken. Found by `upwell-sim --broken-links --seeds 3501538`. An answer to each report would have
 cost every node two more messages a second. Instead a scheduler probes a node that should report to it and does not, which costs
 nothing while all is well. Guarded by `a_node_that_reaches_neither_of_its_global_schedulers_is_still_given_the_work_that_only_it_can_do`.
+
+## After an upgrade, a new program's tasks ran the old library
+
+Workers outlive programs, and only a program's own pure-Python modules were swapped between two. A local package with an extension,
+and a local module with the name of an installed one, were stale in the same way. Found by changing a module under a live cluster.
+Giving each program workers of its own would have been simpler, but every short script would then import PyTorch anew on every core.
+So a worker checks its loaded files whenever it turns to another program, and gives way to a new process if any has changed or is
+shadowed. The template checks its own before it forks, and starts again in place. Guarded by `tests/test_upgrades.py`.

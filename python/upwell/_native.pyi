@@ -327,6 +327,7 @@ class Performer:
     def report_error(self, function: str, cause: str, traceback: str) -> None:
         """Tells the node, for those who watch it."""
 
+    def report_outdated(self) -> None: ...
     def retire(self) -> None: ...
 
 @final

@@ -111,6 +111,9 @@ pub enum Op {
     Unsure,
     /// This worker wants no more tasks, and is to be ended once it has finished those that it has.
     Retire,
+    /// This worker has loaded code that its latest order must not run with. It is ended at once, and what it was given
+    /// goes to another at no cost in retries.
+    Outdated,
     /// The tasks that follow `within` in its bundle will not be run here.
     Decline,
     /// Answers [`Reply::Checkpoint`]. There is no `state` if the actor cannot be saved just now.
@@ -181,6 +184,7 @@ impl Op {
             | Op::Turns(_)
             | Op::Unsure
             | Op::Retire
+            | Op::Outdated
             | Op::Release(_)
             | Op::Flush
             | Op::AwaitRoom { .. }

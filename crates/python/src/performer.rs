@@ -113,6 +113,10 @@ impl Performer {
         self.client().remark(Remark::Raised { function, cause, traceback }).or_raise()
     }
 
+    fn report_outdated(&self) -> PyResult<()> {
+        self.client().report_outdated().or_raise()
+    }
+
     fn retire(&self) -> PyResult<()> {
         self.client().retire().or_raise()
     }

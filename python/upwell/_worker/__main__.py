@@ -7,6 +7,7 @@ import contextlib
 import gc
 import importlib
 import os
+import select
 import signal
 import sys
 import time
@@ -23,7 +24,7 @@ _FORK_RETRY_S = 0.1
 
 def main() -> None:
     socket = os.environ["UPWELL_SOCKET"]
-    control = os.dup(0)
+    control, variables = os.dup(0), dict(os.environ)
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -34,11 +35,21 @@ def main() -> None:
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
     template, surroundings = os.getpid(), Surroundings()
     with contextlib.suppress(ConnectionResetError):
-        while requests := os.read(control, 4096):
+        while select.select([control], [], []):
+            if surroundings.preloaded.are_outdated():
+                _start_again(control, variables)
+            if not (requests := os.read(control, 4096)):
+                return
             for _ in range(requests.count(_FORK)):
                 if _fork() == 0:
                     os.close(control)
                     _become_worker(socket, template, surroundings)
+
+
+def _start_again(control: int, variables: dict[str, str]) -> NoReturn:
+    """As the same process, since its workers die with it. The node's requests wait in the socket meanwhile."""
+    os.dup2(control, 0)
+    os.execve(sys.executable, sys.orig_argv, variables)
 
 
 def _offer_to_die_first() -> None:
@@ -51,7 +62,7 @@ def _offer_to_die_first() -> None:
 def _preload() -> None:
     # One worker is meant for one core, and libraries read this as they load.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
-    with contextlib.suppress(ImportError):
+    with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
         importlib.import_module("numpy.random")
     randomness.watch_seeding()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
+import signal
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._code import Parcel
 from upwell._errors import exception_of, is_error
-from upwell._native import digest
+from upwell._native import Performer, digest
 from upwell._process import Attachment, process
 from upwell._serialization import forwarded
-from upwell._worker.surroundings import Surroundings
+from upwell._worker.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, Run, Session
@@ -57,7 +59,13 @@ class Library:
         return loaded
 
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
-        self._surroundings.enter(attachment, path)
+        try:
+            self._surroundings.enter(attachment, path)
+        except Outdated:
+            Performer(self._session).report_outdated()
+            while True:  # Until the node kills this process.
+                with contextlib.suppress(KeyboardInterrupt):
+                    signal.pause()
         process.attachment = attachment
 
 

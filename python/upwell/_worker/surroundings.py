@@ -8,10 +8,11 @@ import os
 import re
 import site
 import sys
+import time
 from types import ModuleType
 
 from upwell._process import Attachment, Package
-from upwell._worker import gpus
+from upwell._worker import freshness, gpus
 
 _REMEMBERED_PROGRAMS = 8
 _THREADS = "OMP_NUM_THREADS"
@@ -19,8 +20,14 @@ _THREADS = "OMP_NUM_THREADS"
 _NODES_THREADS = os.environ.get(_THREADS)
 
 
+class Outdated(Exception):
+    """This process has loaded a version of some module that the program it is entering would not."""
+
+
 class Surroundings:
     def __init__(self) -> None:
+        self.preloaded = freshness.Preloaded()
+        self._first_entered_at: float | None = None
         self.token = ""
         self._setting = ""
         self._own_path = sys.path[:]
@@ -42,9 +49,20 @@ class Surroundings:
             with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
                 os.chdir(folders[0] if environment.working_dir else program.directory)
             self._swap_variables(environment.env_vars, folders)
+            self._check_modules()
         if _THREADS not in environment.env_vars:
             os.environ[_THREADS] = _NODES_THREADS or str(program.cores)
         self.token = program.token
+
+    def _check_modules(self) -> None:
+        if self.preloaded.are_outdated():
+            raise Outdated
+        if self._first_entered_at is None:
+            self._first_entered_at = time.time()
+            return
+        names = [name for name in sys.modules.keys() - self._own_modules if name.partition(".")[0] != "upwell"]
+        if freshness.any_outdated(names, self._first_entered_at):
+            raise Outdated
 
     def _swap_variables(self, variables: dict[str, str], folders: list[str]) -> None:
         for name, value in self._displaced_variables.items():

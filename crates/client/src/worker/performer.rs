@@ -130,6 +130,10 @@ impl Performer<'_> {
         self.say(Op::Retire)
     }
 
+    pub fn report_outdated(self) -> Result<(), Error> {
+        self.say(Op::Outdated)
+    }
+
     pub fn remark(self, remark: Remark) -> Result<(), Error> {
         self.say(Op::Remark(remark.into()))
     }

@@ -11,6 +11,7 @@ use upwell_store::tables::{Answer, By, Job, Record, Tables, is_news};
 use super::long_history::warn_if_long;
 use super::pairing::{Haste, Pairing};
 use super::reads::{ReadId, Reader, Reads, Wait};
+use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Executor, Interruptions, Verdict, hotline};
 use crate::shard::log::{Deferred, Ledger, Sight, name_route};
@@ -163,6 +164,7 @@ impl Desk<'_> {
                 }
             }
             Op::Retire => self.interruptions.retire(self.executor, id.session),
+            Op::Outdated => cx.outbox.push(Output::Dismiss(id.session)),
             Op::Decline => {
                 if let Some(task) = reader.task {
                     self.executor.take_back(cx.now, self.ledger, task);
