@@ -116,6 +116,7 @@ BUGS = {
     ),
     "kill-across-a-hotline": ("store/src/tables/errands.rs", "booking::must_hold_kills", "|_| false"),
     "kill-before-a-reply-is-repeated": ("store/src/tables/booking.rs", "actor.unsure_before = end", "_ = end"),
+    "cancel-a-link-that-was-read": ("store/src/tables/chains.rs", "is_unsure_link = true", "is_unsure_link = false"),
     "show-a-shared-child-unsaved": ("node/src/shard/log/private.rs", "self.0.get(&task) == Some(&Unread)", "false"),
     "drop-what-a-dead-actor-answered": (
         "node/src/shard/sessions/reception.rs",

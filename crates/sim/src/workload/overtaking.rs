@@ -8,11 +8,15 @@ use super::scenes::Scene;
 use super::{Function, Library};
 use crate::rng::Rng;
 
+const LINKS: usize = 40;
+
 /// How the result comes to be read, and how it is then aimed at.
 #[derive(Clone, Copy, Debug)]
 pub enum Plot {
     /// The driver cancels its own task, whose result is the argument of another.
     Argument,
+    /// The same, in the middle of a chain of stars that share the work.
+    Chain,
     /// A task gives the ref of its child to another, which cancels it.
     SharedChild,
     /// A task cancels one child, whose result is the argument of another.
@@ -29,9 +33,9 @@ pub enum Plot {
     Group,
 }
 
-pub const PLOTS: [Plot; 8] = {
+pub const PLOTS: [Plot; 9] = {
     use Plot::*;
-    [Argument, SharedChild, Sibling, Ancestor, Reply, HandOver, CancelledCaller, Group]
+    [Argument, Chain, SharedChild, Sibling, Ancestor, Reply, HandOver, CancelledCaller, Group]
 };
 
 pub fn draw(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene {
@@ -41,6 +45,7 @@ pub fn draw(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene
 
 /// The star takes `work`, and the kill or the cancellation comes after `pause`.
 pub fn overtaken(library: &mut Library, plot: Plot, placement: Placement, work: Duration, pause: Duration) -> Scene {
+    let work = if matches!(plot, Plot::Chain) { work / LINKS as u32 } else { work };
     let mut declare =
         |body: Vec<Instruction>| library.add(Function { declared: true, may_be_cancelled: true, ..Function::of(body) });
     let (star, consumer, class) = (declare(vec![Compute(work)]), declare(vec![]), declare(vec![Compute(work)]));
@@ -50,6 +55,12 @@ pub fn overtaken(library: &mut Library, plot: Plot, placement: Placement, work: 
     let cancel = |slot, recursive| Cancel { slot, force: false, recursive };
     let body = match plot {
         Plot::Argument => vec![task, consume(0), Compute(pause), cancel(0, false), Get(vec![0, 1])],
+        Plot::Chain => {
+            let links = (0..LINKS - 1).map(|slot| Task(star.with(&[slot], &[]), placement));
+            let cancels = [Compute(pause), cancel(LINKS / 2 + 1, false), cancel(LINKS / 2, false)];
+            let start = [BeginBatch, task].into_iter().chain(links).chain([EndBatch]);
+            start.chain(cancels).chain([Get((0..LINKS).collect())]).collect()
+        }
         Plot::SharedChild => {
             let canceller = declare(vec![Compute(pause), cancel(0, false), Get(vec![0])]);
             let parent =

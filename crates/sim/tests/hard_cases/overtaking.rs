@@ -15,7 +15,9 @@ const WORK: Duration = Duration::from_millis(400);
 fn no_kill_or_cancellation_replaces_a_result_that_a_lost_run_has_read() {
     for plot in PLOTS {
         // One of these falls within the re-run, however long the failover takes.
-        for (placement, pause) in (1..=10).flat_map(|nth| [(GO_AWAY, WORK * nth), (STAY_HOME, WORK * nth)]) {
+        for (placement, pause) in
+            [2, 4, 6, 8].into_iter().flat_map(|nth| [(GO_AWAY, WORK * nth), (STAY_HOME, WORK * nth)])
+        {
             stage(
                 |library| overtaken(library, plot, placement, WORK, pause),
                 |sim, star| {

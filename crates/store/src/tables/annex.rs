@@ -16,6 +16,8 @@ pub struct Annex {
     pub(super) restarts: u32,
     /// A run of this task that was lost with its node may have read results of its children that were not saved.
     pub(super) has_unsure_children: bool,
+    /// This task's own result may have been read so, as the argument of another.
+    pub(super) is_unsure_link: bool,
     /// A concurrent actor's account of how its calls took turns, in pieces, each with the last cut that it outlasts.
     pub(super) turns: Vec<(u64, Bytes)>,
 }

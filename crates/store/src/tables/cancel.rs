@@ -11,7 +11,7 @@ use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, StepId};
 use super::objects::{Marks, Waiter};
 use super::record::{Errand, Letter};
-use super::{Effect, booking, errands, progress, streams};
+use super::{Effect, booking, chains, errands, progress, streams};
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -61,6 +61,7 @@ pub(super) fn find(d: &Delivery, job: TaskId, cancel: Cancel) -> Option<StepId> 
 }
 
 pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
+    chains::mark_if_unsure(d.tables, id.job);
     let job = d.tables.jobs.get_mut(&id.job).expect("the step was just found");
     if job.is_open(id.index) {
         let marked = job.annex.get_or_insert_default().cancelled.entry(id.index).or_insert(cancel);

@@ -27,6 +27,8 @@ pub struct Job {
     pub moves: u8,
     /// Like `moves`, but never reset, so that an owner can tell which news of the job is the latest.
     pub(super) hops: u32,
+    /// How often its owner had been taken over when it was made.
+    pub(super) takeovers_at_birth: u32,
     pub last_move: Option<MoveReason>,
     /// Worker crashes since the job last made progress.
     pub(super) crashes: u32,
@@ -91,6 +93,7 @@ impl Job {
             depth,
             moves: 0,
             hops: 0,
+            takeovers_at_birth: 0,
             last_move: None,
             crashes: 0,
             is_suspect: false,
@@ -161,6 +164,10 @@ impl Job {
 
     pub fn has_unsure_children(&self) -> bool {
         self.annex.as_ref().is_some_and(|annex| annex.has_unsure_children)
+    }
+
+    pub fn is_unsure_link(&self) -> bool {
+        self.annex.as_ref().is_some_and(|annex| annex.is_unsure_link)
     }
 
     pub fn is_dead(&self) -> bool {

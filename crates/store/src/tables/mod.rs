@@ -11,6 +11,7 @@ mod actor;
 mod annex;
 mod booking;
 mod cancel;
+mod chains;
 mod crashes;
 mod debts;
 mod delivery;
@@ -66,6 +67,7 @@ pub struct Tables {
     lacking: Map<TaskId, u32>,
     /// How many of the submissions made here are still to be answered, wherever they are.
     unfinished: u64,
+    chains: chains::Chains,
     lanes: lanes::Lanes,
     /// Where the actors that left this shard went.
     forwards: Map<ActorId, ShardId>,
@@ -131,6 +133,7 @@ impl Tables {
             jobs: jobs::Jobs::default(),
             lacking: Map::default(),
             unfinished: 0,
+            chains: chains::Chains::default(),
             lanes: lanes::Lanes::default(),
             forwards: Map::default(),
             leases: Leases::default(),

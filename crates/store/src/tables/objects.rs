@@ -148,6 +148,12 @@ impl Objects {
         if let State::Sealed(sealed) = self.state(id)? { Some((&sealed.value, sealed.marks)) } else { None }
     }
 
+    /// Some may have ended since.
+    pub(super) fn waiting_submissions(&self, id: ObjectId) -> impl Iterator<Item = TaskId> {
+        let waiters = if let Some(State::Pending { waiters, .. }) = self.state(id) { &waiters[..] } else { &[] };
+        waiters.iter().filter_map(|waiter| if let Waiter::Submission(task) = waiter { Some(*task) } else { None })
+    }
+
     pub fn is_error(&self, id: ObjectId) -> bool {
         self.value(id).is_some_and(|(value, _)| value.is_error)
     }

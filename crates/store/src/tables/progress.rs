@@ -10,7 +10,7 @@ use super::loss::Leg;
 use super::objects::{Custody, Marks};
 use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
-use super::{Tables, booking, cancel, errands, luggage, streams};
+use super::{Tables, booking, cancel, chains, errands, luggage, streams};
 
 pub(super) fn finish_step(
     d: &mut Delivery,
@@ -19,6 +19,7 @@ pub(super) fn finish_step(
 ) {
     let is_overruled = wind_up(d, id, &mut results);
     let tables = &mut *d.tables;
+    let linked_at = chains::note_finish(tables, id.job, took_us, d.lsn);
     let job = tables.jobs.named(id.job);
     let is_actor = job.actor.is_some();
     job.crashes = 0;
@@ -29,7 +30,7 @@ pub(super) fn finish_step(
     let step = job.step(id.index).expect("a running step is in its job");
     // What a task has made of an actor's replies is safe from a kill only once it is saved.
     let is_protected = if is_actor { booking::protects(job, step) } else { step.history.is_empty() };
-    let basis = job.basis_of(step);
+    let basis = job.basis_of(step).max(linked_at.unwrap_or_default());
     let step = job.step_mut(id.index);
     assert_eq!(step.progress, Progress::Open, "a result is sealed once");
     step.progress = Progress::Finished(digest);
@@ -42,7 +43,11 @@ pub(super) fn finish_step(
     }
     let (task, shard) = (step.spec.id, tables.shard);
     let is_implied = step.spec.deterministic && is_protected && !is_overruled;
-    let marks = Marks { copied: d.lsn, reproducible: if is_implied { basis } else { d.lsn }, needs_privacy: !is_actor };
+    let marks = Marks {
+        copied: d.lsn,
+        reproducible: if is_implied { basis } else { d.lsn },
+        needs_privacy: !is_actor && linked_at.is_none(),
+    };
     if is_actor && task == id.job {
         // A constructor has no results: the one that its spec may list is the registry's to give.
     } else if task.owner() == shard {
@@ -109,6 +114,7 @@ fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
 
 pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
     assert!(to != d.tables.shard && !d.tables.lacking.contains_key(&id), "only a ready job moves, and only away");
+    chains::mark_if_unsure(d.tables, id);
     let mut job = d.tables.jobs.remove(&id).expect("a record names only jobs that are here");
     luggage::send_ahead(d, &mut job, to);
     let tables = &mut *d.tables;

@@ -104,12 +104,15 @@ fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, rests_on: Lsn) {
     let (id, tables) = (spec.id, &mut *d.tables);
     // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
     let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));
-    let job = Job::new(spec, depth, rests_on);
+    let mut job = Job::new(spec, depth, rests_on);
+    job.takeovers_at_birth = tables.chains.takeovers;
     tables.objects.hold_all(job.holds());
     let lacks_nothing = await_values(tables, id, job.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
     tables.jobs.insert(id, job);
     if lacks_nothing {
         d.proceed(id);
+    } else {
+        tables.chains.linked_at = d.lsn;
     }
 }
 

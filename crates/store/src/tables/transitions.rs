@@ -81,6 +81,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Resume => {
             d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
             restarts::lose_all(d);
+            d.tables.chains.takeovers += 1;
             booking::resume(d);
             groups::lapse(d);
             let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();

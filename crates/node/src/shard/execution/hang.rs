@@ -20,6 +20,7 @@ use crate::shard::log::Ledger;
 const LOOK_GAP: Duration = MAX_PAUSE.saturating_mul(2);
 /// How many looks must find the call of the last look still running.
 const PATIENCE_LOOKS: u32 = 30;
+pub(super) const HANG_PATIENCE: Duration = LOOK_GAP.saturating_mul(PATIENCE_LOOKS);
 
 pub(super) struct HangWatch {
     pub look_at: Time,
@@ -74,7 +75,7 @@ pub(super) fn give_up_calls(cx: &mut Context, ledger: &mut Ledger, actor: ActorI
         let text = format!(
             "A kill or a cancellation has waited {} s for {} call(s), from {} on, whose replies may have been read just \
              before a node died. Their actor cannot run them again now, so they raise ObjectLostError.",
-            (LOOK_GAP * PATIENCE_LOOKS).as_secs(),
+            HANG_PATIENCE.as_secs(),
             calls.len(),
             spec.label,
         );

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{ActorId, Duration, Failure, SessionId, TaskId, Time};
+use upwell_protocol::{ActorId, Duration, Failure, SessionId, TaskId, Time, earliest};
 use upwell_store::tables::{Job, Record, StepId};
 
 use super::executor::Executor;
-use super::hang::{Finding, HangWatch, give_up_calls};
+use super::hang::{Finding, HANG_PATIENCE, HangWatch, give_up_calls};
 use crate::context::Context;
 use crate::shard::log::Ledger;
 
@@ -24,6 +24,8 @@ pub(crate) struct Interruptions {
     departing: BTreeMap<SessionId, Time>,
     /// Actors for which a kill or a cancellation may still be held.
     suspects: BTreeMap<ActorId, HangWatch>,
+    /// When a cancelled task that is being allowed to repeat its result may have run for too long to have had one.
+    look_at: Option<Time>,
 }
 
 /// How far an open step has got.
@@ -91,8 +93,16 @@ impl Interruptions {
             }
             ledger.tables().has_held(*actor)
         });
+        self.look_at = None;
         self.cancelled.retain(|step, told| {
             let Some(cancel) = ledger.tables().cancellation(*step) else { return false };
+            if ledger.tables().job(step.job).is_some_and(Job::is_unsure_link) {
+                let hangs_at = executor.attempts.get(&cancel.task).map(|attempt| attempt.started_at + HANG_PATIENCE);
+                if hangs_at.is_none_or(|at| cx.now < at) {
+                    self.look_at = earliest([self.look_at, hangs_at.or(Some(cx.now + HANG_PATIENCE))]);
+                    return true;
+                }
+            }
             let function = || ledger.tables().step(*step).expect("a cancelled step is open").spec.label.clone();
             let may_have_overlapped =
                 ledger.tables().job(step.job).is_some_and(|job| job.spec().is_concurrent() && job.has_state());
@@ -131,6 +141,11 @@ impl Interruptions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.departing.values().copied().chain(self.suspects.values().map(|watch| watch.look_at)).min()
+        self.departing
+            .values()
+            .copied()
+            .chain(self.suspects.values().map(|watch| watch.look_at))
+            .chain(self.look_at)
+            .min()
     }
 }
