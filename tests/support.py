@@ -99,11 +99,18 @@ def crash():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
+@upwell.unrecorded()
 def attempt(path):
     """Counts its calls in a file, from 1, across processes."""
     with open(path, "a") as tally:
         tally.write(".")
         return tally.tell()
+
+
+@upwell.unrecorded()
+def unreplayable():
+    """Other bytes on every attempt."""
+    return os.urandom(8)
 
 
 def on_node(node_id, soft=False):

@@ -3,7 +3,6 @@
 import asyncio
 import concurrent.futures
 import contextlib
-import os
 import random
 import threading
 import time
@@ -11,7 +10,7 @@ import time
 import pytest
 
 import upwell
-from support import Counter, attempt, crash, echo, kill_process_of, once_exists, until
+from support import Counter, attempt, crash, echo, kill_process_of, once_exists, unreplayable, until
 from upwell import get, method, remote
 from upwell.actor import exit_actor
 from upwell.exceptions import (
@@ -309,7 +308,7 @@ def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tm
 
         def race(self):
             self.barrier.wait()
-            return os.urandom(8)
+            return unreplayable()
 
     racer = Racer.remote()
     get([racer.race.remote(), racer.race.remote()])

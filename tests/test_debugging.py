@@ -130,7 +130,7 @@ class Simulator:
         self.environment.reset(seed=1)
 
     def step(self, push):
-        return self.environment.step(np.full(6, push + random.random() - np.random.random()))
+        return self.environment.step(np.full(6, push + random.random() - np.random.random() + time.time() % 0.1))
 
 
 class Careless:
@@ -142,7 +142,8 @@ class Careless:
         return len(SEEN)
 
     def look_at_clock(self):
-        self.stamp = time.time_ns()
+        with upwell.unrecorded():
+            self.stamp = time.time_ns()
 
     def obstruct(self):
         self.guard = (_ for _ in ())

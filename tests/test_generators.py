@@ -2,12 +2,11 @@
 
 import asyncio
 import itertools
-import os
 
 import pytest
 
 import upwell
-from support import attempt, crash, echo, until
+from support import attempt, crash, echo, unreplayable, until
 from upwell import get, remote, wait
 from upwell.exceptions import NondeterminismError, TaskCancelledError, WorkerCrashedError
 
@@ -111,7 +110,7 @@ def test_a_crash_half_way_repeats_no_value(tmp_path):
 def test_a_rerun_that_yields_other_values_is_never_spliced_on(tmp_path):
     @remote
     def unseeded():
-        yield os.urandom(8)
+        yield unreplayable()
         if attempt(tmp_path / "tally") == 1:
             until((tmp_path / "read").exists)
             crash()

@@ -15,7 +15,7 @@ import numpy
 import pytest
 
 import upwell
-from support import Counter, attempt, crash, echo, is_running, on_node, until
+from support import Counter, attempt, crash, echo, is_running, on_node, unreplayable, until
 from upwell import ObjectRef, get, put, remote
 from upwell.exceptions import NondeterminismError, ObjectExpiredError, RayError, SessionLost, WorkerCrashedError
 
@@ -86,7 +86,7 @@ def test_a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice(victim
 
 
 def test_an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice(victim, tmp_path):
-    steps, applied = kill_rollout_half_way(victim, tmp_path, lambda _: os.urandom(8))
+    steps, applied = kill_rollout_half_way(victim, tmp_path, lambda _: unreplayable())
     assert len(set(applied)) == len(applied) == STEPS // 2 + STEPS
     assert all(action == echoed == applied[count - 1] for action, (count, echoed) in steps)
 

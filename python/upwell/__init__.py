@@ -21,6 +21,7 @@ from upwell._generators import DynamicObjectRefGenerator, ObjectRefGenerator
 from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID, WorkerID
 from upwell._native import ObjectRef
 from upwell._objects import get, put, wait
+from upwell._recording import unrecorded
 from upwell._submission import batch
 from upwell._watching import export_spans, progress, timeline
 from upwell.actor import get_actor, kill, method
@@ -78,6 +79,7 @@ __all__ = [
     "runtime_env",
     "shutdown",
     "timeline",
+    "unrecorded",
     "util",
     "wait",
 ]

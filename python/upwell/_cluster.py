@@ -4,12 +4,19 @@ from __future__ import annotations
 
 from typing import Any
 
-from upwell import _labels
+from upwell import _labels, _locations
 from upwell._process import attached
+from upwell._recording import replayed, site_of
+
+_NODES = site_of("nodes")
 
 
 def nodes() -> list[dict[str, Any]]:
     """Every node that has ever joined to run work, with Ray's keys. The founder comes first."""
+    return replayed(_NODES, _nodes)
+
+
+def _nodes() -> list[dict[str, Any]]:
     return [
         {
             "NodeID": node["id"],
@@ -30,19 +37,23 @@ def nodes() -> list[dict[str, Any]]:
 def this_node() -> dict[str, Any]:
     """The entry in `nodes()` of the node that the caller is attached to."""
     node_id = attached().session.node_id
-    everything = nodes()
+    everything = _nodes()
     # A driver whose node has died may be served by one that runs no work.
     return next((node for node in everything if node["NodeID"] == node_id), everything[0])
 
 
 def get_node_ip_address() -> str:
     """The address by which the cluster knows the caller's node."""
+    return _locations.tell(_node_address)
+
+
+def _node_address() -> str:
     return str(this_node()["NodeManagerAddress"])
 
 
 def cluster_resources() -> dict[str, float]:
     """What the living nodes have between them."""
-    return _total("resources")
+    return replayed(site_of("resources"), lambda: _total("resources"))
 
 
 def whole_cpus() -> int:
@@ -52,7 +63,7 @@ def whole_cpus() -> int:
 
 def available_resources() -> dict[str, float]:
     """What was free a moment ago. Resources that are used up, or reserved by placement groups, are left out."""
-    return _total("free")
+    return replayed(site_of("free"), lambda: _total("free"))
 
 
 def _described() -> list[dict[str, Any]]:

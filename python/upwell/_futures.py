@@ -3,22 +3,28 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import threading
+import weakref
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 
-from upwell._native import ObjectRef, SessionLost
+from upwell._native import ObjectRef, Recorder, SessionLost
 from upwell._objects import value_of
 from upwell._process import attached, process
+from upwell._recording import recall, record, site_of
 from upwell.exceptions import TaskCancelledError
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming, Session
+    from upwell._native import Branch, Incoming, Session
 
 T = TypeVar("T")
 
 _IDLE_LIFE_S = 1.0
+_REPLAY_CHECK_S = 0.05
+"""How often futures that are held back look whether the replay has forked."""
+_FUTURE = site_of("future")
 
 
 def future_of(ref: ObjectRef[T]) -> Future[T]:
@@ -38,14 +44,18 @@ class _Resolver:
     def __init__(self, session: Session) -> None:
         self._caller = process.engine.Caller(session)
         self._changed = threading.Condition()
-        # The ref is here so that it stays held.
-        self._open: dict[int, tuple[Future[Any], Callable[[Incoming], Any], ObjectRef[Any]]] = {}
+        self._open: dict[int, Callable[[Incoming | BaseException], None]] = {}
         self._has_thread = False
 
     def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T]) -> Future[T]:
         future: Future[T] = Future()
+        settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
+        # An actor whose calls overlap records the order of its turns instead.
+        if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
+            future.upwell_rank = branch.id  # type: ignore[attr-defined]
+            settle = functools.partial(_Sequence.of(branch).arrive, branch.id, settle)
         with self._changed:
-            self._open[self._caller.begin_get(ref)] = future, convert, ref
+            self._open[self._caller.begin_get(ref)] = settle
             self._changed.notify()
             if not self._has_thread:
                 self._has_thread = True
@@ -70,17 +80,70 @@ class _Resolver:
     def _settle_all(self, arrivals: list[tuple[int, Incoming | BaseException]]) -> None:
         for ticket, payload in arrivals:
             with self._changed:
-                future, convert, _ref = self._open.pop(ticket)
-            with contextlib.suppress(InvalidStateError):  # Its owner has cancelled the future.
-                try:
-                    if isinstance(payload, BaseException):
-                        raise TaskCancelledError() if isinstance(payload, KeyboardInterrupt) else payload
-                    value = convert(payload)
-                except BaseException as error:
-                    # An asyncio future refuses to carry a StopIteration, and would never be done.
-                    future.set_exception(RuntimeError(error) if isinstance(error, StopIteration) else error)
-                else:
-                    future.set_result(value)
+                settle = self._open.pop(ticket)
+            settle(payload)
+
+
+def _settle(future: Future[T], convert: Callable[[Incoming], T], _ref: object, payload: Any) -> None:
+    """The ref is here so that it stays held."""
+    with contextlib.suppress(InvalidStateError):  # Its owner has cancelled the future.
+        try:
+            if isinstance(payload, BaseException):
+                raise TaskCancelledError() if isinstance(payload, KeyboardInterrupt) else payload
+            value = convert(payload)
+        except BaseException as error:
+            # An asyncio future refuses to carry a StopIteration, and would never be done.
+            future.set_exception(RuntimeError(error) if isinstance(error, StopIteration) else error)
+        else:
+            future.set_result(value)
+
+
+class _Sequence:
+    """Completes one step's futures in the order in which they completed before, for as long as it is being replayed."""
+
+    _of_steps: ClassVar[weakref.WeakValueDictionary[bytes, _Sequence]] = weakref.WeakValueDictionary()
+
+    def __init__(self, branch: Branch) -> None:
+        self._branch = branch
+        self._arrived: dict[int, Callable[[], None]] = {}
+        self._lock = threading.RLock()
+        self._awaited: int | None = None
+        self._is_watched = False
+
+    @classmethod
+    def of(cls, branch: Branch) -> _Sequence:
+        return cls._of_steps.setdefault(branch.step, _Sequence(branch.sibling(_FUTURE)))
+
+    def arrive(self, rank: int, settle: Callable[[Any], None], payload: Any) -> None:
+        with self._lock:
+            self._arrived[rank] = functools.partial(settle, payload)
+            self._release()
+
+    def _release(self) -> None:
+        while self._arrived and (rank := self._next()) is not None:
+            self._arrived.pop(rank)()
+        if self._arrived and not self._is_watched:
+            self._is_watched = True
+            timer = threading.Timer(_REPLAY_CHECK_S, self._look_again)
+            timer.name, timer.daemon = "upwell-sequence", True
+            timer.start()
+
+    def _look_again(self) -> None:
+        with self._lock:
+            self._is_watched = False
+            self._release()
+
+    def _next(self) -> int | None:
+        outer = Recorder.enter(self._branch)
+        try:
+            if self._awaited is None and (past := recall(_FUTURE)):
+                (self._awaited,) = past
+            if self._awaited not in self._arrived and self._awaited is not None and Recorder.is_replaying():
+                return None
+            awaited, self._awaited = self._awaited, None
+            return awaited if awaited in self._arrived else record(_FUTURE, next(iter(self._arrived)))
+        finally:
+            Recorder.enter(outer)
 
 
 _resolvers: dict[Session, _Resolver] = {}

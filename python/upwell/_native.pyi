@@ -287,6 +287,114 @@ class Farewell:
     """An order to clean up and exit, for an actor whose last handle has gone."""
 
 @final
+class Branch:
+    """One line of control within a step: its own, with the ID 0, or a thread or a piece of work that it started."""
+
+    @property
+    def id(self) -> int: ...
+    @property
+    def step(self) -> bytes: ...
+    def sibling(self, id: int) -> Branch: ...
+
+@final
+class Tape:
+    """The inputs of an actor's thread that belongs to no step. `past` is all that earlier attempts took, in order."""
+
+    def __new__(cls, past: bytes = b"") -> Tape: ...
+    def take(self) -> bytes:
+        """What has been recorded since last time."""
+
+    def discard_past(self) -> None: ...
+
+@final
+class Recorder:
+    """Each call is for the calling thread's step and branch, or its tape. With none, nothing is recalled or recorded.
+
+    A site is a number of 64 bits, and has entries of one kind only. See `client::Recorder`.
+    """
+
+    @staticmethod
+    def is_recording() -> bool: ...
+    @staticmethod
+    def is_replaying() -> bool:
+        """Whether the step has yet to get past all that it did in earlier attempts."""
+
+    @staticmethod
+    def set_paused(is_paused: bool) -> bool:
+        """Returns whether it was."""
+
+    @staticmethod
+    def recall(site: int) -> bytes | None: ...
+    @staticmethod
+    def record(site: int, entry: bytes) -> None: ...
+    @staticmethod
+    def decide(site: int, present: bool) -> bool:
+        """The answer that was recorded, or else this one."""
+
+    @staticmethod
+    def has_slept(site: int) -> bool: ...
+    @staticmethod
+    def wall_ns(site: int) -> int: ...
+    @staticmethod
+    def monotonic_ns(site: int | None) -> int:
+        """On the job's own timeline. With None it is not recorded."""
+
+    @staticmethod
+    def seeding_site(generator: int) -> int | None:
+        """Where a new seed would be recorded, if this is a moment at which the generator may be given one."""
+
+    @staticmethod
+    def leave_gap() -> None:
+        """The step has read something that cannot be recorded."""
+
+    @staticmethod
+    def usage() -> tuple[int, bool] | None:
+        """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""
+
+    @staticmethod
+    def branch() -> Branch | None: ...
+    @staticmethod
+    def start_branch(site: int, shares_work: bool) -> Branch | None: ...
+    @staticmethod
+    def enter(branch: Branch | None) -> Branch | None:
+        """Returns the one that the thread was in."""
+
+    @staticmethod
+    def mount(tape: Tape | None) -> Tape | None:
+        """Has the thread use this tape, whatever step it acts for. Returns the one that it had."""
+
+    @staticmethod
+    def save_timeline() -> bytes | None: ...
+    @staticmethod
+    def restore_timeline(saved: bytes) -> None: ...
+
+@final
+class ClockReader:
+    """`classify` gives a calling frame's site, or None for the real time, and whether it only compares the time."""
+
+    def __new__(
+        cls, is_monotonic: bool, is_in_ns: bool, classify: Callable[[Any], tuple[int | None, bool]]
+    ) -> ClockReader: ...
+    def __call__(self) -> Any: ...
+
+@final
+class GeneratorGuard:
+    """Calls `claim` unless that has called `mark` in this thread's present stint. As a context it also takes `lock`."""
+
+    def __new__(cls, claim: Callable[[], None], lock: Any) -> GeneratorGuard: ...
+    def ensure(self) -> None: ...
+    def mark(self) -> None: ...
+    def unmark(self) -> None: ...
+    def ensure_after_waits(self) -> None: ...
+
+@final
+class StandIn:
+    """Calls the function, once past the guard. It is not bound to instances, and is pickled by its `__qualname__`."""
+
+    def __new__(cls, function: Callable[..., Any], guard: GeneratorGuard | None = None) -> StandIn: ...
+    def __call__(self, *args: Any, **keywords: Any) -> Any: ...
+
+@final
 class Caller:
     """What can be done about a submission besides waiting for it. See `client::Caller`."""
 

@@ -6,6 +6,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, NoReturn
 
+from upwell import _locations
 from upwell._native import ObjectRef, pickle_simple, unpickle
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
@@ -22,7 +23,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
     that the refs' values fill.
     """
     needs: list[ObjectRef[Any]] = []
-    if not kwargs and (simple := pickle_simple(args)):
+    if not kwargs and not _locations.told and (simple := pickle_simple(args)):
         return simple, needs
     for value in args:
         if type(value) is ObjectRef:
@@ -36,7 +37,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
             values[place] = None
         call = [values, list(kwargs), places]
     try:
-        return dumps(call), needs
+        return dumps(_locations.masked(call) if _locations.told else call), needs
     except Exception as error:
         raise unpicklable(f"an argument of {label}", error) from error
 

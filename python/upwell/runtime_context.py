@@ -4,11 +4,12 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
 
-from upwell import _cluster, _driver
+from upwell import _cluster, _driver, _locations
 from upwell._code import name_of
 from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
-from upwell._native import Run, adopt
+from upwell._native import Recorder, Run, adopt
 from upwell._process import attached, process, thread
+from upwell._recording import site_of
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
 
@@ -16,17 +17,18 @@ if TYPE_CHECKING:
     from upwell._worker.actors import HostedActor
 
 _OTHER_ACCELERATORS = "FURIOSA", "HPU", "MBLT", "MLU", "NPU", "TPU", "TTNPU", "neuron_cores"
+_IS_CANCELLED = site_of("is_canceled")
 
 
 class RuntimeContext:
-    """Answers for whichever thread asks. What it says may differ on a replay, so deterministic code must not use it."""
+    """Answers for whichever thread asks. Where it runs may differ on a replay, so declared code must not use that."""
 
     def get_node_id(self) -> str:
         """As in `nodes()`."""
-        return attached().session.node_id
+        return _locations.tell(_node_id)
 
     def get_worker_id(self) -> str:
-        return attached().session.caller_id
+        return _locations.tell(_worker_id)
 
     def get_job_id(self) -> str:
         """The same for a driver and all the work that follows from it."""
@@ -49,12 +51,12 @@ class RuntimeContext:
         return _full_name(thread.function)
 
     def is_canceled(self) -> bool:
-        """Whether the calling task or method has been cancelled. Like a clock, it may say otherwise on a replay."""
+        """Whether the calling task or method has been cancelled."""
         if not process.is_worker:
             raise RuntimeError("This method is only available when the process is a worker.")
         if process.actor and process.actor.settings.concurrency and process.actor.settings.concurrency.is_async:
             raise RuntimeError("This method is not supported in an async actor, whose calls get CancelledError.")
-        return process.engine.Performer(attached().session).is_cancelled()
+        return Recorder.decide(_IS_CANCELLED, process.engine.Performer(attached().session).is_cancelled())
 
     def get_node_labels(self) -> dict[str, str]:
         return dict(_cluster.this_node()["Labels"])
@@ -143,6 +145,14 @@ class RuntimeContext:
         if process.actor is None:
             raise AssertionError("This method can't be called outside an actor.")
         return process.actor.recovered
+
+
+def _node_id() -> str:
+    return attached().session.node_id
+
+
+def _worker_id() -> str:
+    return attached().session.caller_id
 
 
 def _require_worker() -> None:

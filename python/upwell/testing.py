@@ -10,6 +10,7 @@ from upwell import _errors
 from upwell._code import Code, Parcel
 from upwell._decorator import remote
 from upwell._likeness import Likeness, describe, differing_paths, likenesses
+from upwell._native import Recorder, Tape
 from upwell._objects import get
 from upwell._process import attached
 from upwell._serialization import received
@@ -62,11 +63,11 @@ def check_replay(
     places = sorted({len(script) * turn // restores for turn in range(restores)})
     code = [Code(cls).ref(attached())]
     prober: Any = remote(_Probe)
-    first, saved = get(prober.remote(code, script, list(ignore)).run.remote(args, kwargs or {}, places))
+    first, saved, tapes = get(prober.remote(code, script, list(ignore)).run.remote(args, kwargs or {}, places))
     for place in reversed(places):  # The shortest way to go wrong is the easiest to understand.
         if isinstance(saved[place], str):
             raise ReplayDiverged(f"{cls.__name__} cannot be checkpointed after {place} calls: {saved[place]}", place)
-        again = get(prober.remote(code, script, list(ignore)).replay.remote(saved[place], place))
+        again = get(prober.remote(code, script, list(ignore)).replay.remote(saved[place], place, tapes))
         for done, (before, after) in enumerate(zip(first[place:], again, strict=True), place):
             call = done - 1 if done > place else None
             if what := _difference(before, after, is_call=call is not None):
@@ -93,19 +94,21 @@ class _Probe:
         self._code, self._script, self._ignore = saved
 
     def run(self, args: Sequence[Any], kwargs: dict[str, Any], places: list[int]) -> Any:
-        """What was seen before the first call and after each, and the checkpoints or why there are none."""
+        """What was seen before the first call and after each, the checkpoints or why not, and each call's inputs."""
         randomness.seed(os.urandom(16))
         self._instance = self._load()(*args, **kwargs)
         seen, saved = [self._look(None)], {}
+        tapes = [Tape() for _ in self._script]
         for done in range(len(self._script) + 1):
             if done in places:
                 saved[done] = self._checkpoint()
-            seen += [self._call(*call) for call in self._script[done : done + 1]]
-        return seen, saved
+            seen += [self._call(tapes[done], *call) for call in self._script[done : done + 1]]
+        return seen, saved, [tape.take() for tape in tapes]
 
-    def replay(self, checkpoint: Any, done: int) -> list[dict[str, Likeness]]:
+    def replay(self, checkpoint: Any, done: int, tapes: list[bytes]) -> list[dict[str, Likeness]]:
         self._instance = checkpoints.revive(self._load(), checkpoints.load(checkpoint, self._classes))
-        return [self._look(None), *(self._call(*call) for call in self._script[done:])]
+        rest = zip(tapes[done:], self._script[done:], strict=True)
+        return [self._look(None), *(self._call(Tape(tape), *call) for tape, call in rest)]
 
     def _load(self) -> Any:
         cls, self._classes = Parcel.of(*attached().session.get(self._code, None)).unpack()
@@ -117,12 +120,15 @@ class _Probe:
         except Exception as error:
             return str(error)
 
-    def _call(self, name: str, args: tuple[Any, ...]) -> dict[str, Likeness]:
+    def _call(self, tape: Tape, name: str, args: tuple[Any, ...]) -> dict[str, Likeness]:
         method = getattr(self._instance, name)
+        Recorder.mount(tape)
         try:
             return self._look(method(*args))
         except Exception as error:
             return self._look(f"a raised {type(_errors.root_cause(error)).__name__}")
+        finally:
+            Recorder.mount(None)
 
     def _look(self, reply: Any) -> dict[str, Likeness]:
         ignore = set(self._ignore)

@@ -121,7 +121,7 @@ impl Author {
             drop(state);
             state = self.exchange.wait(host, Want::Room, None)?;
         }
-        let step = state.work.recorded_step(context.step).filter(|_| purpose != Purpose::Code);
+        let step = if purpose == Purpose::Code { None } else { state.speak_for(context) };
         let needs_save = self.saves && purpose == Purpose::Shown && !step.is_some_and(|step| step.implied);
         let replaying = step.filter(|step| step.replaying);
         let confirm = needs_save && replaying.is_none() && context.open_batches == 0;

@@ -8,6 +8,7 @@ mod author;
 mod caller;
 mod error;
 mod hotline;
+mod inputs;
 mod ledger;
 mod pacing;
 mod readiness;
@@ -21,6 +22,7 @@ mod worker;
 
 pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
+pub use inputs::{Clock, OwnTape, Recorder, Site, Usage, stint};
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::host::{Host, Plain};
 pub use transport::status::{Report, Viewing, command, local_status, observe, observe_local, status, survey};

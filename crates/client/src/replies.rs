@@ -54,6 +54,10 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
         Reply::Previews(previews) => state.readiness.handle_previews(previews),
         Reply::Brief { code, value, takes, allowance } => state.nursery.handle_brief(code, value, takes, allowance),
         Reply::Run(run) => state.work.push(Order::Run(run, deliveries)),
+        Reply::Replay { task, inputs, has_history, yielded } => {
+            state.work.inputs.handle_replay(task, &inputs, has_history, yielded)
+        }
+        Reply::CaughtUp { task, forked } => state.work.inputs.handle_caught_up(task, forked),
         Reply::Bundle(runs) => {
             state.work.push_bundle(runs, deliveries);
             state.alarm.ring_within(BUNDLE_LIFE);

@@ -141,7 +141,18 @@ impl Session {
 
     /// Whoever made an object holds it already.
     fn own(&self, made: &Made, id: ObjectId) -> Ref {
-        if made.step.is_some() { self.lease.share(id) } else { self.lease.take(id).0 }
+        if made.step.is_none() {
+            return self.lease.take(id).0;
+        }
+        if self.author.contexts.get().step.is_some() {
+            return self.lease.share(id);
+        }
+        // A thread that a step started may outlive it.
+        let (object, is_new) = self.lease.take(id);
+        if is_new && let Ok(mut state) = self.author.exchange.open() {
+            state.queue(None, Op::Hold(vec![id]));
+        }
+        object
     }
 
     /// Until the matching [`Session::end_batch`], this thread's submissions and puts do not wait for their save.
@@ -151,9 +162,10 @@ impl Session {
     }
 
     pub fn end_batch(&self, host: &impl Host) -> Result<(), Error> {
-        let Context { step, open_batches, owed } = self.author.contexts.get();
-        self.author.contexts.set(Context { step, open_batches: open_batches.saturating_sub(1), owed: None });
-        match owed {
+        let context = self.author.contexts.get();
+        let open_batches = context.open_batches.saturating_sub(1);
+        self.author.contexts.set(Context { open_batches, owed: None, ..context });
+        match context.owed {
             Some(last) => self.author.await_save(host, &last),
             None => self.author.exchange.lock().map(|mut state| state.write()),
         }
@@ -247,7 +259,11 @@ impl Session {
 
     fn ask(&self, host: &impl Host, op: Op, timeout: Option<Duration>) -> Result<Option<Answer>, Error> {
         let mut state = self.author.exchange.open()?;
-        let step = self.author.step(&state).map(|step| step.id);
+        let step = match op {
+            Op::Wait { .. } => state.speak_for(self.author.contexts.get()),
+            _ => self.author.step(&state),
+        };
+        let step = step.map(|step| step.id);
         let ticket = state.ask(step, op);
         drop(state);
         // A step's timeout is a choice in its history, so only the node may call it.

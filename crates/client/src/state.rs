@@ -17,6 +17,7 @@ use crate::ledger::{Ledger, Ticket};
 use crate::pacing::{BATCH_HINT, Burst, LoneSaves, Stride};
 use crate::readiness::Readiness;
 use crate::threads::alarm::{Alarm, Bell};
+use crate::threads::context::Context;
 use crate::threads::waiters::{Waiters, Want};
 use crate::transport::connection::Connection;
 use crate::transport::memory::Memory;
@@ -24,7 +25,7 @@ use crate::transport::outbox::Outbox;
 use crate::values::lease::Lease;
 use crate::worker::children;
 use crate::worker::tally::Unreported;
-use crate::worker::work::Work;
+use crate::worker::work::{Step, Work};
 use crate::{Ending, replies};
 
 /// The submissions of a burst share writes, within these two limits.
@@ -145,6 +146,7 @@ impl State {
 
     /// Queues a request, after the blobs that it names, and returns its number.
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
+        self.send_inputs(within, &op);
         if !self.work.turns.is_empty() {
             // Whatever is sent may show what these have done.
             let turns = Op::Turns(std::mem::take(&mut self.work.turns).into());
@@ -173,10 +175,28 @@ impl State {
     pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
         self.decline();
         self.lone_saves.end();
+        self.send_inputs(within, &op);
         self.begin_write();
         self.precede(within, &mut op);
         self.calling.take_if(|calling| !calling.outlasts(within, &op));
         self.ledger.ask(outbox(&mut self.connection), within, op)
+    }
+
+    /// The step in whose history the thread's next request belongs. The node is told which branch is speaking.
+    pub fn speak_for(&mut self, context: Context) -> Option<Step> {
+        let (step, branch) = self.work.speaker(context)?;
+        if self.work.switch_branch(step.id, branch) {
+            self.queue(Some(step.id), Op::Branch(branch));
+        }
+        Some(step)
+    }
+
+    /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
+    fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
+        for (step, piece) in self.work.inputs.take_ahead_of(within, op) {
+            self.begin_write();
+            self.ledger.send(outbox(&mut self.connection), Some(step), false, Op::Inputs(piece), None);
+        }
     }
 
     /// Tells the node of the kept children that it must know of before this request.

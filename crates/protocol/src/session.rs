@@ -19,6 +19,20 @@ pub fn is_race(objects: &[ObjectId]) -> bool {
     objects.iter().any(|object| object.task != objects[0].task)
 }
 
+/// One line of control within a step: its own, that of a thread which it started, or a piece of work that it gave to a
+/// pool. Branches race, so each finds its own part of the step's history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Branch {
+    /// The same in every attempt.
+    pub id: u64,
+    /// It may take its work from a common source, and so do in one attempt what another such branch did in the last.
+    pub shares_work: bool,
+}
+
+impl Branch {
+    pub const MAIN: Branch = Branch { id: 0, shares_work: false };
+}
+
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
 
@@ -99,6 +113,11 @@ pub enum Op {
     /// Answered by a [`Reply::Ready`], which is empty unless this is an unfinished call that was made in this shard.
     IsCall(TaskId),
 
+    /// The next submissions, puts and waits of the step `within` come from this branch.
+    Branch(Branch),
+    /// More of what the step `within` has read from clocks and the like. It goes ahead of all that may depend on it.
+    /// Only a worker knows what the bytes mean.
+    Inputs(Bytes),
     /// The step `within` is over.
     Finish(Finish),
     /// The step `within` has more for its stream.
@@ -166,6 +185,20 @@ impl Op {
         )
     }
 
+    /// Whether this may make a lasting difference that depends on its step's inputs.
+    pub fn is_output(&self) -> bool {
+        matches!(
+            self,
+            Op::Submit { .. }
+                | Op::Put { .. }
+                | Op::Cancel(_)
+                | Op::Wait { .. }
+                | Op::Yield(_)
+                | Op::Turns(_)
+                | Op::Finish(_)
+        )
+    }
+
     /// Visits each object that the node must know of to carry this out, but for actors.
     pub fn for_each_named(&self, mut visit: impl FnMut(ObjectId)) {
         match self {
@@ -180,6 +213,8 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
             | Op::IsCall(_)
+            | Op::Branch(_)
+            | Op::Inputs(_)
             | Op::Withdraw
             | Op::Turns(_)
             | Op::Unsure
@@ -292,6 +327,21 @@ pub enum Reply {
     /// A task may arrive while this worker's other tasks are blocked, and then needs a thread of its own. An actor's
     /// orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time, in the order sent.
     Run(Run),
+    /// Precedes the [`Reply::Run`] of an undeclared step that has run before, as often as its inputs take.
+    Replay {
+        task: TaskId,
+        /// The next part of all that it said in [`Op::Inputs`].
+        inputs: Bytes,
+        /// It has a history to get through, so a [`Reply::CaughtUp`] will follow unless it is finished.
+        has_history: bool,
+        /// How many items its stream has.
+        yielded: u32,
+    },
+    /// Goes ahead of the answer to the request with which the step's replay used up its history, or left it.
+    CaughtUp {
+        task: TaskId,
+        forked: bool,
+    },
     /// Tasks of one function, for an idle worker to run in order. Each begins as the last finishes, unless the worker
     /// has said [`Op::Decline`], as it must if a task is about to block or [`BUNDLE_LIFE`] is over. Only the first has
     /// the code among its values.

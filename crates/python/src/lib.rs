@@ -3,6 +3,7 @@
 mod caller;
 mod children;
 mod host;
+mod inputs;
 mod order;
 mod payload;
 mod performer;
@@ -32,6 +33,7 @@ mod _native {
     use crate::{
         caller::Caller,
         host::SessionLost,
+        inputs::{ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
         performer::Performer,

@@ -14,7 +14,7 @@ use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{children, order, recipe::Recipe};
+use crate::{children, inputs, order, recipe::Recipe};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -78,7 +78,10 @@ impl Session {
 
     #[staticmethod]
     fn worker(py: Python, socket: &str, need_thread: Py<PyAny>, run_children: Py<PyAny>) -> PyResult<Py<Self>> {
-        Self::install(py, py.detach(|| Worker::connect(socket)).or_raise()?, Some((need_thread, run_children)))
+        let client = py.detach(|| Worker::connect(socket)).or_raise()?;
+        let session = Self::install(py, client, Some((need_thread, run_children)))?;
+        inputs::record_for(&session.get().client);
+        Ok(session)
     }
 
     #[getter]
@@ -106,6 +109,7 @@ impl Session {
         let py = args.py();
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
         let made = self.client.submit(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids);
+        inputs::reclaim_generators(py)?;
         let mut made = made.or_raise()?.into_iter().map(ObjectRef);
         match made.len() {
             _ if recipe.0.is_actor() => (made.next_back(), made.next()).into_bound_py_any(py),
@@ -141,6 +145,7 @@ impl Session {
         }
         let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
         self.client.let_warnings_pass(&self.host(py));
+        inputs::reclaim_generators(py)?;
         outcomes.map(|all| all.into_iter().map(|outcome| payload::to_python(py, outcome)).collect()).transpose()
     }
 
@@ -151,6 +156,7 @@ impl Session {
         }
         let outcome = self.client.get_one(&self.host(py), id).or_raise()?;
         self.client.let_warnings_pass(&self.host(py));
+        inputs::reclaim_generators(py)?;
         payload::to_python(py, outcome)
     }
 
@@ -166,6 +172,7 @@ impl Session {
             return Err(PyValueError::new_err("Wait requires a list of unique object refs."));
         }
         let indices = self.client.wait(&self.host(py), &ids, count, timeout_from(timeout_s)).or_raise()?;
+        inputs::reclaim_generators(py)?;
         let (mut indices, mut positions) = (indices.into_iter().peekable(), 0..);
         let ready: Vec<_> =
             objects.extract_if(.., |_| indices.next_if_eq(&positions.next().unwrap_or(0)).is_some()).collect();

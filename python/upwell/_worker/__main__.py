@@ -14,7 +14,7 @@ import time
 from typing import NoReturn
 
 from upwell import _native
-from upwell._worker import classes, randomness
+from upwell._worker import classes, inputs, randomness
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
 
@@ -64,7 +64,8 @@ def _preload() -> None:
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
         importlib.import_module("numpy.random")
-    randomness.watch_seeding()
+    inputs.install()
+    randomness.install()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()
     gc.freeze()
@@ -95,7 +96,6 @@ def _become_worker(socket: str, template: int, surroundings: Surroundings) -> No
         if os.getppid() == template:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             _overhear_termination()
-            randomness.seed(os.urandom(16))
             Worker(socket, surroundings).serve(None)
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)

@@ -10,13 +10,14 @@ import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell import _drill, _errors
+from upwell import _drill, _errors, _locations
 from upwell._interface import ActorExit
 from upwell._native import (
     Checkpoint,
     ObjectRef,
     PastTurns,
     Performer,
+    Recorder,
     Restore,
     Run,
     Session,
@@ -26,11 +27,13 @@ from upwell._native import (
 )
 from upwell._process import process, thread
 from upwell._submission import unpack
-from upwell._worker import checkpoints, gpus, interruptions
+from upwell._worker import checkpoints, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
+from upwell._worker.inputs import peers
 from upwell._worker.library import Library, Loaded
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
+from upwell._worker.randomness.streams import drawers
 from upwell._worker.results import FAILED, results_of
 from upwell._worker.surroundings import Surroundings
 
@@ -155,11 +158,12 @@ class Worker:
                     function = thread.function = loaded.target
                     thread.attachment = loaded.attachment
                     self._output.driver = run.driver
-                    if "torch" in sys.modules:  # Its generator, and modes such as no_grad, would pass to the children.
-                        self._session.keep_children_apart()
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
+                if "torch" in sys.modules:  # Its generator, and modes such as no_grad, would pass to the children.
+                    self._session.keep_children_apart()
+                    randomness.begin_step()
                 if run.manner is None:
                     positional, keywords = unpack(args, needed)
                     returned = function(*positional, **keywords)
@@ -193,10 +197,18 @@ class Worker:
         if actor:
             if actor.is_exiting:
                 raise ActorExit
+            peers.end_call()
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.
             is_unrepeatable = kind == "constructor" and not run.deterministic
             if (is_unrepeatable or actor.settings.checkpoint_every_call) and not run.finished:
                 checkpoint = actor.save()
+            elif Recorder.usage() and not run.finished:
+                checkpoint = checkpoint or actor.save_instead_of_inputs()
+        elif drawers and run.id in drawers:
+            drawers.remove(run.id)
+            randomness.end_task(run.id)
+        if _locations.readers:
+            _locations.readers.pop(run.id, None)
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::{sync::Arc, thread::ThreadId, time::Instant};
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Run};
+use upwell_protocol::session::{BUNDLE_LIFE, Branch, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
 use super::bearing::Bearing;
@@ -12,6 +12,8 @@ use super::cancellations::Cancellations;
 use super::effort::EffortMeter;
 use super::vigil::Vigil;
 use crate::Delivery;
+use crate::inputs::Inputs;
+use crate::threads::context::Context;
 
 #[derive(Debug)]
 pub enum Order {
@@ -41,6 +43,8 @@ pub struct Step {
     pub implied: bool,
     pub unhurried: bool,
     pub began: Instant,
+    /// The one that the node takes its next request to come from.
+    branch: Branch,
     /// The thread that took it.
     pub thread: libc::pthread_t,
 }
@@ -70,6 +74,7 @@ pub struct Work {
     pub cancellations: Cancellations,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
     pub turns: Vec<u8>,
+    pub inputs: Inputs,
     vigil: Vigil,
     pub bearing: Bearing,
     effort: EffortMeter,
@@ -188,6 +193,7 @@ impl Work {
                 }
                 _ => false,
             };
+            self.inputs.become_actor(self.is_concurrent);
         }
         match &order {
             Order::Run(run, _) => self.begin(run, Instant::now()),
@@ -203,7 +209,9 @@ impl Work {
         let is_task = matches!(spec.kind, Kind::Task(_));
         // SAFETY: it has no preconditions.
         let thread = unsafe { libc::pthread_self() };
-        let step = Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began, thread };
+        let branch = Branch::MAIN;
+        let step =
+            Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began, branch, thread };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
     }
@@ -234,6 +242,28 @@ impl Work {
         self.acting_for(own).filter(|_| !self.keeps_no_history)
     }
 
+    /// The same, but a thread also speaks for the undeclared step that started it, as a branch of that.
+    pub fn speaker(&self, context: Context) -> Option<(Step, Branch)> {
+        self.reader(context).or_else(|| {
+            let step = self.recorded_step(context.step)?;
+            // A thread that an earlier call started still races with the running one.
+            let branch = context.branch.filter(|_| context.step.is_none() && !step.deterministic);
+            Some((step, branch.map_or(Branch::MAIN, |(_, branch)| branch)))
+        })
+    }
+
+    /// The step and the branch whose inputs a thread's reads are. Declared code has promised not to depend on any.
+    pub fn reader(&self, context: Context) -> Option<(Step, Branch)> {
+        let branch = context.branch.filter(|(parent, _)| context.step.is_none_or(|own| own == *parent));
+        let (step, branch) = branch.or(context.step.map(|step| (step, Branch::MAIN)))?;
+        Some((*self.steps.get(&step).filter(|step| !step.deterministic && !self.keeps_no_history)?, branch))
+    }
+
+    /// Returns whether the last request of the step came from another.
+    pub fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
+        self.steps.get_mut(&step).is_some_and(|step| std::mem::replace(&mut step.branch, branch) != branch)
+    }
+
     pub fn end_replay(&mut self, step: TaskId) {
         self.steps.entry(step).and_modify(|step| step.replaying = false);
     }
@@ -247,6 +277,7 @@ impl Work {
     pub fn finish(&mut self, step: TaskId) -> bool {
         self.vigil.handle_finish(self.bearing.is_sharing());
         self.steps.remove(&step);
+        self.inputs.forget(step);
         self.cancellations.remove(step);
         let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };
         self.begin_next(bundle.followers, bundle.ends_at);

@@ -1,7 +1,7 @@
 //! The state of the whole model, and the records that a node would write next.
 
 use upwell_protocol::{CallerId, Digest, Epoch, Lsn, ObjectId, ShardId, TaskId, Value};
-use upwell_store::tables::{By, Channel, MoveReason, Record, Slot, StepId, Tables};
+use upwell_store::tables::{By, Channel, MoveReason, Place, Record, Slot, StepId, Tables};
 
 use super::program::{self, ACTOR, DRIVER, DRIVER_CALLS, TASK, TASK_CALLS, TASK_STEP};
 use super::shard::{Panicked, Shard};
@@ -260,7 +260,7 @@ impl World {
         // A worker's ID differs with each failover, so a call that was lost never shares an ID with its replacement.
         let caller = CallerId { shard: id(at), epoch: Epoch(self.left.failovers.into()), serial: 1 };
         let spec = program::call(TaskId { caller, position: position.into() }, TASK_CALLS + position);
-        let slot = Some(Slot { position: position.into(), question: Digest([position; 16]), is_child: false });
+        let slot = Some(Slot { place: Place::Main(position.into()), question: Digest([position; 16]) });
         self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec: spec.into() })
     }
 

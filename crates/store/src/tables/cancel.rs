@@ -75,8 +75,7 @@ pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
 pub(super) fn spread(d: &mut Delivery, id: StepId) {
     let Some(cancel) = d.tables.cancellation(id).filter(|cancel| cancel.recursive) else { return };
     let Some(step) = d.tables.step(id) else { return };
-    let events = step.history.iter().chain(step.children.values());
-    let made = events.filter_map(|event| if let Answer::Made(task) = event.answer { Some(task) } else { None });
+    let made = step.events().filter_map(|event| if let Answer::Made(task) = event.answer { Some(task) } else { None });
     for task in made.collect::<Vec<_>>() {
         d.send(task.owner(), Letter::Cancel(Cancel { task, ..cancel }));
     }

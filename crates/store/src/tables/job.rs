@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use upwell_protocol::session::Branch;
 use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::actor::{Actor, Call};
 use super::annex::Annex;
 use super::booking::Partner;
-use super::record::{MoveReason, Slot};
+use super::record::{MoveReason, Place, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -50,6 +51,12 @@ pub struct Step {
     /// A declared task's declared children, by their place among those. They are apart from the history because its
     /// worker submits them in any order, and leaves out those that it keeps to itself.
     pub children: BTreeMap<usize, Event>,
+    /// What its other threads asked, in the order heard. They race, so this order means nothing to a replay.
+    pub branches: Vec<(Branch, Event)>,
+    /// What it has read from clocks and the like, in its worker's own encoding.
+    pub inputs: Vec<u8>,
+    /// How much it had recorded when its worker last died in it.
+    crashed_at: Option<usize>,
     /// What the step made or borrowed, on every branch of its history.
     pub(super) held: Vec<ObjectId>,
     /// The call's arguments hold its own actor no longer.
@@ -150,6 +157,11 @@ impl Job {
     /// Whether the job can afford a crash that cannot be traced to one step.
     pub fn can_risk_a_crash(&self) -> bool {
         self.crashes == 0 && !self.is_suspect && self.demand().max_retries > 0 && self.spec().allows_haste()
+    }
+
+    /// How many items the attempts at this step have yielded between them.
+    pub fn yielded(&self, index: u64) -> u32 {
+        self.annex.as_ref().and_then(|annex| annex.yielded.get(&index)).map_or(0, |yielded| yielded.count)
     }
 
     pub fn crashes(&self) -> u32 {
@@ -311,6 +323,9 @@ impl Step {
             progress: Progress::Open,
             history: Vec::new(),
             children: BTreeMap::new(),
+            branches: Vec::new(),
+            inputs: Vec::new(),
+            crashed_at: None,
             held: Vec::new(),
             is_disowned: false,
             rests_on,
@@ -334,16 +349,30 @@ impl Step {
 
     /// Whether an earlier attempt left anything that the next must repeat.
     pub fn has_run(&self) -> bool {
-        !self.history.is_empty() || !self.children.is_empty() || self.progress != Progress::Open
+        self.events().next().is_some() || !self.inputs.is_empty() || self.progress != Progress::Open
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.history.iter().chain(self.children.values()).chain(self.branches.iter().map(|(_, event)| event))
+    }
+
+    /// A step that dies twice at the same point may be dying of its inputs, so its next attempt draws them afresh.
+    pub(super) fn note_crash(&mut self) {
+        let recorded = self.history.len() + self.branches.len() + self.inputs.len();
+        if self.crashed_at.replace(recorded) == Some(recorded) {
+            self.inputs.clear();
+        }
     }
 
     pub(super) fn remember(&mut self, slot: Slot, answer: Answer) {
         let event = Event { question: slot.question, answer };
-        if slot.is_child {
-            self.children.insert(slot.position, event);
-        } else {
-            self.history.truncate(slot.position);
-            self.history.push(event);
+        match slot.place {
+            Place::Main(position) => {
+                self.history.truncate(position);
+                self.history.push(event);
+            }
+            Place::Child(position) => _ = self.children.insert(position, event),
+            Place::Branch(branch) => self.branches.push((branch, event)),
         }
     }
 }

@@ -48,7 +48,7 @@ pub use job::{Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};
-pub use record::{By, Envelope, MoveReason, Record, Slot};
+pub use record::{By, Envelope, MoveReason, Place, Record, Slot};
 use serde::{Deserialize, Serialize};
 pub use streams::is_news;
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::{Finish, Warning};
+use upwell_protocol::session::{Branch, Finish, Warning};
 use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
 };
@@ -63,6 +63,11 @@ pub enum Record {
     Choose {
         by: By,
         ready: Vec<u32>,
+    },
+    /// More of what an open step has read from clocks and the like.
+    Inputs {
+        step: StepId,
+        piece: Bytes,
     },
     /// Someone here wants the values of these objects of other shards.
     Want(Vec<ObjectId>),
@@ -175,13 +180,21 @@ pub enum By {
     },
 }
 
-/// A place in a history. Writing to it discards all that was there or later, which is how a history forks.
+/// Where a step remembers a request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Slot {
-    pub position: usize,
+    pub place: Place,
     pub question: Digest,
-    /// The place is among [`super::Step::children`] instead, where nothing is ever discarded.
-    pub is_child: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Place {
+    /// A position in its history. Writing to it discards all that was there or later, which is how a history forks.
+    Main(usize),
+    /// A position among [`super::Step::children`], where nothing is ever discarded.
+    Child(usize),
+    /// The end of [`super::Step::branches`].
+    Branch(Branch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt
 from upwell._serialization import custom_reducers
-from upwell._worker import randomness
+from upwell._worker import inputs, randomness
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.pickling import StatePickler, StateUnpickler
 
@@ -17,16 +17,17 @@ if TYPE_CHECKING:
 def state_of(instance: Any) -> Any:
     """All that an actor is restored from."""
     own = instance.__upwell_save__() if hasattr(type(instance), "__upwell_save__") else instance
-    return custom_reducers, own, randomness.save()
+    return custom_reducers, own, randomness.save(), inputs.save(instance)
 
 
 def revive(cls: Any, state: Any) -> Any:
     """The instance whose `state_of` this is."""
-    reducers, instance, generators = state
+    reducers, instance, generators, saved_inputs = state
     custom_reducers.update(reducers)
     if hasattr(cls, "__upwell_restore__"):
         saved, instance = instance, cls.__new__(cls)
         instance.__upwell_restore__(saved)
+    inputs.restore(instance, saved_inputs)
     randomness.restore(generators)  # Last, since restoring the rest may draw from them.
     return instance
 

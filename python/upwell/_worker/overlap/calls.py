@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Protocol
 
+from upwell import _locations
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
@@ -100,6 +101,7 @@ class Overlap(abc.ABC):
 
     def _forget(self, call: Call) -> None:
         call.is_over = True
+        _locations.readers.pop(call.id, None)
         with self._changed:
             del self._open[call.id]
             self._lulls.end_call(call.id)

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
+use upwell_protocol::session::{Branch, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
-use upwell_store::tables::{Answer, By, Progress, Slot, Step, StepId};
+use upwell_store::tables::{Answer, By, Place, Progress, Slot, Step, StepId};
 
+use super::branches::Unclaimed;
 use super::streak::Streak;
 use crate::shard::log::Ledger;
 
@@ -29,7 +31,14 @@ pub(crate) struct Attempt {
     pub is_timed: bool,
     /// The children that it has made private.
     pub private: Vec<TaskId>,
+    /// The branch that its next requests come from.
+    pub branch: Branch,
+    /// Its worker is yet to be told that the history is used up.
+    is_behind: bool,
+    /// It has left its history, so nothing more is looked up there.
+    has_forked: bool,
     position: usize,
+    unclaimed: Unclaimed,
     /// One more than the highest place of a child that it has submitted.
     children: usize,
 }
@@ -45,12 +54,13 @@ pub(crate) enum Verdict {
 
 impl Attempt {
     pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
+        let step = ledger.tables().step(id);
         Attempt {
             step: id,
             session,
             started_at: now,
             began: ledger.appended(),
-            replaying: ledger.tables().step(id).is_some_and(Step::has_run),
+            replaying: step.is_some_and(Step::has_run),
             diverged: false,
             blocked: 0,
             followers: VecDeque::new(),
@@ -58,26 +68,38 @@ impl Attempt {
             parent: None,
             is_timed: false,
             private: Vec::new(),
+            branch: Branch::MAIN,
+            is_behind: step.is_some_and(|step| !step.spec.deterministic && step.has_run()),
+            has_forked: false,
             position: 0,
+            unclaimed: step.map(Unclaimed::of).unwrap_or_default(),
             children: 0,
         }
     }
 
     /// The recorded answer, if `question` is what was asked next last time.
-    pub fn recall(&mut self, step: &Step, question: Digest) -> Option<Answer> {
+    pub fn recall(&mut self, step: &Step, branch: Branch, question: Digest) -> Option<Answer> {
+        if branch != Branch::MAIN {
+            let index = self.unclaimed.claim(branch, question).filter(|_| !self.has_forked)?;
+            return Some(step.branches[index].1.answer.clone());
+        }
         let event = step.history.get(self.position).filter(|event| event.question == question)?;
         self.position += 1;
         Some(event.answer.clone())
     }
 
-    pub fn consult(&mut self, step: &Step, question: Digest) -> Verdict {
-        if let Some(answer) = self.recall(step, question) {
+    pub fn consult(&mut self, step: &Step, branch: Branch, question: Digest) -> Verdict {
+        if let Some(answer) = self.recall(step, branch, question) {
             return Verdict::Known(answer);
         }
         // A finished call's effects are final, and declared code promised to have only one history.
         let may_fork = !step.spec.deterministic || self.is_past(step);
-        let slot = Slot { position: self.position, question, is_child: false };
-        self.position += 1;
+        let place = if branch == Branch::MAIN { Place::Main(self.position) } else { Place::Branch(branch) };
+        if let Place::Main(position) = place {
+            self.has_forked |= position < step.history.len();
+            self.position += 1;
+        }
+        let slot = Slot { place, question };
         self.diverged |= step.progress != Progress::Open || !may_fork;
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
     }
@@ -89,7 +111,7 @@ impl Attempt {
             Some(child) if child.question == question => return Verdict::Known(child.answer.clone()),
             earlier => self.diverged |= earlier.is_some(),
         }
-        let slot = Some(Slot { position, question, is_child: true });
+        let slot = Some(Slot { place: Place::Child(position), question });
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
     }
 
@@ -99,7 +121,15 @@ impl Attempt {
 
     /// Whether all of the history has been replayed.
     pub fn is_past(&self, step: &Step) -> bool {
-        self.position >= step.history.len()
+        self.position >= step.history.len() && (self.has_forked || self.unclaimed.is_empty())
+    }
+
+    /// Tells the worker, once, that there is no more history to follow. It then draws its inputs afresh.
+    pub fn news_of_catching_up(&mut self, step: &Step) -> Option<Reply> {
+        let forked = self.has_forked || self.diverged;
+        let is_news = self.is_behind && (forked || (step.progress == Progress::Open && self.is_past(step)));
+        self.is_behind &= !is_news;
+        is_news.then_some(Reply::CaughtUp { task: step.spec.id, forked })
     }
 
     /// Whether a later request may still be given an ID other than the one that it proposes.

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use upwell_protocol::session::{Reply, Run};
-use upwell_protocol::{TaskId, Value};
+use upwell_protocol::{SessionId, TaskId, Value};
 use upwell_scheduler::{Local, RunTimes};
 use upwell_store::tables::{Job, Progress, StepId};
 
@@ -13,6 +14,21 @@ use crate::shard::placement::shape_of;
 
 /// A bundle takes no more tasks once their arguments come to this, since they are copied while other workers wait.
 const MAX_BUNDLE_BYTES: usize = 64 << 10;
+const INPUT_BYTES_PER_REPLY: usize = 1 << 20;
+
+/// Tells a worker what it needs to replay a step, ahead of the order to run it.
+pub(crate) fn prepare_replay(cx: &mut Context, ledger: &Ledger, session: SessionId, id: StepId) {
+    let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
+    let (has_history, yielded) = (step.events().next().is_some(), job.yielded(id.index));
+    let is_resumed = step.progress == Progress::Open && (has_history || yielded > 0);
+    if step.spec.deterministic || (step.inputs.is_empty() && !is_resumed) {
+        return;
+    }
+    let parts = step.inputs.chunks(INPUT_BYTES_PER_REPLY).map(Bytes::copy_from_slice);
+    for inputs in parts.chain(step.inputs.is_empty().then(Bytes::new)) {
+        cx.reply(session, Reply::Replay { task: step.spec.id, inputs, has_history, yielded });
+    }
+}
 
 pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u32>) -> Run {
     let job = ledger.tables().job(id.job).expect("a step is run from the tables");

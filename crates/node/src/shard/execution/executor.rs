@@ -179,7 +179,9 @@ impl Executor {
             return true;
         };
         let Some(session) = self.staffing.claim_for_task(cx.now, &gpus, tenant) else { return false };
-        let run = bundle::order(ledger, StepId { job: id, index: 0 }, values, gpus);
+        let step = StepId { job: id, index: 0 };
+        bundle::prepare_replay(cx, ledger, session, step);
+        let run = bundle::order(ledger, step, values, gpus);
         let may_lead = run.unhurried && run.gpus.is_empty() && self.staffing.has_one_task(session);
         let (reply, followers) = match may_lead {
             true => bundle::lead(cx, ledger, &mut self.staffing.local, &self.run_times, run),
@@ -267,6 +269,7 @@ impl Executor {
         }
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
             let gpus = if step.index == 0 { self.staffing.local.gpus_of(actor) } else { Vec::new() };
+            bundle::prepare_replay(cx, ledger, session, step);
             let run = bundle::order(ledger, step, values, gpus);
             let mut attempt = Attempt::new(ledger, step, session, cx.now);
             attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;

@@ -4,6 +4,7 @@ mod actor;
 mod attempt;
 mod blame;
 mod booking;
+mod branches;
 mod bundle;
 mod checkpoints;
 mod executor;

@@ -12,7 +12,7 @@ const LONG_HISTORY: usize = 100_000;
 pub(super) fn warn_if_long(cx: &mut Context, tables: &Tables, by: By) {
     if let By::Step { step, .. } = by
         && let Some(step) = tables.step(step)
-        && step.history.len() + step.children.len() == LONG_HISTORY
+        && step.history.len() + step.children.len() + step.branches.len() == LONG_HISTORY
     {
         let warning = format!(
             "One run of {} has made {LONG_HISTORY} calls. They and their results are kept until it returns, and would all \

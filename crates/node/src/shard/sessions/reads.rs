@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::{Reply, VALUES_PER_REPLY, is_race};
+use upwell_protocol::session::{Branch, Reply, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec, earliest};
 use upwell_store::tables::{Answer, Objects, Record};
 use xxhash_rust::xxh3::xxh3_128;
@@ -59,11 +59,18 @@ enum Kind {
     Room { below: u64, timeout_at: Time },
 }
 
+/// A wait whose answer might have been otherwise, as a step's history knows it.
+#[derive(Clone, Copy)]
+struct Question {
+    branch: Branch,
+    digest: Digest,
+}
+
 enum Outcome {
     /// The first `count` that are ready. If that might have been otherwise, the step's history records the question.
-    First { count: usize, question: Option<Digest> },
+    First { count: usize, question: Option<Question> },
     /// All, or else one that is an error, or else none.
-    AllOrError { question: Option<Digest> },
+    AllOrError { question: Option<Question> },
     /// As an earlier attempt chose. The read's objects are just the chosen ones.
     Replayed(Vec<u32>),
 }
@@ -105,12 +112,14 @@ impl Reads {
         let Wait { mut objects, mut count, mut timeout, until_error } = wait;
         count = count.min(objects.len());
         let is_choice = reader.task.is_some() && (count < objects.len() || timeout.is_some() || until_error);
-        let question =
-            is_choice.then(|| Digest(xxh3_128(&codec::encode(&(&objects, count, until_error))).to_le_bytes()));
-        let recalled = executor
-            .attempt(id.session, reader.task)
-            .zip(question)
-            .and_then(|(attempt, question)| attempt.recall(ledger.tables().step(attempt.step)?, question));
+        let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
+        let question = attempt.as_ref().map(|attempt| {
+            let digest = Digest(xxh3_128(&codec::encode(&(&objects, count, until_error))).to_le_bytes());
+            Question { branch: attempt.branch, digest }
+        });
+        let recalled = attempt.zip(question).and_then(|(attempt, Question { branch, digest })| {
+            attempt.recall(ledger.tables().step(attempt.step)?, branch, digest)
+        });
         let mut outcome =
             if until_error { Outcome::AllOrError { question } } else { Outcome::First { count, question } };
         if let Some(Answer::Ready(indices)) = recalled {
@@ -329,14 +338,18 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
             (indices, *question)
         }
     };
-    let verdict = attempt
-        .zip(question)
-        .and_then(|(attempt, question)| Some(attempt.consult(ledger.tables().step(attempt.step)?, question)));
+    let verdict = attempt.zip(question).and_then(|(attempt, Question { branch, digest })| {
+        Some(attempt.consult(ledger.tables().step(attempt.step)?, branch, digest))
+    });
     if let Some(Verdict::New(by)) = verdict {
         warn_if_long(cx, ledger.tables(), by);
         ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
         // What declared code does next is implied only if this choice is saved.
         lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };
+    }
+    let attempt = executor.attempt(id.session, read.reader.task);
+    if let Some(news) = attempt.and_then(|attempt| attempt.news_of_catching_up(ledger.tables().step(attempt.step)?)) {
+        cx.reply(id.session, news);
     }
     if read.reader.task.is_none() {
         let previews = previews_of(ledger, indices.iter().map(|index| read.objects[*index as usize]));

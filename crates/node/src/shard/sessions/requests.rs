@@ -134,6 +134,18 @@ impl Desk<'_> {
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });
             }
 
+            Op::Branch(branch) => {
+                if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+                    attempt.branch = branch;
+                }
+            }
+            Op::Inputs(piece) => {
+                if let By::Step { step, .. } = by
+                    && self.ledger.tables().job(step.job).is_some_and(|job| job.is_open(step.index))
+                {
+                    self.ledger.commit(cx, Record::Inputs { step, piece });
+                }
+            }
             Op::Finish(finish) => {
                 if let Some(task) = reader.task {
                     self.executor.finish(cx, self.ledger, self.keeper, task, finish);
@@ -296,7 +308,7 @@ impl Desk<'_> {
         let step = self.ledger.tables().step(attempt.step).expect("a reader's step exists");
         let verdict = match place {
             Some(place) => attempt.consult_children(step, place, question),
-            None => attempt.consult(step, question),
+            None => attempt.consult(step, attempt.branch, question),
         };
         if let Verdict::New(by) = verdict {
             warn_if_long(cx, self.ledger.tables(), by);
@@ -315,6 +327,9 @@ impl Desk<'_> {
         }
         let saved_at = if is_implied { attempt.began } else { self.ledger.appended() };
         if attempt.replaying {
+            if let Some(news) = self.ledger.tables().step(attempt.step).and_then(|it| attempt.news_of_catching_up(it)) {
+                cx.reply(session, news);
+            }
             attempt.replaying =
                 self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
             let identity = Reply::Identity { number, id, replaying: attempt.replaying };

@@ -1,0 +1,126 @@
+//! Records what undeclared steps read from clocks, entropy and the outside world, and gives it back in a replay.
+//!
+//! A step's inputs stay in its worker until it makes an *output*: a submission, an item, an actor's reply. They then go
+//! into the log just ahead of that. So a task that only computes its result logs none.
+
+mod recorder;
+pub mod stint;
+mod tape;
+mod timeline;
+mod track;
+
+use bytes::Bytes;
+use upwell_protocol::session::Op;
+use upwell_protocol::{Map, TaskId};
+
+pub use self::recorder::{OwnTape, Recorder, Usage};
+pub use self::tape::Site;
+use self::tape::{Key, Tape};
+pub use self::timeline::Clock;
+use self::timeline::Timeline;
+
+#[derive(Default)]
+pub struct Inputs {
+    /// Only of steps that have read any, or are being replayed.
+    steps: Map<TaskId, StepInputs>,
+    /// The steps that may have something to be logged.
+    changed: Vec<TaskId>,
+    /// An actor's, which all its calls share.
+    timeline: Timeline,
+    is_actor: bool,
+    is_concurrent: bool,
+}
+
+#[derive(Default)]
+struct StepInputs {
+    tape: Tape,
+    /// A task's own, since those that share a process may have come from different machines.
+    timeline: Timeline,
+    /// How much of what it did before it has yet to do again.
+    has_history: bool,
+    yielded: u32,
+    has_forked: bool,
+    is_listed: bool,
+    /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
+    outputs: Option<u64>,
+    /// For each place, how many branches have been started there.
+    started: Map<Key, u64>,
+    /// For each global generator, how many outputs had been made when its seed was last seen to.
+    seeded_at: Map<Site, u64>,
+}
+
+impl StepInputs {
+    fn is_behind(&self) -> bool {
+        !self.has_forked && (self.has_history || self.yielded > 0)
+    }
+}
+
+impl Inputs {
+    pub fn become_actor(&mut self, is_concurrent: bool) {
+        (self.is_actor, self.is_concurrent) = (true, is_concurrent);
+    }
+
+    pub fn handle_replay(&mut self, step: TaskId, past: &[u8], has_history: bool, yielded: u32) {
+        let inputs = self.steps.entry(step).or_default();
+        inputs.tape.add_past(past);
+        (inputs.has_history, inputs.yielded) = (has_history, yielded);
+        inputs.outputs = (!self.is_concurrent).then_some(0);
+    }
+
+    pub fn handle_caught_up(&mut self, step: TaskId, forked: bool) {
+        self.advance(step, |inputs| (inputs.has_history, inputs.has_forked) = (false, forked));
+    }
+
+    /// What is left on the tape of a step that has caught up is stale. But overlapping calls have shown each other
+    /// their inputs, with or without an output of their own.
+    fn advance(&mut self, step: TaskId, change: impl FnOnce(&mut StepInputs)) {
+        let Some(inputs) = self.steps.get_mut(&step) else { return };
+        let was_behind = inputs.is_behind();
+        change(inputs);
+        if inputs.has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent) {
+            self.open(step).0.tape.discard_past();
+        }
+    }
+
+    /// The timeline is the actor's, if there is one.
+    fn open(&mut self, step: TaskId) -> (&mut StepInputs, Option<&mut Timeline>) {
+        let inputs = self.steps.entry(step).or_default();
+        inputs.tape.decode();
+        if !std::mem::replace(&mut inputs.is_listed, true) {
+            self.changed.push(step);
+        }
+        (inputs, self.is_actor.then_some(&mut self.timeline))
+    }
+
+    /// What must enter the log before this request does, by step.
+    pub fn take_ahead_of(&mut self, within: Option<TaskId>, op: &Op) -> Vec<(TaskId, Bytes)> {
+        if self.steps.is_empty() || !op.is_output() {
+            return Vec::new();
+        }
+        match (op, within) {
+            // Such a step is never run again.
+            (Op::Finish(finish), _) if !self.is_actor || finish.checkpoint.is_some() => return Vec::new(),
+            (Op::Yield(_), Some(step)) => {
+                self.advance(step, |inputs| inputs.yielded = inputs.yielded.saturating_sub(1))
+            }
+            _ => {}
+        }
+        if let Some(outputs) = within.and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut()) {
+            *outputs += 1;
+            stint::end();
+        }
+        let mut pieces = Vec::new();
+        for step in self.changed.extract_if(.., |step| self.is_actor || Some(*step) == within) {
+            let inputs = self.steps.get_mut(&step).expect("a step is listed only until it is forgotten");
+            inputs.is_listed = false;
+            pieces.extend(inputs.tape.take_pieces().into_iter().map(|piece| (step, piece)));
+        }
+        pieces
+    }
+
+    pub fn forget(&mut self, step: TaskId) {
+        if !self.steps.is_empty() && self.steps.remove(&step).is_some_and(|inputs| inputs.is_listed) {
+            self.changed.retain(|listed| *listed != step);
+        }
+    }
+}

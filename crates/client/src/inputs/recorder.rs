@@ -1,0 +1,215 @@
+//! What the host's clocks and other sources of input ask of the session.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use upwell_protocol::session::Branch;
+use upwell_protocol::{TaskId, codec};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::tape::{Key, Site, Tape};
+use super::timeline::{Clock, Timeline};
+use super::track::Track;
+use super::{StepInputs, stint};
+use crate::Session;
+use crate::threads::context::Context;
+
+thread_local! {
+    static IS_PAUSED: Cell<bool> = const { Cell::new(false) };
+    static OWN_TAPE: RefCell<Option<OwnTape>> = const { RefCell::new(None) };
+}
+
+/// The inputs of an actor's thread that belongs to no step. Whoever logs that thread's work logs these with it.
+#[derive(Clone, Default)]
+pub struct OwnTape(Arc<Mutex<StepInputs>>);
+
+impl OwnTape {
+    /// `past` is all that was taken from earlier attempts' tapes, in order.
+    pub fn new(past: &[u8]) -> Self {
+        let mut inputs = StepInputs::default();
+        inputs.tape.add_past(past);
+        inputs.tape.decode();
+        OwnTape(Arc::new(Mutex::new(inputs)))
+    }
+
+    pub fn take(&self) -> Vec<u8> {
+        self.0.lock().tape.take_pieces().concat()
+    }
+
+    pub fn discard_past(&self) {
+        self.0.lock().tape.discard_past();
+    }
+
+    /// Has the calling thread read and write this tape, whatever step it acts for. Returns the one that it had.
+    pub fn mount(tape: Option<OwnTape>) -> Option<OwnTape> {
+        stint::end();
+        OWN_TAPE.replace(tape)
+    }
+
+    pub fn is_mounted() -> bool {
+        OWN_TAPE.with_borrow(Option::is_some)
+    }
+}
+
+/// Each call is for the step and the branch of the calling thread. If it has none, nothing is recalled or recorded.
+#[derive(Clone, Copy)]
+pub struct Recorder<'a>(pub &'a Session);
+
+/// What replaying a step would take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub unlogged_bytes: usize,
+    /// Some of its inputs could not be recorded, in this attempt or an earlier one.
+    pub has_gap: bool,
+}
+
+impl Recorder<'_> {
+    /// `work` is also given the branch, and the actor's timeline if there is one.
+    fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64, Option<&mut Timeline>) -> T) -> Option<T> {
+        let mut state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
+        if let Some(own) = OWN_TAPE.with_borrow(Clone::clone) {
+            return Some(work(&mut own.0.lock(), Branch::MAIN.id, Some(&mut state.work.inputs.timeline)));
+        }
+        let (step, branch) = state.work.reader(self.0.author.contexts.get())?;
+        let (inputs, shared) = state.work.inputs.open(step.id);
+        Some(work(inputs, branch.id, shared))
+    }
+
+    fn with_tape<T>(self, site: Site, work: impl FnOnce(&mut Tape, Key, &mut Timeline) -> T) -> Option<T> {
+        self.with_inputs(|inputs, branch, shared| {
+            work(&mut inputs.tape, (branch, site), shared.unwrap_or(&mut inputs.timeline))
+        })
+    }
+
+    pub fn is_recording(self) -> bool {
+        (OwnTape::is_mounted() && !IS_PAUSED.get()) || self.reader().is_some()
+    }
+
+    /// Names the next branch that the thread starts at this site.
+    pub fn start_branch(self, site: Site, shares_work: bool) -> Option<(TaskId, Branch)> {
+        let (step, _) = self.reader().filter(|_| !OwnTape::is_mounted())?;
+        let id = self.with_inputs(|inputs, parent, _| {
+            let count = inputs.started.entry((parent, site)).or_default();
+            *count += 1;
+            xxh3_64(&codec::encode(&(parent, site, *count)))
+        })?;
+        Some((step, Branch { id, shares_work }))
+    }
+
+    /// Where a new seed of this generator would be recorded, if this is a moment at which it may be given one: before
+    /// the step's first draw, and in a replay after each output, since that may have been the last of its history.
+    pub fn seeding_site(self, generator: Site) -> Option<Site> {
+        self.with_inputs(|inputs, _, _| {
+            let outputs = inputs.outputs.unwrap_or_default();
+            match inputs.seeded_at.insert(generator, outputs) {
+                None => Some(generator),
+                Some(last) => (last != outputs).then(|| Site(xxh3_64(&codec::encode(&(generator, outputs))))),
+            }
+        })?
+    }
+
+    /// The thread's step and branch, if its inputs are being recorded.
+    pub fn reader(self) -> Option<(TaskId, Branch)> {
+        let state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
+        state.work.reader(self.0.author.contexts.get()).map(|(step, branch)| (step.id, branch))
+    }
+
+    /// Makes the calling thread a branch of a step, or of none. Returns what it was.
+    pub fn enter(self, branch: Option<(TaskId, Branch)>) -> Option<(TaskId, Branch)> {
+        let context = self.0.author.contexts.get();
+        self.0.author.contexts.set(Context { branch, ..context });
+        context.branch
+    }
+
+    /// Returns whether the thread's recording was paused before.
+    pub fn set_paused(is_paused: bool) -> bool {
+        stint::end();
+        IS_PAUSED.replace(is_paused)
+    }
+
+    /// Whether the thread's step has yet to get past all that it did in earlier attempts.
+    pub fn is_replaying(self) -> bool {
+        let Ok(state) = self.0.author.exchange.lock() else { return false };
+        let Some((step, _)) = state.work.reader(self.0.author.contexts.get()) else { return false };
+        let inputs = state.work.inputs.steps.get(&step.id);
+        inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_forked))
+    }
+
+    pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
+        self.with_tape(site, |tape, key, timeline| tape.read_clock(key, clock, timeline))
+            .unwrap_or_else(|| self.peek_clock(clock))
+    }
+
+    /// The present on the thread's timeline, unrecorded.
+    pub fn peek_clock(self, clock: Clock) -> i64 {
+        let Ok(mut state) = self.0.author.exchange.lock() else { return clock.real_ns() };
+        let step = state.work.reader(self.0.author.contexts.get());
+        let inputs = &mut state.work.inputs;
+        match step.and_then(|(step, _)| inputs.steps.get_mut(&step.id)) {
+            Some(own) => {
+                let timeline = if inputs.is_actor { &mut inputs.timeline } else { &mut own.timeline };
+                own.tape.decode();
+                own.tape.resume(timeline);
+                timeline.now_ns(clock)
+            }
+            None => inputs.timeline.now_ns(clock),
+        }
+    }
+
+    /// The answer that was recorded, or else this one.
+    pub fn decide(self, site: Site, present: bool) -> bool {
+        let decide = |tape: &mut Tape, key, _: &mut _| {
+            tape.recall(key, Track::recall_flag).unwrap_or_else(|| {
+                tape.record(key, |track| track.record_flag(present));
+                present
+            })
+        };
+        self.with_tape(site, decide).unwrap_or(present)
+    }
+
+    /// Whether an earlier attempt has slept here. If not, the caller is about to.
+    pub fn has_slept(self, site: Site) -> bool {
+        let has_slept = |tape: &mut Tape, key, _: &mut _| {
+            tape.recall(key, Track::recall_flag).unwrap_or_else(|| {
+                tape.record(key, |track| track.record_flag(true));
+                tape.let_time_pass();
+                false
+            })
+        };
+        self.with_tape(site, has_slept).unwrap_or(false)
+    }
+
+    pub fn recall(self, site: Site) -> Option<Bytes> {
+        self.with_tape(site, |tape, key, _| tape.recall(key, Track::recall_bytes))?
+    }
+
+    pub fn record(self, site: Site, entry: &[u8]) {
+        self.with_tape(site, |tape, key, _| tape.record(key, |track| track.record_bytes(entry)));
+    }
+
+    /// The step has read something that cannot be recorded.
+    pub fn leave_gap(self) {
+        self.with_tape(Site(0), |tape, _, _| tape.leave_gap());
+    }
+
+    pub fn usage(self) -> Option<Usage> {
+        let mut state = self.0.author.exchange.lock().ok()?;
+        let tape = &mut state.work.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?.tape;
+        tape.decode();
+        Some(Usage { unlogged_bytes: tape.fresh_bytes(), has_gap: tape.has_gap })
+    }
+
+    /// An actor's timeline, for its checkpoint.
+    pub fn save_timeline(self) -> Option<Bytes> {
+        Some(codec::encode(&self.0.author.exchange.lock().ok()?.work.inputs.timeline.anchor()).into())
+    }
+
+    pub fn restore_timeline(self, saved: &[u8]) {
+        if let (Ok(anchor), Ok(mut state)) = (codec::decode(saved), self.0.author.exchange.lock()) {
+            state.work.inputs.timeline.resume(anchor);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! One step's inputs: those that earlier attempts recorded, and those that this one adds.
+//!
+//! They are kept by the place in the code that read them, and not in one sequence. A process that has yet to import a
+//! module or to fill a cache reads more than one that has, and that must not shift what the rest of the step is given.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{Map, codec};
+
+use super::timeline::{Anchor, Clock, Timeline};
+use super::track::Track;
+
+const PIECE_BYTES: usize = 256 << 10;
+/// A step that reads this much between two outputs is recorded no further.
+const MAX_FRESH_BYTES: usize = 64 << 20;
+/// In the middle of a replay the clock stands still for code that did not read it last time, unless that code reads it
+/// this often, and so seems to be waiting for it.
+const MAX_STILL_READS: u32 = 100;
+
+/// A place in the code, and what it reads. It is the same in every process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Site(pub u64);
+
+/// A track's branch and site.
+pub type Key = (u64, Site);
+
+const ANCHORS: Key = (0, Site(0));
+/// Has an entry if some inputs were not recorded.
+const GAP: Key = (0, Site(1));
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    key: Key,
+    offset: usize,
+    bytes: Bytes,
+}
+
+#[derive(Default)]
+pub struct Tape {
+    tracks: Map<Key, Track>,
+    /// Those that have something to be logged.
+    changed: Vec<Key>,
+    fresh_bytes: usize,
+    /// For each branch, how many of its tracks have more to replay.
+    unread: Map<u64, usize>,
+    /// What is yet to be decoded.
+    past: Vec<u8>,
+    /// Where earlier attempts left off.
+    resume_from: Option<Anchor>,
+    is_anchored: bool,
+    /// What each clock last showed in the replay.
+    shown_ns: [i64; 2],
+    still_reads: u32,
+    pub has_gap: bool,
+}
+
+impl Tape {
+    pub fn add_past(&mut self, bytes: &[u8]) {
+        self.past.extend(bytes);
+    }
+
+    /// Call once all of the past has come. It does nothing a second time.
+    pub fn decode(&mut self) {
+        if self.past.is_empty() {
+            return;
+        }
+        let past = std::mem::take(&mut self.past);
+        let mut rest = &past[..];
+        while let Ok((Chunk { key, offset, bytes }, more)) = codec::decode_first(rest) {
+            self.tracks.entry(key).or_default().load(offset, &bytes);
+            rest = more;
+        }
+        self.has_gap = self.tracks.entry(GAP).or_default().recall_flag().is_some();
+        let anchors = self.tracks.entry(ANCHORS).or_default();
+        while let Some(anchor) = anchors.recall_bytes().and_then(|bytes| codec::decode::<Anchor>(&bytes).ok()) {
+            if self.resume_from.replace(anchor).is_none() {
+                self.shown_ns = [anchor.wall_ns, anchor.monotonic_ns];
+            }
+        }
+        for ((branch, _), _) in self.tracks.iter().filter(|(_, track)| track.has_past()) {
+            *self.unread.entry(*branch).or_default() += 1;
+        }
+    }
+
+    pub fn recall<T>(&mut self, key: Key, read: impl FnOnce(&mut Track) -> Option<T>) -> Option<T> {
+        let unread = self.unread.get_mut(&key.0).filter(|unread| **unread > 0)?;
+        let track = self.tracks.get_mut(&key).filter(|track| track.has_past())?;
+        let entry = read(track);
+        *unread -= usize::from(!track.has_past());
+        entry
+    }
+
+    /// The entry replaces whatever of the track has not been replayed.
+    pub fn record(&mut self, key: Key, write: impl FnOnce(&mut Track)) {
+        if self.fresh_bytes > MAX_FRESH_BYTES && key != GAP {
+            return self.leave_gap();
+        }
+        let track = self.tracks.entry(key).or_default();
+        if !std::mem::replace(&mut track.is_changed, true) {
+            self.changed.push(key);
+        }
+        if track.has_past() {
+            track.discard_past();
+            self.unread.entry(key.0).and_modify(|unread| *unread -= 1);
+        }
+        let before = track.fresh_bytes();
+        write(track);
+        self.fresh_bytes += track.fresh_bytes() - before;
+    }
+
+    /// The step has read something that is not on the tape.
+    pub fn leave_gap(&mut self) {
+        if !std::mem::replace(&mut self.has_gap, true) {
+            self.record(GAP, |track| track.record_flag(true));
+        }
+    }
+
+    pub fn read_clock(&mut self, key: Key, clock: Clock, timeline: &mut Timeline) -> i64 {
+        self.resume(timeline);
+        if let Some(time_ns) = self.recall(key, Track::recall_number) {
+            (self.shown_ns[clock as usize], self.still_reads) = (time_ns, 0);
+            timeline.pass(if clock == Clock::Monotonic { time_ns } else { 0 });
+            return time_ns;
+        }
+        // The present would be later than times that the replay has yet to show.
+        let stands_still = self.is_replaying(key.0) && self.shown_ns != [0; 2] && self.still_reads < MAX_STILL_READS;
+        self.still_reads += u32::from(stands_still);
+        if !stands_still && !std::mem::replace(&mut self.is_anchored, true) {
+            let anchor = codec::encode(&timeline.anchor());
+            self.record(ANCHORS, |track| track.record_bytes(&anchor));
+        }
+        let time_ns = if stands_still { self.shown_ns[clock as usize] } else { timeline.now_ns(clock) };
+        self.record(key, |track| track.record_number(time_ns));
+        time_ns
+    }
+
+    /// Sets the timeline to go on from that of the earlier attempts.
+    pub fn resume(&mut self, timeline: &mut Timeline) {
+        if let Some(anchor) = self.resume_from.take() {
+            timeline.resume(anchor);
+        }
+    }
+
+    /// The branch has really waited, so time must be seen to pass.
+    pub fn let_time_pass(&mut self) {
+        self.still_reads = MAX_STILL_READS;
+    }
+
+    fn is_replaying(&self, branch: u64) -> bool {
+        self.unread.get(&branch).is_some_and(|unread| *unread > 0)
+    }
+
+    /// What has not been replayed by now never will be, by this attempt or a later one.
+    pub fn discard_past(&mut self) {
+        let unread: Vec<_> = self.tracks.iter().filter(|(_, track)| track.has_past()).map(|(key, _)| *key).collect();
+        unread.into_iter().for_each(|key| self.record(key, |_| {}));
+    }
+
+    pub fn fresh_bytes(&self) -> usize {
+        self.fresh_bytes
+    }
+
+    /// What is to be logged. Each piece decodes without those that follow it.
+    pub fn take_pieces(&mut self) -> Vec<Bytes> {
+        let (mut pieces, mut piece) = (Vec::new(), Vec::new());
+        for key in self.changed.drain(..) {
+            let (start, fresh) = self.tracks.get_mut(&key).expect("it has changed").take_fresh();
+            let fresh = Bytes::from(fresh);
+            for at in (0..fresh.len().max(1)).step_by(PIECE_BYTES) {
+                let bytes = fresh.slice(at..fresh.len().min(at + PIECE_BYTES));
+                codec::encode_into(&Chunk { key, offset: start + at, bytes }, &mut piece);
+                if piece.len() >= PIECE_BYTES {
+                    pieces.push(std::mem::take(&mut piece).into());
+                }
+            }
+        }
+        self.fresh_bytes = 0;
+        pieces.extend((!piece.is_empty()).then(|| piece.into()));
+        pieces
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HERE: Key = (0, Site(10));
+    const THERE: Key = (0, Site(11));
+
+    fn replay_of(pieces: &[Bytes]) -> Tape {
+        let mut tape = Tape::default();
+        pieces.iter().for_each(|piece| tape.add_past(piece));
+        tape.decode();
+        tape
+    }
+
+    fn read(tape: &mut Tape, key: Key) -> i64 {
+        tape.read_clock(key, Clock::Monotonic, &mut Timeline::default())
+    }
+
+    #[test]
+    fn a_read_that_only_the_replay_makes_shifts_nothing_and_keeps_time_in_order() {
+        let mut first = Tape::default();
+        let times = [(); 2].map(|()| read(&mut first, HERE));
+        let mut second = replay_of(&first.take_pieces());
+        let replayed = [HERE, THERE, HERE, HERE].map(|key| read(&mut second, key));
+        assert_eq!(replayed[..3], [times[0], times[0], times[1]]);
+        assert!(replayed[3] > times[1]);
+    }
+
+    #[test]
+    fn a_third_attempt_follows_the_second_past_its_fork() {
+        let mut first = Tape::default();
+        [b"a", b"b"].into_iter().for_each(|entry| first.record(HERE, |track| track.record_bytes(entry)));
+        first.record(THERE, |track| track.record_bytes(b"c"));
+        let mut log = first.take_pieces();
+
+        let mut second = replay_of(&log);
+        assert_eq!(second.recall(HERE, Track::recall_bytes).unwrap(), "a");
+        second.discard_past();
+        second.record(HERE, |track| track.record_bytes(b"d"));
+        log.extend(second.take_pieces());
+
+        let mut third = replay_of(&log);
+        let recalled = [HERE, HERE, HERE, THERE].map(|key| third.recall(key, Track::recall_bytes));
+        assert_eq!(recalled, [Some("a".into()), Some("d".into()), None, None]);
+    }
+
+    #[test]
+    fn a_million_equal_flags_take_a_few_bytes() {
+        let flags = || std::iter::repeat_n(true, 1_000_000).chain([false]);
+        let mut first = Tape::default();
+        flags().for_each(|flag| first.record(HERE, |track| track.record_flag(flag)));
+        let log = first.take_pieces();
+        assert!(log.concat().len() < 20);
+        let mut second = replay_of(&log);
+        assert!(std::iter::from_fn(|| second.recall(HERE, Track::recall_flag)).eq(flags()));
+    }
+
+    #[test]
+    fn an_entry_whose_end_was_not_saved_is_drawn_afresh() {
+        let mut first = Tape::default();
+        first.record(HERE, |track| track.record_bytes(&vec![1; 2 * PIECE_BYTES]));
+        let mut log = first.take_pieces()[..1].to_vec();
+        let mut second = replay_of(&log);
+        assert_eq!(second.recall(HERE, Track::recall_bytes), None);
+        second.record(HERE, |track| track.record_bytes(b"new"));
+        log.extend(second.take_pieces());
+        assert_eq!(replay_of(&log).recall(HERE, Track::recall_bytes).unwrap(), "new");
+    }
+}

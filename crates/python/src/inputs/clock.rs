@@ -1,0 +1,128 @@
+//! `time.time` and its kin, for a worker. Busy loops call them millions of times a second, so they are not Python.
+
+use parking_lot::Mutex;
+use pyo3::pyclass::CompareOp;
+use pyo3::{IntoPyObjectExt, ffi, intern, prelude::*};
+use upwell_client::{Clock, Site};
+use upwell_protocol::Map;
+
+use super::recorder;
+
+/// Code that is compiled again and again would otherwise be kept for ever.
+const MAX_CALLERS: usize = 10_000;
+
+/// What a call at one place in the code is given.
+#[derive(Clone, Copy)]
+enum Treatment {
+    /// The operating system's own time, since it goes into a timeout.
+    Real,
+    Recorded(Site),
+    /// The time is only compared with another, so the outcome is recorded in its place.
+    Compared(Site),
+}
+
+/// By the address of the code, which is kept alive, and the instruction.
+type Callers = Map<(usize, i32), (Treatment, Py<PyAny>)>;
+
+#[pyclass(frozen, dict, module = "upwell._native")]
+pub struct ClockReader {
+    clock: Clock,
+    is_in_ns: bool,
+    /// Takes a frame. Returns its site or None, and whether the time is only compared there.
+    classify: Py<PyAny>,
+    callers: Mutex<Callers>,
+}
+
+impl ClockReader {
+    fn treatment(&self, py: Python) -> PyResult<Treatment> {
+        // SAFETY: the thread is attached. The frame is borrowed or null, and its code is a new reference.
+        let (frame, code) = unsafe {
+            let Some(frame) = Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) else {
+                return Ok(Treatment::Real);
+            };
+            let code = Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame.as_ptr().cast()).cast());
+            (frame, code)
+        };
+        let key = (code.as_ptr() as usize, frame.getattr(intern!(py, "f_lasti"))?.extract()?);
+        if let Some((treatment, _)) = self.callers.lock().get(&key) {
+            return Ok(*treatment);
+        }
+        let treatment = match self.classify.call1(py, (frame,))?.extract(py)? {
+            (None, _) => Treatment::Real,
+            (Some(site), false) => Treatment::Recorded(Site(site)),
+            (Some(site), true) => Treatment::Compared(Site(site)),
+        };
+        let mut callers = self.callers.lock();
+        // Dropped only once the lock is free, since dropping code can run any.
+        let _forgotten = (callers.len() >= MAX_CALLERS).then(|| std::mem::take(&mut *callers));
+        callers.insert(key, (treatment, code.unbind()));
+        drop(callers);
+        Ok(treatment)
+    }
+
+    fn in_units<'py>(&self, py: Python<'py>, time_ns: i64) -> PyResult<Bound<'py, PyAny>> {
+        if self.is_in_ns { time_ns.into_bound_py_any(py) } else { (time_ns as f64 / 1e9).into_bound_py_any(py) }
+    }
+}
+
+#[pymethods]
+impl ClockReader {
+    #[new]
+    fn new(is_monotonic: bool, is_in_ns: bool, classify: Py<PyAny>) -> Self {
+        let clock = if is_monotonic { Clock::Monotonic } else { Clock::Wall };
+        ClockReader { clock, is_in_ns, classify, callers: Mutex::default() }
+    }
+
+    fn __call__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let Some(recorder) = recorder() else { return self.in_units(py, self.clock.real_ns()) };
+        match self.treatment(py)? {
+            Treatment::Real => self.in_units(py, self.clock.real_ns()),
+            Treatment::Recorded(site) => self.in_units(py, recorder.read_clock(site, self.clock)),
+            Treatment::Compared(site) => {
+                Reading { site, value: self.in_units(py, recorder.peek_clock(self.clock))?.unbind() }
+                    .into_bound_py_any(py)
+            }
+        }
+    }
+
+    fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        this.getattr("__qualname__")
+    }
+}
+
+/// A time on its way to a comparison, as in `while time.time() - start < 1`. It is never stored, so no code sees it.
+#[pyclass(frozen, freelist = 4, module = "upwell._native")]
+struct Reading {
+    site: Site,
+    value: Py<PyAny>,
+}
+
+impl Reading {
+    fn with(&self, value: Bound<PyAny>) -> Self {
+        Reading { site: self.site, value: value.unbind() }
+    }
+}
+
+#[pymethods]
+impl Reading {
+    fn __add__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
+        Ok(self.with(self.value.bind(other.py()).add(other)?))
+    }
+
+    fn __radd__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
+        Ok(self.with(other.add(&self.value)?))
+    }
+
+    fn __sub__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
+        Ok(self.with(self.value.bind(other.py()).sub(other)?))
+    }
+
+    fn __rsub__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
+        Ok(self.with(other.sub(&self.value)?))
+    }
+
+    fn __richcmp__(&self, other: &Bound<PyAny>, op: CompareOp) -> PyResult<bool> {
+        let present = self.value.bind(other.py()).rich_compare(other, op)?.is_truthy()?;
+        Ok(recorder().map_or(present, |recorder| recorder.decide(self.site, present)))
+    }
+}

@@ -1,0 +1,167 @@
+//! The recorder of a worker's inputs, and what stands in for Python's hottest sources of them.
+
+mod clock;
+mod stand_in;
+
+use std::sync::{Arc, OnceLock};
+
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use upwell_client::{self as client, Clock, OwnTape, Site};
+use upwell_protocol::TaskId;
+use upwell_protocol::session::Branch;
+
+pub use self::clock::ClockReader;
+pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
+use crate::refs::id_bytes;
+
+static WORKER: OnceLock<Arc<client::Session>> = OnceLock::new();
+
+pub fn record_for(worker: &Arc<client::Session>) {
+    WORKER.get_or_init(|| worker.clone());
+}
+
+/// None in a driver.
+fn recorder() -> Option<client::Recorder<'static>> {
+    WORKER.get().map(|session| client::Recorder(session))
+}
+
+#[pyclass(frozen, module = "upwell._native", name = "Branch")]
+pub struct StepBranch(TaskId, Branch);
+
+#[pymethods]
+impl StepBranch {
+    #[getter]
+    fn id(&self) -> u64 {
+        self.1.id
+    }
+
+    #[getter]
+    fn step<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        id_bytes(py, self.0.result(0))
+    }
+
+    fn sibling(&self, id: u64) -> Self {
+        StepBranch(self.0, Branch { id, shares_work: false })
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Tape(OwnTape);
+
+#[pymethods]
+impl Tape {
+    #[new]
+    #[pyo3(signature = (past=&[][..]))]
+    fn new(past: &[u8]) -> Self {
+        Tape(OwnTape::new(past))
+    }
+
+    fn take(&self) -> Vec<u8> {
+        self.0.take()
+    }
+
+    fn discard_past(&self) {
+        self.0.discard_past()
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Recorder;
+
+#[pymethods]
+impl Recorder {
+    #[staticmethod]
+    fn is_recording() -> bool {
+        recorder().is_some_and(|it| it.is_recording())
+    }
+
+    #[staticmethod]
+    fn is_replaying() -> bool {
+        recorder().is_some_and(|it| it.is_replaying())
+    }
+
+    #[staticmethod]
+    fn set_paused(is_paused: bool) -> bool {
+        client::Recorder::set_paused(is_paused)
+    }
+
+    #[staticmethod]
+    fn recall(py: Python<'_>, site: u64) -> Option<Bound<'_, PyBytes>> {
+        Some(PyBytes::new(py, &recorder()?.recall(Site(site))?))
+    }
+
+    #[staticmethod]
+    fn record(site: u64, entry: &[u8]) {
+        recorder().inspect(|it| it.record(Site(site), entry));
+    }
+
+    #[staticmethod]
+    fn decide(site: u64, present: bool) -> bool {
+        recorder().map_or(present, |it| it.decide(Site(site), present))
+    }
+
+    #[staticmethod]
+    fn has_slept(site: u64) -> bool {
+        recorder().is_some_and(|it| it.has_slept(Site(site)))
+    }
+
+    #[staticmethod]
+    fn wall_ns(site: u64) -> i64 {
+        recorder().map_or_else(|| Clock::Wall.real_ns(), |it| it.read_clock(Site(site), Clock::Wall))
+    }
+
+    #[staticmethod]
+    fn monotonic_ns(site: Option<u64>) -> i64 {
+        match (recorder(), site) {
+            (Some(recorder), Some(site)) => recorder.read_clock(Site(site), Clock::Monotonic),
+            (Some(recorder), None) => recorder.peek_clock(Clock::Monotonic),
+            (None, _) => Clock::Monotonic.real_ns(),
+        }
+    }
+
+    #[staticmethod]
+    fn seeding_site(generator: u64) -> Option<u64> {
+        Some(recorder()?.seeding_site(Site(generator))?.0)
+    }
+
+    #[staticmethod]
+    fn leave_gap() {
+        recorder().inspect(|it| it.leave_gap());
+    }
+
+    #[staticmethod]
+    fn usage() -> Option<(usize, bool)> {
+        recorder()?.usage().map(|usage| (usage.unlogged_bytes, usage.has_gap))
+    }
+
+    #[staticmethod]
+    fn branch() -> Option<StepBranch> {
+        recorder()?.reader().filter(|_| !OwnTape::is_mounted()).map(|(step, branch)| StepBranch(step, branch))
+    }
+
+    #[staticmethod]
+    fn start_branch(site: u64, shares_work: bool) -> Option<StepBranch> {
+        recorder()?.start_branch(Site(site), shares_work).map(|(step, branch)| StepBranch(step, branch))
+    }
+
+    #[staticmethod]
+    fn enter(branch: Option<&StepBranch>) -> Option<StepBranch> {
+        recorder()?.enter(branch.map(|it| (it.0, it.1))).map(|(step, branch)| StepBranch(step, branch))
+    }
+
+    #[staticmethod]
+    fn mount(tape: Option<&Tape>) -> Option<Tape> {
+        OwnTape::mount(tape.map(|tape| tape.0.clone())).map(Tape)
+    }
+
+    #[staticmethod]
+    fn save_timeline(py: Python<'_>) -> Option<Bound<'_, PyBytes>> {
+        Some(PyBytes::new(py, &recorder()?.save_timeline()?))
+    }
+
+    #[staticmethod]
+    fn restore_timeline(saved: &[u8]) {
+        recorder().inspect(|it| it.restore_timeline(saved));
+    }
+}

@@ -1,0 +1,52 @@
+"""Records what a task or a call reads from outside itself, so that a replay is given the same.
+
+Inputs are kept by *site*: a number for a place in the code and for what is read there, the same in every process.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import pickle
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
+
+from upwell._native import Recorder
+
+T = TypeVar("T")
+
+
+@contextlib.contextmanager
+def unrecorded() -> Iterator[None]:
+    """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
+
+    Use it for secrets, and for timings that a replay must not repeat. A replay reads these afresh, so it differs if
+    they decide a call or an actor's reply.
+    """
+    was_paused = Recorder.set_paused(True)
+    try:
+        yield
+    finally:
+        Recorder.set_paused(was_paused)
+
+
+def site_of(*parts: object) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(parts).encode(), digest_size=8).digest(), "little")
+
+
+def recall(site: int) -> tuple[Any] | None:
+    entry = Recorder.recall(site)
+    return None if entry is None else (pickle.loads(entry),)
+
+
+def record(site: int, value: T) -> T:
+    Recorder.record(site, pickle.dumps(value))
+    return value
+
+
+def replayed(site: int, read: Callable[[], T]) -> T:
+    """What `read` gave at this point of an earlier attempt, or else what it gives now."""
+    if not Recorder.is_recording():
+        return read()
+    past = recall(site)
+    return past[0] if past else record(site, read())

@@ -1,0 +1,120 @@
+"""Makes each thread, piece of pooled work and asyncio task that a step starts a *branch* of that step.
+
+A branch has the same name in every attempt, and its own inputs and history, so it does not matter how branches race.
+"""
+
+from __future__ import annotations
+
+import contextvars
+import sys
+import threading
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from upwell._native import Recorder
+from upwell._process import process
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import sites
+
+if TYPE_CHECKING:
+    from upwell._native import Branch
+
+_of_task: contextvars.ContextVar[Branch | None] = contextvars.ContextVar("upwell_branch", default=None)
+
+
+def install() -> None:
+    _follow_threads()
+    when_imported("concurrent.futures", _follow_callbacks)
+    when_imported("concurrent.futures.thread", _follow_executors)
+    when_imported("asyncio", _follow_tasks)
+
+
+def run_as(branch: Branch | None, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+    outer = Recorder.enter(branch)
+    try:
+        return function(*args, **keywords)
+    finally:
+        Recorder.enter(outer)
+
+
+def start(kind: str, *, shares_work: bool = False) -> Branch | None:
+    """For a stand-in, whose caller is starting it."""
+    if not Recorder.is_recording():
+        return None
+    return Recorder.start_branch(sites.at(sys._getframe(1).f_back, kind), shares_work)
+
+
+def _follow_threads() -> None:
+    real_start, real_run = threading.Thread.start, threading.Thread._bootstrap_inner  # type: ignore[attr-defined]
+    branches: dict[int, Branch] = {}
+
+    def starting(self: threading.Thread) -> None:
+        if not self.name.startswith("upwell") and (branch := start("thread", shares_work=True)):
+            branches[id(self)] = branch
+        try:
+            real_start(self)
+        finally:
+            branches.pop(id(self), None)  # It has begun by now, or never will.
+
+    def running(self: threading.Thread) -> None:
+        Recorder.enter(branches.get(id(self)))
+        real_run(self)
+
+    sites.replace(threading.Thread, "start", starting)
+    sites.replace(threading.Thread, "_bootstrap_inner", running)
+
+
+def _follow_executors(module: Any) -> None:
+    real = module.ThreadPoolExecutor.submit
+
+    def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
+        if not (branch := start("work")):
+            return real(self, function, *args, **keywords)
+        future = real(self, run_as, branch, function, *args, **keywords)
+        future.upwell_rank = branch.id
+        return future
+
+    sites.replace(module.ThreadPoolExecutor, "submit", submit)
+
+
+def _follow_callbacks(futures: Any) -> None:
+    """A callback runs in the thread that adds it or in the one that ends its future, whichever is later."""
+    real = futures.Future.add_done_callback
+
+    def add_done_callback(self: Any, fn: Any) -> None:
+        frame = sites.caller()
+        branch = start("callback") if frame and not sites.is_by(frame, sites.Author.STANDARD_LIBRARY) else None
+        real(self, (lambda future: run_as(branch, fn, future)) if branch else fn)
+
+    sites.replace(futures.Future, "add_done_callback", add_done_callback)
+
+
+def has_own_loop() -> bool:
+    """Whether the running loop is one that user code started. An async actor's own records its turns instead."""
+    loop = sys.modules["asyncio"]._get_running_loop()
+    return not (process.actor and type(loop).__module__.startswith("upwell."))
+
+
+def _follow_tasks(asyncio: Any) -> None:
+    real_create, real_run = asyncio.BaseEventLoop.create_task, asyncio.Handle._run
+
+    def create_task(self: Any, coroutine: Any, **options: Any) -> Any:
+        if type(self).__module__.startswith("upwell.") or not (branch := start("task")):
+            return real_create(self, coroutine, **options)
+        context = options.get("context") or contextvars.copy_context()
+        context.run(_of_task.set, branch)
+        asyncio.Handle._run = run  # Only now, since it slows every loop in the process.
+        is_given = options.get("context") is not None
+        task = (
+            real_create(self, coroutine, **options)
+            if is_given
+            else context.run(real_create, self, coroutine, **options)
+        )
+        task.upwell_rank = branch.id
+        return task
+
+    def run(self: Any) -> None:
+        branch = self._context.get(_of_task)
+        run_as(branch, real_run, self) if branch else real_run(self)
+
+    sites.replace(asyncio.BaseEventLoop, "create_task", create_task)

@@ -1,0 +1,131 @@
+"""Clocks, dates and sleeps. Clocks of CPU time are left alone, so a replayed busy loop works as long as it did."""
+
+from __future__ import annotations
+
+import ctypes
+import datetime
+import dis
+import functools
+import gc
+import time
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from upwell._native import ClockReader, Recorder
+from upwell._worker.inputs import sites
+from upwell._worker.inputs.sites import Author
+
+_CLOCKS = {"time": False, "monotonic": True, "perf_counter": True}
+"""Whether each is monotonic."""
+_FORMATTERS = {"localtime": 0, "gmtime": 0, "ctime": 0, "asctime": 0, "strftime": 1}
+"""Which argument of each is a time, and stands for the present if it is left out."""
+_LOADS = {"LOAD_CONST", "LOAD_SMALL_INT", "LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_FAST_BORROW", "LOAD_DEREF", "LOAD_NAME"}
+_NS_PER_S = 1_000_000_000
+
+sleep_instead: Callable[[float], bool] | None = None
+"""Set by whoever schedules an actor's threads. It returns whether it has seen to the sleep."""
+
+
+def install() -> None:
+    for name, is_monotonic in _CLOCKS.items():
+        for suffix in "", "_ns":
+            classify = functools.partial(_classify, name + suffix)
+            sites.replace(time, name + suffix, ClockReader(is_monotonic, bool(suffix), classify))
+    _record_clock_gettime("clock_gettime", lambda time_ns: time_ns / _NS_PER_S)
+    _record_clock_gettime("clock_gettime_ns", int)
+    real = {name: getattr(time, name) for name in _FORMATTERS}
+    for name, place in _FORMATTERS.items():
+        _record_formatter(name, place, real["localtime"] if name in ("asctime", "strftime") else float)
+    _record_datetime()
+    _record_sleep()
+
+
+def _classify(name: str, frame: FrameType) -> tuple[int | None, bool]:
+    """The standard library reads clocks for its timeouts and its logs, and those must go by the real ones."""
+    is_for_its_caller = frame.f_code.co_filename.endswith(("uuid.py", "timeit.py", "sched.py"))
+    if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
+        return None, False
+    is_compared = _is_only_compared(frame, name)
+    return sites.at(frame, name, is_compared, depth=1), is_compared
+
+
+def _is_only_compared(frame: FrameType, clock: str) -> bool:
+    """Whether the time that is being read goes straight into a comparison, by way of sums and differences at most."""
+    code = [each for each in dis.get_instructions(frame.f_code) if each.opname not in ("PRECALL", "PUSH_NULL")]
+    call = max(index for index, each in enumerate(code) if each.offset <= frame.f_lasti)
+    # Otherwise the frame may be calling something that reads the clock for itself.
+    if not code[call].opname.startswith("CALL") or code[call].arg or code[call - 1].argval != clock:
+        return False
+    above = 0
+    for each in code[call + 1 :]:
+        is_arithmetic = each.opname in ("BINARY_OP", "BINARY_ADD", "BINARY_SUBTRACT")
+        if each.opname in _LOADS or (each.opname == "LOAD_GLOBAL" and "NULL" not in each.argrepr):
+            above += 1
+        elif is_arithmetic and (above > 1 or each.argrepr in ("", "+", "-")):
+            above = max(above - 1, 0)
+        elif each.opname != "LOAD_ATTR" or not above or "NULL" in each.argrepr:
+            return each.opname == "COMPARE_OP" and above <= 1
+    return False
+
+
+def _is_recorded(frame: FrameType | None) -> bool:
+    return frame is not None and not sites.is_by(frame, Author.STANDARD_LIBRARY)
+
+
+def _record_clock_gettime(name: str, from_ns: Callable[[int], Any]) -> None:
+    real = getattr(time, name)
+    recorded = {time.CLOCK_REALTIME: Recorder.wall_ns, time.CLOCK_MONOTONIC: Recorder.monotonic_ns}
+
+    def read(clock: int, /) -> Any:
+        frame = sites.caller() if clock in recorded else None
+        return from_ns(recorded[clock](sites.at(frame, name, clock, depth=1))) if frame else real(clock)
+
+    sites.replace(time, name, read)
+
+
+def _record_formatter(name: str, place: int, from_seconds: Callable[[float], Any]) -> None:
+    real = getattr(time, name)
+
+    def format_time(*args: Any) -> Any:
+        is_now = len(args) == place or (from_seconds is float and args == (None,))
+        if is_now and _is_recorded(frame := sites.caller()):
+            args = *args[:place], from_seconds(Recorder.wall_ns(sites.at(frame, name, depth=1)) // _NS_PER_S)
+        return real(*args)
+
+    sites.replace(time, name, format_time)
+
+
+def _record_datetime() -> None:
+    """The class stays the same one, or else instances that were unpickled would be strangers to it."""
+    methods = gc.get_referents(vars(datetime.datetime))[0]
+    real = dict(methods)
+
+    def present(cls: Any, frame: FrameType | None, zone: Any) -> Any:
+        seconds, rest_ns = divmod(Recorder.wall_ns(sites.at(frame, "now", depth=1)), _NS_PER_S)
+        return cls.fromtimestamp(seconds, zone).replace(microsecond=rest_ns // 1000)
+
+    def now(cls: Any, tz: Any = None) -> Any:
+        return present(cls, frame, tz) if (frame := sites.caller()) else real["now"](cls, tz)
+
+    def utcnow(cls: Any) -> Any:
+        frame = sites.caller()
+        return present(cls, frame, datetime.timezone.utc).replace(tzinfo=None) if frame else real["utcnow"](cls)
+
+    for method in now, utcnow:
+        method.__module__, method.__qualname__ = "datetime", f"datetime.{method.__name__}"
+        methods[method.__name__] = classmethod(method)
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
+
+
+def _record_sleep() -> None:
+    real = time.sleep
+
+    def sleep(seconds: float, /) -> None:
+        if sleep_instead and sleep_instead(seconds):
+            return
+        frame = sites.caller()
+        is_over = frame and _is_recorded(frame) and Recorder.has_slept(sites.at(frame, "sleep", depth=1))
+        real(min(seconds, 0) if is_over else seconds)
+
+    sites.replace(time, "sleep", sleep)

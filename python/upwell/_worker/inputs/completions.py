@@ -1,0 +1,210 @@
+"""Which futures were done, and in what order, whenever a step asked."""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import functools
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from upwell._native import Recorder
+from upwell._recording import recall, record
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import branches, sites
+from upwell._worker.inputs.sites import Author
+
+
+def install() -> None:
+    when_imported("concurrent.futures", _record_futures)
+    when_imported("asyncio", _record_asyncio)
+
+
+class _OrderedSet(set[Any]):
+    """A plain set of futures goes by their addresses."""
+
+    def __init__(self, futures: Iterable[Any] = ()) -> None:
+        self._order = list(futures)
+        super().__init__(self._order)
+
+    def __iter__(self) -> Iterator[Any]:
+        first = [future for future in self._order if future in self]
+        return iter(first if len(first) == len(self) else first + _in_order(self.difference(first)))
+
+    def pop(self) -> Any:
+        future = next(iter(self)) if self else super().pop()
+        self.remove(future)
+        return future
+
+
+def _in_order(futures: Iterable[Any]) -> list[Any]:
+    """An order that every attempt agrees on."""
+    distinct = list(dict.fromkeys(futures))
+    return sorted(distinct, key=_rank) if isinstance(futures, set | frozenset) else distinct
+
+
+def _rank(future: Any) -> tuple[int, bytes]:
+    return getattr(future, "upwell_rank", 0), getattr(future, "_id", b"")
+
+
+def _split(futures: list[Any], done: list[int]) -> tuple[_OrderedSet, _OrderedSet]:
+    chosen = set(done)
+    rest = (future for index, future in enumerate(futures) if index not in chosen)
+    return _OrderedSet(futures[index] for index in done), _OrderedSet(rest)
+
+
+def _site(frame: Any, *what: object) -> int | None:
+    """The standard library's own waits, and those of an actor's threads that take turns, are left alone."""
+    is_recorded = frame and not sites.is_by(frame, Author.STANDARD_LIBRARY) and Recorder.branch()
+    return sites.at(frame, *what) if is_recorded else None
+
+
+def _record_futures(module: Any) -> None:
+    real_wait, real_as_completed, real_done = module.wait, module.as_completed, module.Future.done
+
+    def wait(fs: Any, timeout: float | None = None, return_when: str = module.ALL_COMPLETED) -> Any:
+        if not (site := _site(sites.caller(), "wait")):
+            return real_wait(fs, timeout, return_when)
+        futures = _in_order(fs)
+        if past := recall(site):
+            done = [index for index in past[0] if index < len(futures)]
+            real_wait([futures[index] for index in done])
+        else:
+            finished = real_wait(futures, timeout, return_when).done
+            done = record(site, [index for index, future in enumerate(futures) if future in finished])
+        return module._base.DoneAndNotDoneFutures(*_split(futures, done))
+
+    def as_completed(fs: Any, timeout: float | None = None) -> Any:
+        site = _site(sites.caller(), "as_completed")
+        return each_in_turn(site, dict(enumerate(_in_order(fs))), timeout) if site else real_as_completed(fs, timeout)
+
+    def each_in_turn(site: int, left: dict[int, Any], timeout: float | None) -> Iterator[Any]:
+        while left and (past := recall(site)):
+            if past[0] is None:
+                raise module.TimeoutError(f"{len(left)} futures unfinished")
+            if past[0] in left:
+                real_wait([left[past[0]]])
+                yield left.pop(past[0])
+        indices = {future: index for index, future in left.items()}
+        try:
+            for future in real_as_completed(indices, timeout):
+                del left[record(site, indices.pop(future))]
+                yield future
+        except module.TimeoutError:
+            record(site, None)
+            raise
+
+    def done(self: Any) -> bool:
+        is_done: bool = real_done(self)
+        if (site := _site(sites.caller(), "done")) and (is_done := Recorder.decide(site, is_done)):
+            with contextlib.suppress(module.CancelledError):
+                self.exception()
+        return is_done
+
+    sites.replace(module.Future, "done", done)
+    module.wait = sites.replace(module._base, "wait", wait)
+    module.as_completed = sites.replace(module._base, "as_completed", as_completed)
+
+
+def _record_asyncio(asyncio: Any) -> None:
+    real_wait, real_as_completed, real_wait_for = asyncio.wait, asyncio.as_completed, asyncio.wait_for
+
+    def wait(fs: Any, **options: Any) -> Any:
+        site = branches.has_own_loop() and _site(sites.caller(), "wait")
+        return waiting(site, _in_order(fs), options) if site else real_wait(fs, **options)
+
+    async def waiting(site: int, futures: list[Any], options: Any) -> Any:
+        if not futures or not all(map(asyncio.isfuture, futures)):
+            return await real_wait(futures, **options)
+        if past := recall(site):
+            done = [index for index in past[0] if index < len(futures)]
+            if done:
+                await real_wait([futures[index] for index in done])
+        else:
+            finished, _ = await real_wait(futures, **options)
+            done = record(site, [index for index, future in enumerate(futures) if future in finished])
+        return _split(futures, done)
+
+    def as_completed(fs: Any, *, timeout: float | None = None) -> Any:
+        site = branches.has_own_loop() and _site(sites.caller(), "as_completed")
+        return _Completions(asyncio, site, _in_order(fs), timeout) if site else real_as_completed(fs, timeout=timeout)
+
+    def wait_for(fut: Any, timeout: float | None) -> Any:
+        site = branches.has_own_loop() and _site(sites.caller(), "wait_for")
+        return waiting_for(site, fut, timeout) if site else real_wait_for(fut, timeout)
+
+    async def waiting_for(site: int, awaitable: Any, timeout: float | None) -> Any:
+        past = recall(site)
+        try:
+            # One that timed out is begun all the same, since it may have made calls.
+            value = await real_wait_for(awaitable, None if past == (False,) else timeout)
+        except asyncio.TimeoutError:
+            past or record(site, True)
+            raise
+        if (past or (record(site, False),))[0]:
+            raise asyncio.TimeoutError
+        return value
+
+    for name, replacement in ("wait", wait), ("as_completed", as_completed), ("wait_for", wait_for):
+        setattr(asyncio, name, sites.replace(asyncio.tasks, name, replacement))
+
+
+class _Completions:
+    """What `asyncio.as_completed` returns."""
+
+    def __init__(self, asyncio: Any, site: int, awaitables: list[Any], timeout: float | None) -> None:
+        self._asyncio, self._site = asyncio, site
+        self._left = dict(enumerate(map(asyncio.ensure_future, awaitables)))
+        self._promised = 0
+        self._finished: collections.deque[int] = collections.deque()
+        self._has_news = asyncio.Event()
+        self._clock = asyncio.get_event_loop().time
+        self._deadline = None if timeout is None else self._clock() + timeout
+        self._count = len(self._left)
+        for index, future in self._left.items():
+            future.add_done_callback(functools.partial(self._note_finished, index))
+
+    def _note_finished(self, index: int, _future: object) -> None:
+        self._finished.append(index)
+        self._has_news.set()
+
+    def __iter__(self) -> _Completions:
+        return self
+
+    def __next__(self) -> Any:
+        if self._promised == self._count:
+            raise StopIteration
+        self._promised += 1
+        return self._next_result()
+
+    def __aiter__(self) -> _Completions:
+        return self
+
+    async def __anext__(self) -> Any:
+        if not self._left:
+            raise StopAsyncIteration
+        return await self._next_future()
+
+    async def _next_result(self) -> Any:
+        return (await self._next_future()).result()
+
+    async def _next_future(self) -> Any:
+        past = recall(self._site)
+        is_known = past and (past[0] is None or past[0] in self._left)
+        index = past[0] if past and is_known else record(self._site, await self._next_finished())
+        if index is None:
+            raise self._asyncio.TimeoutError
+        await self._asyncio.wait([future := self._left.pop(index)])
+        return future
+
+    async def _next_finished(self) -> int | None:
+        while True:
+            while self._finished:
+                if (index := self._finished.popleft()) in self._left:
+                    return index
+            self._has_news.clear()
+            try:
+                timeout = None if self._deadline is None else self._deadline - self._clock()
+                await self._asyncio.wait_for(self._has_news.wait(), timeout)
+            except self._asyncio.TimeoutError:
+                return None

@@ -1,0 +1,63 @@
+"""What is common to all reads of the outside world: files, other processes and the network."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
+
+from upwell._native import Performer
+from upwell._process import attached
+from upwell._recording import recall, record, unrecorded
+
+T = TypeVar("T")
+
+MAX_RECORDED_BYTES = 1 << 20
+"""Of one file, or one answer. What is larger is only checked."""
+
+_bytes_read: int | None = None
+
+
+class _Raised(NamedTuple):
+    error: OSError
+
+
+def touch(read_bytes: int = 0) -> None:
+    global _bytes_read
+    _bytes_read = (_bytes_read or 0) + read_bytes
+
+
+def take_bytes_read() -> int | None:
+    """None if the outside world has not been touched since last time."""
+    global _bytes_read
+    read_bytes, _bytes_read = _bytes_read, None
+    return read_bytes
+
+
+def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:
+    """What `act` returned or raised in an earlier attempt, or else what it does now.
+
+    One that has an effect is tried again all the same, since the effect may have been lost with its machine.
+    """
+    touch()
+    outcome: Any
+    if past := recall(site):
+        (outcome,) = past
+        if has_effect and not isinstance(outcome, _Raised):
+            with contextlib.suppress(OSError), unrecorded():
+                act()
+    else:
+        try:
+            with unrecorded():
+                outcome = act()
+        except OSError as error:
+            record(site, _Raised(error))
+            raise
+        record(site, outcome)
+    if isinstance(outcome, _Raised):
+        raise outcome.error
+    return outcome  # type: ignore[no-any-return]
+
+
+def report_change(what: str) -> None:
+    Performer(attached().session).report_divergence(f"{what} is not what it was when it was first read")

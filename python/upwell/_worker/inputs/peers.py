@@ -1,0 +1,152 @@
+"""What subprocesses and servers answer.
+
+A replay runs the command or sends the request again, since nothing here can tell what else that does. It is then given
+the answer that was recorded. A conversation on a bare socket or pipe cannot be replayed, so it is checked.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import io
+import sys
+from typing import Any
+
+from upwell._native import Recorder
+from upwell._process import process
+from upwell._recording import recall, record, replayed, site_of, unrecorded
+from upwell._worker.imports import when_imported
+from upwell._worker.inputs import outside, sites
+
+_RECEIVED = site_of("received")
+
+_received: Any = None
+"""A hash of all that an actor's running call has received on sockets."""
+_open_pipes: set[int] = set()
+
+
+def install() -> None:
+    when_imported("subprocess", _record_subprocesses)
+    when_imported("socket", _check_sockets)
+    when_imported("http.client", _record_responses)
+
+
+def end_call() -> None:
+    """A task needs no such check: what it has read matters only through its calls, and those are compared."""
+    global _received
+    if _open_pipes:
+        _open_pipes.clear()
+        Recorder.leave_gap()
+    if _received:
+        digest, _received = _received.digest(), None
+        if replayed(_RECEIVED, lambda: digest) != digest:
+            outside.report_change("what it received on a socket")
+
+
+def _record_subprocesses(subprocess: Any) -> None:
+    popen = subprocess.Popen
+    start, communicate, wait = popen.__init__, popen.communicate, popen.wait
+
+    def starting(self: Any, *args: Any, **keywords: Any) -> None:
+        start(self, *args, **keywords)
+        if (frame := sites.caller()) and not sites.is_importing(frame):
+            self._is_recorded = True
+            outside.touch()
+            if process.actor and (self.stdout or self.stderr):
+                _open_pipes.add(id(self))
+
+    def communicating(self: Any, *args: Any, **keywords: Any) -> Any:
+        if not hasattr(self, "_is_recorded") or not (frame := sites.caller()):
+            return communicate(self, *args, **keywords)
+        _open_pipes.discard(id(self))
+        with unrecorded():
+            present = *communicate(self, *args, **keywords), self.returncode
+        site = sites.at(frame, "communicate")
+        size_bytes = sum(len(stream or "") for stream in present[:2])
+        outside.touch(size_bytes)
+        is_large = size_bytes > outside.MAX_RECORDED_BYTES
+        entry: Any = hashlib.sha1(repr(present).encode()).digest() if is_large else present
+        past = replayed(site, lambda: entry)
+        if isinstance(past, bytes) and past != entry:
+            outside.report_change(f"the output of {self.args!r}")
+        stdout, stderr, self.returncode = present if isinstance(past, bytes) else past
+        return stdout, stderr
+
+    def waiting(self: Any, *args: Any, **keywords: Any) -> Any:
+        is_news = self.returncode is None and hasattr(self, "_is_recorded")
+        status = wait(self, *args, **keywords)
+        if is_news and (frame := sites.caller()):
+            status = self.returncode = replayed(sites.at(frame, "wait"), lambda: status)
+        return status
+
+    for name, replacement in ("__init__", starting), ("communicate", communicating), ("wait", waiting):
+        sites.replace(popen, name, replacement)
+
+
+def _check_sockets(socket: Any) -> None:
+    def note(data: Any) -> None:
+        global _received
+        is_plain_actor = process.actor and not process.actor.overlap
+        if is_plain_actor and (branch := Recorder.branch()) and not branch.id:
+            outside.touch(len(data))
+            _received = _received or hashlib.sha1()
+            _received.update(data)
+
+    def watch(cls: Any) -> None:
+        recv, recv_into = cls.recv, cls.recv_into
+
+        def receiving(self: Any, *args: Any, **keywords: Any) -> Any:
+            note(data := recv(self, *args, **keywords))
+            return data
+
+        def receiving_into(self: Any, buffer: Any, *args: Any, **keywords: Any) -> Any:
+            count = recv_into(self, buffer, *args, **keywords)
+            note(memoryview(buffer).cast("B")[:count])
+            return count
+
+        sites.replace(cls, "recv", receiving)
+        sites.replace(cls, "recv_into", receiving_into)
+
+    watch(socket.socket)
+    when_imported("ssl", lambda ssl: watch(ssl.SSLSocket))
+
+
+def _record_responses(client: Any) -> None:
+    real = client.HTTPConnection.getresponse
+
+    def getresponse(self: Any) -> Any:
+        if not Recorder.is_recording():
+            return real(self)
+        site, method = sites.at(sys._getframe(1), "response", self.host), self._method
+        outside.touch()
+        with unrecorded():
+            response = real(self)
+            # A body of unknown length may be a stream, which its reader must see as it comes.
+            is_whole = response.length is not None and response.length <= outside.MAX_RECORDED_BYTES
+            text = _text_of(response) if is_whole else None
+        (text,) = recall(site) or (record(site, text),)
+        if text is None and not is_whole:
+            return response
+        if text is None:
+            outside.report_change(f"the response of {self.host}")
+        response.close()
+        stand_in = client.HTTPResponse(_Canned(text or b""), method=method)
+        stand_in.begin()
+        return stand_in
+
+    sites.replace(client.HTTPConnection, "getresponse", getresponse)
+
+
+def _text_of(response: Any) -> bytes:
+    lines = [f"HTTP/{response.version / 10} {response.status} {response.reason}"]
+    lines += [f"{name}: {value}" for name, value in response.getheaders()]
+    return "\r\n".join([*lines, "", ""]).encode("latin-1") + bytes(response.read())
+
+
+class _Canned:
+    """As much of a socket as a response needs."""
+
+    def __init__(self, text: bytes) -> None:
+        self._text = text
+
+    def makefile(self, _mode: str) -> Any:
+        return io.BufferedReader(io.BytesIO(self._text))

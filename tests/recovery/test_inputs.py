@@ -1,0 +1,346 @@
+"""What a task or a call reads from clocks, entropy, the API and the outside world is the same in its replay."""
+
+import asyncio
+import concurrent.futures
+import datetime
+import http.server
+import os
+import pathlib
+import queue
+import random
+import secrets
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+import urllib.request
+import uuid
+
+import numpy as np
+import pytest
+
+import upwell
+from support import until
+
+
+@upwell.remote(num_cpus=0)
+class Sink:
+    def __init__(self):
+        self.items, self.is_open = [], False
+
+    def add(self, item):
+        self.items.append(item)
+        return len(self.items)
+
+    def read(self):
+        return self.items
+
+    def open(self):
+        self.is_open = True
+
+    def has_opened(self):
+        return self.is_open
+
+
+@upwell.remote
+def interrupted(sink, program, *args):
+    """Runs the program, and stays alive until the test has killed it."""
+    result = program(sink, *args)
+    while not upwell.get(sink.has_opened.remote()):
+        time.sleep(0.05)
+    return result
+
+
+def run_through_a_death(testbed, count, program, *args, meanwhile=lambda: None):
+    """Returns what the program returned the second time, and all that it sent. It is killed after `count` items."""
+    sink = Sink.remote()
+    ref = interrupted.remote(sink, program, *args)
+    until(lambda: len(upwell.get(sink.read.remote())) >= count)
+    meanwhile()
+    testbed.kill_node_of("interrupted")
+    sink.open.remote()
+    return upwell.get(ref), upwell.get(sink.read.remote())
+
+
+def spin(seconds):
+    end, rounds = time.perf_counter() + seconds, 0
+    while time.perf_counter() < end:
+        rounds += 1
+    return rounds
+
+
+def read_everything():
+    import gymnasium
+    import torch
+
+    clocks = time.time(), time.time_ns(), time.monotonic(), time.perf_counter_ns(), time.clock_gettime(0), spin(0.02)
+    dates = time.strftime("%X"), tuple(time.gmtime()), time.ctime(), datetime.datetime.now(), datetime.date.today()
+    entropy = os.urandom(8), uuid.uuid4(), uuid.uuid1(), secrets.token_hex(), random.Random().random()
+    drawn = random.random(), random.gauss(0, 1), np.random.mtrand._rand.rand(), np.random.randn(), torch.rand(1).item()
+    made = np.random.default_rng().random(), gymnasium.make("CartPole-v1").reset()[0].tolist()
+    with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile() as file:
+        names = folder, file.name
+    return clocks, dates, entropy, drawn, made, names, upwell.cluster_resources(), upwell.nodes()
+
+
+def test_a_task_reads_the_same_clocks_entropy_and_cluster_again(testbed):
+    def program(sink):
+        readings = [read_everything() for _ in range(2)]
+        upwell.get([sink.add.remote(each) for each in readings])
+        return readings
+
+    returned, sent = run_through_a_death(testbed, 2, program)
+    assert returned == sent
+    assert all(first != second for first, second in zip(sent[0][3], sent[1][3], strict=True))
+
+
+@upwell.remote
+class Diary:
+    """Its replies show nothing, so only its state can tell."""
+
+    def __init__(self):
+        self.entries = [read_everything()]
+
+    def write(self):
+        self.entries.append(read_everything())
+
+    def copy_to(self, sink):
+        upwell.get(sink.add.remote(self.entries))
+
+
+def test_an_actor_that_read_them_in_silence_comes_back_the_same(testbed):
+    diary, sink = Diary.remote(), Sink.remote()
+    upwell.get([diary.write.remote(), diary.write.remote(), diary.copy_to.remote(sink)])
+    testbed.kill_node_of("Diary")
+    upwell.get(diary.copy_to.remote(sink))
+    before, after = upwell.get(sink.read.remote())
+    assert before == after
+
+
+def test_a_replay_does_not_sleep_again_and_its_clock_goes_on(testbed):
+    marker = pathlib.Path(testbed.cluster.directory, "marker")
+
+    def program(sink):
+        with upwell.unrecorded():
+            is_first = not marker.exists()
+            marker.touch()
+        began = time.monotonic()
+        time.sleep(0.2 if is_first else 3600)
+        upwell.get(sink.add.remote(time.monotonic() - began))
+        return time.monotonic() - began
+
+    later, (slept,) = run_through_a_death(testbed, 1, program)
+    assert 0.2 <= slept <= later
+
+
+def test_tasks_that_share_a_process_or_fork_have_streams_of_their_own(testbed):
+    @upwell.remote
+    def draw():
+        reader, writer = os.pipe()
+        random.random(), np.random.rand()
+        if not os.fork():
+            os.write(writer, repr([random.random(), np.random.rand()]).encode())
+            os._exit(0)
+        return [random.random(), np.random.rand(), *eval(os.read(reader, 100))]
+
+    @upwell.remote
+    def seeded(depth):
+        random.seed(1), np.random.seed(1)
+        first = random.random(), np.random.rand()
+        below = upwell.get(seeded.remote(depth - 1)) if depth else []
+        return [(*first, random.random(), np.random.rand()), *below]
+
+    numbers = np.ravel(upwell.get([draw.remote() for _ in range(20)]))
+    assert len(set(numbers)) == len(numbers)
+    python, numpy = random.Random(1), np.random.RandomState(1)
+    assert upwell.get(seeded.remote(8)) == [(python.random(), numpy.rand(), python.random(), numpy.rand())] * 9
+
+
+def test_code_that_crashes_on_a_draw_gets_past_it(testbed):
+    fatal = pathlib.Path(testbed.cluster.directory, "fatal")
+
+    def crash_on_the_first_draw(name):
+        draw = repr(random.random())
+        with upwell.unrecorded():
+            if not (path := fatal.with_suffix(name)).exists():
+                path.write_text(draw)
+            if path.read_text() == draw:
+                os._exit(1)
+
+    @upwell.remote(max_retries=1)
+    def task(sink):
+        upwell.get(sink.add.remote(random.random()))
+        crash_on_the_first_draw(".task")
+
+    @upwell.remote(max_task_retries=1, max_restarts=1)
+    class Actor:
+        def draw(self):
+            return random.random()
+
+        def risk(self):
+            crash_on_the_first_draw(".actor")
+
+    sink, actor = Sink.remote(), Actor.remote()
+    upwell.get([task.remote(sink), actor.draw.remote(), actor.risk.remote()])
+    assert len(upwell.get(sink.read.remote())) == 1
+
+
+@upwell.remote(num_cpus=0)
+def slow(index):
+    time.sleep(0.03 * (7 * index % 5))
+    return index
+
+
+def from_a_pool(sink):
+    def send(index):
+        time.sleep(random.Random().random() / 100)
+        return upwell.get(sink.add.remote((index, upwell.get(sink.add.remote("the same")), time.time())))
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        for future in concurrent.futures.as_completed({pool.submit(send, index) for index in range(20)}):
+            upwell.get(sink.add.remote(future.result()))
+
+
+def from_threads_with_one_queue(sink):
+    work = queue.SimpleQueue()
+    for index in [*range(60), None, None, None]:
+        work.put(index)
+    serve = lambda: [upwell.get(sink.add.remote(index)) for index in iter(work.get, None)]  # noqa: E731
+    threads = [threading.Thread(target=serve) for _ in range(3)]
+    for step in threading.Thread.start, threading.Thread.join:
+        for thread in threads:
+            step(thread)
+
+
+def as_futures_complete(sink):
+    order, pending = [], {slow.remote(index).future() for index in range(30)}
+    for future in pending:
+        future.add_done_callback(lambda future: order.append(future.result()))
+    while pending:
+        done, pending = concurrent.futures.wait(pending, return_when="FIRST_COMPLETED")
+        upwell.get([sink.add.remote(future.result()) for future in done])
+    for future in concurrent.futures.as_completed([slow.remote(index).future() for index in range(30)]):
+        upwell.get(sink.add.remote(future.result()))
+
+
+def from_coroutines(sink):
+    async def forward(index):
+        await asyncio.sleep(random.Random().random() / 20)
+        await sink.add.remote(await slow.remote(index))
+
+    async def main():
+        await asyncio.gather(*map(forward, range(30)))
+        for result in asyncio.as_completed([slow.remote(index) for index in range(30)]):
+            await sink.add.remote(await result)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("program", [from_a_pool, from_threads_with_one_queue, as_futures_complete, from_coroutines])
+def test_calls_that_race_within_a_task_take_effect_once(testbed, program):
+    _, sent = run_through_a_death(testbed, 40, program)
+    assert len(sent) == 60
+
+
+def test_a_task_sees_files_commands_and_servers_as_they_were(testbed):
+    folder = pathlib.Path(testbed.cluster.directory, "world")
+    folder.mkdir()
+    (folder / "config").write_text("old")
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Length", "8")
+            self.end_headers()
+            self.wfile.write(os.urandom(8))
+
+    server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+
+    def program(sink, url):
+        seen = [(folder / "config").read_text(), os.listdir(folder), [path.name for path in folder.glob("*")]]
+        if not os.path.exists(folder / "out"):
+            os.makedirs(folder / "out")
+        with open(folder / "out" / "log", "a") as log:
+            print("once", file=log)
+        seen += [subprocess.check_output(["date", "+%N"]), urllib.request.urlopen(url).read()]
+        upwell.get(sink.add.remote(seen))
+        return seen
+
+    url = f"http://127.0.0.1:{server.server_port}"
+    returned, sent = run_through_a_death(testbed, 1, program, url, meanwhile=(folder / "config").unlink)
+    server.shutdown()
+    assert [returned] == sent
+    assert (folder / "out" / "log").read_text() == "once\n"
+
+
+@upwell.remote
+class Trainer:
+    def __init__(self, ballast_bytes):
+        self.ballast = bytes(ballast_bytes)
+
+    def load(self, path):
+        self.steps = int(pathlib.Path(path).read_text())
+
+    def train_and_save(self, path):
+        self.steps += 1
+        pathlib.Path(path).write_text(str(self.steps))
+        return self.steps
+
+
+@pytest.mark.parametrize("ballast_bytes", [0, 4_000_000])
+def test_an_actor_does_not_load_the_file_that_it_saved_later(testbed, ballast_bytes):
+    path = pathlib.Path(testbed.cluster.directory, "steps")
+    path.write_text("0")
+    trainer = Trainer.remote(ballast_bytes)
+    trainer.load.remote(path)
+    assert upwell.get([trainer.train_and_save.remote(path) for _ in range(3)]) == [1, 2, 3]
+    testbed.kill_node_of("Trainer")
+    assert upwell.get(trainer.train_and_save.remote(path)) == 4
+
+
+def test_a_large_file_that_has_changed_is_named(testbed):
+    path = pathlib.Path(testbed.cluster.directory, "weights")
+    path.write_bytes(bytes(3_000_000))
+
+    def program(sink):
+        upwell.get(sink.add.remote(len(path.read_bytes())))
+
+    run_through_a_death(testbed, 1, program, meanwhile=lambda: path.write_bytes(b"1" * 3_000_000))
+    assert str(path) in until(testbed.warnings)[0]
+
+
+@upwell.remote
+class Tenant:
+    def __init__(self):
+        self.pid, self.node = os.getpid(), upwell.get_runtime_context().get_node_id()
+
+    def report(self, sink):
+        upwell.get(sink.add.remote(f"{socket.gethostname()}:{os.getpid()} is up"))
+        return {"kept": (self.pid, self.node), "asked": (os.getpid(), upwell.get_runtime_context().get_node_id())}
+
+
+def test_where_an_actor_runs_is_no_divergence_and_is_never_stale(testbed):
+    tenant, sink = Tenant.remote(), Sink.remote()
+    before = upwell.get(tenant.report.remote(sink))
+    testbed.kill_node_of("Tenant")
+    after = upwell.get(tenant.report.remote(sink))
+    assert before["kept"] == before["asked"] != after["asked"] == after["kept"]
+    assert len(upwell.get(sink.read.remote())) == 2
+
+
+def test_an_unrecorded_secret_reaches_no_disk(testbed):
+    def program(sink):
+        recorded = os.urandom(16)
+        with upwell.unrecorded():
+            secret = os.urandom(16)
+        upwell.get(sink.add.remote(None))
+        return recorded.hex(), secret.hex()
+
+    (recorded, secret), _ = run_through_a_death(testbed, 1, program)
+    stored = b"".join(
+        path.read_bytes() for path in pathlib.Path(testbed.cluster.directory).rglob("*") if path.is_file()
+    )
+    assert bytes.fromhex(recorded) in stored
+    assert bytes.fromhex(secret) not in stored
