@@ -48,7 +48,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(types.SimpleNamespace(write=self.pieces.append), _PROTOCOL, self.buffers.append)
 
     def reducer_override(self, obj: Any) -> Any:
-        kind: type = type(obj)
+        kind = type(obj)
         if kind is ObjectRef:
             self.refs.append(obj)
             return adopt, (obj._id,)
@@ -59,7 +59,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reduce_code(obj)
         if custom_reducers and kind in custom_reducers:
             return custom_reducers[kind](obj)
-        reduce = _canonical.reducer_for(kind)
+        reduce = _canonical.reducer_for(kind)  # type: ignore[arg-type]
         return reduce(obj, _stand_in_for) if reduce and kind not in copyreg.dispatch_table else NotImplemented
 
     def payload(self, value: Any, tag: int = VALUE_TAG) -> tuple[int, list[Any], list[Any], list[ObjectRef[Any]]]:
