@@ -378,3 +378,9 @@ and a local module with the name of an installed one, were stale in the same way
 Giving each program workers of its own would have been simpler, but every short script would then import PyTorch anew on every core.
 So a worker checks its loaded files whenever it turns to another program, and gives way to a new process if any has changed or is
 shadowed. The template checks its own before it forks, and starts again in place. Guarded by `tests/test_upgrades.py`.
+
+## One made-up ID stopped a node
+
+`ObjectRef.from_hex(ref.hex()[:-8] + "ffffffff")` named a pending task as if it were an actor. Dropping it sent that "actor" the news
+that its last handle had gone, and the node stopped at an assertion. Found by reading. Guarded by
+`test_a_handle_forged_from_a_pending_tasks_id_names_no_actor_and_harms_nothing`, and as a class by [three defences](panics.md).

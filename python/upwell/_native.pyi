@@ -73,6 +73,9 @@ def adopt(id: bytes) -> ObjectRef[Any]:
     Pickles name this function, so its `__module__` is `upwell._native`.
     """
 
+class ShardQuarantinedError(RuntimeError):
+    """A get or a wait depends on a shard that a bug in Upwell has stopped. It may succeed once the shard runs again."""
+
 class SessionLost(ConnectionError):
     """The session is closed, its lease has expired, or its cluster is gone for good."""
 

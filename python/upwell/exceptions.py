@@ -7,6 +7,7 @@ import types
 from typing import Any
 
 from upwell._native import SessionLost as SessionLost
+from upwell._native import ShardQuarantinedError as ShardQuarantinedError
 
 
 class RayError(Exception):

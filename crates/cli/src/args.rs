@@ -41,7 +41,9 @@ pub enum Verb {
     Watch(crate::watch::args::Verb),
     /// Have a node hand its work, its data and its roles to the others, and exit. SIGTERM does the same
     Drain(Subject),
-    /// Stop waiting for a node's shard whose copies are all gone. What depends on it fails, and there is no way back
+    /// Run a node's quarantined shard again, from its log
+    Retry(Subject),
+    /// Give up a node's shard that is quarantined or has no copy left. What depends on it fails, with no way back
     DeclareLost(Subject),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),

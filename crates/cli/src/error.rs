@@ -37,6 +37,10 @@ pub enum Error {
     DrainCutShort(NodeId),
     #[error("node {0} has no shard that is waiting for its copies; `upwell status` shows those that are")]
     NotWaiting(NodeId),
+    #[error("the shard of node {0} is not quarantined; `upwell status` shows those that are")]
+    NotQuarantined(NodeId),
+    #[error("it was run again, in vain. {0}")]
+    StillQuarantined(upwell_protocol::Outage),
     #[error("the cluster did not agree; it needs a majority of its voters, which `upwell status` lists")]
     NoAgreement,
     #[error("there is nothing to stop. {0}")]

@@ -55,6 +55,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Wait(args) => jobs::wait(&args, python),
         Verb::Watch(verb) => watch::run(&verb, python),
         Verb::Drain(args) => operator::drain(&args),
+        Verb::Retry(args) => operator::retry(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),
         Verb::Node(args) => node::node(*args, python),
         Verb::Slurm(args) => slurm::launch(&args, python),

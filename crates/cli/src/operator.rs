@@ -13,6 +13,8 @@ use crate::say;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+/// Long enough for a small shard to use up its strikes, if what it panicked at is still there.
+const PROBATION: Duration = Duration::from_secs(2);
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 /// Beyond the address's own nodes, which may be the very ones that are leaving.
 const SPARE_CONTACTS: usize = 4;
@@ -36,6 +38,14 @@ impl Console {
         let view = views.max_by_key(|view| view.version).ok_or(Error::NoView)?;
         self.endpoints.extend(view.living_nodes().map(|info| info.peer.address).take(SPARE_CONTACTS));
         Ok(view)
+    }
+
+    /// If this voter does not answer, the next round asks another.
+    fn ask_voter(&self, view: &View, round: usize, command: Command) {
+        if let Some(voter) = view.voters.iter().cycle().nth(round).and_then(|voter| view.living(*voter)) {
+            let _ = upwell_client::command(voter.peer.address, &self.tls, command, ANSWER_TIMEOUT);
+        }
+        thread::sleep(POLL_PERIOD);
     }
 }
 
@@ -75,17 +85,37 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
         if view.is_lost(shard) {
             say(Outage::observed(&view, shard));
             break;
-        } else if view.shards.get(&shard).is_none_or(|config| config.primary.is_some()) {
+        } else if !view.shards.contains_key(&shard) || view.primary(shard).is_some() {
             return Err(Error::NotWaiting(*node));
         } else if began.elapsed() > AGREEMENT_TIMEOUT {
             return Err(Error::NoAgreement);
         }
-        if let Some(voter) = view.voters.iter().cycle().nth(round).and_then(|voter| view.living(*voter)) {
-            // If this one does not answer, the next round asks another.
-            let _ =
-                upwell_client::command(voter.peer.address, &console.tls, Command::DeclareLost(shard), ANSWER_TIMEOUT);
-        }
-        thread::sleep(POLL_PERIOD);
+        console.ask_voter(&view, round, Command::DeclareLost(shard));
     }
+    Ok(())
+}
+
+/// Returns once the shard has stayed out of quarantine for a while.
+pub fn retry(Subject { node, target }: &Subject) -> Result<(), Error> {
+    let (mut console, shard, began) = (Console::open(target)?, node.shard(), Instant::now());
+    let before = console.view()?;
+    if !before.is_quarantined(shard) {
+        return Err(Error::NotQuarantined(*node));
+    }
+    for round in 0.. {
+        let view = console.view()?;
+        if !view.is_quarantined(shard) || view.shards[&shard].epoch > before.shards[&shard].epoch {
+            break;
+        } else if began.elapsed() > AGREEMENT_TIMEOUT {
+            return Err(Error::NoAgreement);
+        }
+        console.ask_voter(&view, round, Command::Retry(shard));
+    }
+    thread::sleep(PROBATION);
+    let view = console.view()?;
+    if view.is_quarantined(shard) {
+        return Err(Error::StillQuarantined(Outage::observed(&view, shard)));
+    }
+    say(format_args!("The shard of node {node} is out of quarantine. `upwell status` shows whether it stays so."));
     Ok(())
 }

@@ -32,7 +32,7 @@ pub fn check(status: &Status, nodes: &[NodeId]) -> Result<(), Unready> {
         view.living(node).ok_or(Unready::NotJoined(node))?;
         match Outage::of(view, node.shard()) {
             // Its node still votes and keeps copies, and can do no more.
-            Some(Outage { cause: Cause::Lost, .. }) => continue,
+            Some(Outage { cause: Cause::Lost | Cause::Quarantined(_), .. }) => continue,
             Some(outage @ Outage { cause: Cause::TailUnknown, .. }) => return Err(Unready::NeedsOperator(outage)),
             _ => {}
         }
@@ -43,7 +43,8 @@ pub fn check(status: &Status, nodes: &[NodeId]) -> Result<(), Unready> {
             return Err(Unready::FewCopies { node, proven, wanted });
         }
     }
-    if !status.ready && !view.is_lost(status.node.shard()) {
+    let own = status.node.shard();
+    if !status.ready && !view.is_lost(own) && !view.is_quarantined(own) {
         return Err(Unready::ShardAway(status.node));
     }
     status.leader.ok_or(Unready::NoLeader)?;

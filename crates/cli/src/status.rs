@@ -207,6 +207,7 @@ impl<'a> Account<'a> {
         match self.view {
             Some(view) if view.living(node).is_some() && view.duty(node) != Duty::Working => "draining",
             Some(view) if view.is_lost(node.shard()) => "lost",
+            Some(view) if view.is_quarantined(node.shard()) => "quarantined",
             _ => "joining",
         }
     }

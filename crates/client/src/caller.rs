@@ -54,6 +54,7 @@ impl Caller<'_> {
         let answers = self.0.author.exchange.wait(host, Want::Arrival, None)?.ledger.take_arrivals();
         let open = |answer| match answer {
             Answer::Values(mut deliveries) if deliveries.len() == 1 => self.0.open(deliveries.remove(0)),
+            Answer::Stuck(reason) => Err(Error::Stuck(reason)),
             _ => Err(Error::Cancelled),
         };
         Ok(answers.into_iter().map(|(ticket, answer)| (ticket, open(answer))).collect())

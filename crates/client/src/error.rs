@@ -24,6 +24,8 @@ pub enum Error {
     OtherCluster(ObjectId),
     #[error(transparent)]
     Invalid(#[from] Invalid),
+    #[error("this depends on a shard that is not running. {0}")]
+    Stuck(String),
     #[error("the task was cancelled")]
     Cancelled,
     #[error("this thread is not running a step")]
@@ -52,6 +54,8 @@ pub enum Ending {
     LeaseExpired,
     #[error("the node has ended this session, since {0}")]
     Terminated(String),
+    #[error("this driver's refs are in a shard that is not running. {0}")]
+    ShardQuarantined(String),
     #[error(
         "every copy of node {0}'s shard, which had this driver's refs, is gone for good; call shutdown() and init() to start afresh"
     )]

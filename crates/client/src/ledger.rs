@@ -27,6 +27,8 @@ pub enum Answer {
     Identity(Option<TaskId>),
     /// The step that asked has been cancelled.
     Interrupted,
+    /// It depends on a quarantined shard, as this says.
+    Stuck(String),
 }
 
 #[derive(Default)]

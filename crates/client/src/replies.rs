@@ -40,6 +40,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
         }
         Reply::Values { number, .. } => state.ledger.answer(number, Answer::Values(deliveries)),
         Reply::Ready { number, indices } => state.ledger.answer(number, Answer::Ready(indices)),
+        Reply::Stuck { number, reason } => state.ledger.answer(number, Answer::Stuck(reason)),
         Reply::Cluster { number, nodes } => state.ledger.answer(number, Answer::Cluster(nodes)),
         Reply::Notice(Notice::Saved(warning)) if !state.warned_of.insert(warning.key.clone()) => {}
         Reply::Notice(notice) => {

@@ -457,7 +457,8 @@ impl Blobs {
             Some(read) if self.is_present(blob) => self.handle_read(now, from, read, view, out.me),
             first => decline(from, first, out),
         }
-        let Some(primary) = view.primary(blob.owner()) else { return };
+        // A quarantined shard's blobs can still be read.
+        let Some(primary) = view.shards.get(&blob.owner()).and_then(|config| config.primary) else { return };
         let answer = |out: &mut Outbox, message| out.send(from.address, Message::Blob(message));
         if primary == from && !self.is_present(blob) {
             return answer(out, BlobMessage::Lacking { blob });

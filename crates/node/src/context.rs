@@ -10,10 +10,10 @@ use upwell_protocol::{
 };
 use upwell_store::copies::Copies;
 
-use crate::Output;
 use crate::blobs::Blobs;
 use crate::bypasses::Bypasses;
 use crate::chronicle::Chronicle;
+use crate::{Hook, Output};
 
 /// The parts of a node that all its shards share.
 pub(crate) struct Commons {
@@ -24,11 +24,12 @@ pub(crate) struct Commons {
     pub outbox: Outbox,
     pub chronicle: Chronicle,
     pub replays_go_first: bool,
+    pub hook: Option<Hook>,
 }
 
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, outbox, chronicle, replays_go_first } = self;
+        let Commons { view, copies, blobs, outbox, chronicle, hook, replays_go_first } = self;
         Some(Context {
             now,
             view: view.as_deref()?,
@@ -36,6 +37,7 @@ impl Commons {
             blobs,
             outbox,
             chronicle,
+            hook,
             replays_go_first: *replays_go_first,
         })
     }
@@ -53,6 +55,7 @@ pub(crate) struct Context<'a> {
     pub outbox: &'a mut Outbox,
     pub chronicle: &'a mut Chronicle,
     pub replays_go_first: bool,
+    pub hook: &'a Option<Hook>,
 }
 
 impl Context<'_> {

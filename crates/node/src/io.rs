@@ -128,6 +128,8 @@ pub enum Output {
 
     /// A line for the node's operator.
     Log(String),
+    /// The same, about a panic that the node has caught and outlived.
+    Panicked(String),
 
     /// This life is over, because the cluster has moved on without it. Kill the workers, end every session, and start
     /// again from the disk as a new incarnation.

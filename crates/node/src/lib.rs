@@ -7,6 +7,7 @@ mod context;
 mod departure;
 mod io;
 mod node;
+mod panics;
 mod relaying;
 mod replay;
 mod retirement;
@@ -14,8 +15,10 @@ mod scheduling;
 mod shard;
 mod shards;
 mod spreading;
+mod supervisor;
 mod transfer;
 
 pub use io::*;
 pub use node::Node;
+pub use panics::{Applying, Hook};
 pub use replay::{Replay, Replayed};

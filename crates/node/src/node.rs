@@ -18,7 +18,7 @@ use crate::departure::{Departure, Step};
 use crate::retirement::{Stage, write_down};
 use crate::shard::{Shard, Ticket};
 use crate::shards::Shards;
-use crate::{Config, Input, Legacy, Output, relaying, scheduling};
+use crate::{Config, Hook, Input, Legacy, Output, panics, relaying, scheduling};
 
 pub struct Node {
     coordinator: Coordinator,
@@ -48,11 +48,17 @@ impl Node {
                 outbox: Outbox::new(me),
                 chronicle: Chronicle::default(),
                 replays_go_first,
+                hook: None,
             },
             shards: Shards::new(seed),
             stage: Stage::Living,
             departure: None,
         }
+    }
+
+    pub fn with_hook(mut self, hook: Hook) -> Self {
+        self.commons.hook = Some(hook);
+        self
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -98,6 +104,15 @@ impl Node {
                 }
             }
 
+            Input::Command(Command::Retry(shard)) => {
+                let view = self.commons.view.as_ref().filter(|view| view.charter.durability != Durability::None);
+                if let Some(version) =
+                    view.filter(|view| view.is_quarantined(shard)).map(|it| it.shards[&shard].version)
+                {
+                    self.coordinator.propose(now, ShardChange::Restart { shard, version, quarantine: None });
+                }
+            }
+
             Input::WorkerStarted(session) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session) => self.shards.admit_worker(now, &mut self.commons, session),
             Input::DriverArrived { session, resume } => {
@@ -114,7 +129,7 @@ impl Node {
             self.poll_parts(now);
         }
         while self.stage == Stage::Living {
-            self.shards.each(now, &mut self.commons, Shard::poll);
+            self.shards.poll(now, &mut self.commons);
             self.poll_departure(now);
             if self.stage != Stage::Living || !self.poll_parts(now) {
                 break;
@@ -143,8 +158,9 @@ impl Node {
             self.commons.copies.deadline(),
             view.as_ref().and_then(|_| earliest([blobs.deadline(), outbox.bypasses.deadline()])),
             self.departure.as_ref().map(Departure::deadline),
+            self.shards.deadline(),
         ];
-        earliest(parts.into_iter().chain(self.shards.iter().map(Shard::deadline)))
+        earliest(parts)
     }
 
     pub fn view(&self) -> Option<&Arc<View>> {
@@ -166,7 +182,7 @@ impl Node {
     pub fn account(&self, now: Time, query: &Query) -> Account {
         let mut account = self.commons.chronicle.account(now, query);
         account.transfers = self.commons.blobs.report(now);
-        self.shards.iter().for_each(|shard| shard.inspect(now, &self.commons.blobs, query, &mut account));
+        self.shards.inspect(now, &self.commons, query, &mut account);
         account
     }
 
@@ -195,6 +211,9 @@ impl Node {
             Message::Notice { driver, notice } => {
                 self.with_shard(now, driver.shard, |shard, cx| shard.reception().handle_notice(cx, driver, notice))
             }
+            Message::Dependency(probe) => {
+                self.with_shard(now, probe.destination(), |shard, cx| shard.reception().handle_probe(cx, *probe))
+            }
             Message::Probe => self.commons.outbox.send(from.address, Message::Echo),
             Message::Echo => self.commons.outbox.bypasses.handle_direct_echo(from),
             Message::Relayed(relayed) => {
@@ -221,8 +240,15 @@ impl Node {
                 self.with_shard(now, shard, |shard, _| shard.handle_surveyed(number, free, stuck));
             }
             message => {
-                if let Some(answer) = scheduling::answer(&mut self.global, now, view, from.node, message) {
-                    self.commons.outbox.route(from, Relayable::Placement(answer));
+                match panics::catch(|| scheduling::answer(&mut self.global, now, view, from.node, message)) {
+                    Ok(Some(answer)) => self.commons.outbox.route(from, Relayable::Placement(answer)),
+                    Ok(None) => {}
+                    // The question will be put to every scheduler in turn. All that this one knew will be reported again.
+                    Err(message) => {
+                        self.global = Global::default();
+                        self.global.handle_view(view, self.commons.outbox.me.node);
+                        self.commons.outbox.push(Output::Panicked(format!("the global scheduler panicked: {message}")));
+                    }
                 }
                 // A probe that reaches such a node by way of a third makes it look for a way back.
                 let silent = self.silence.poll(now, self.id(), view, &self.global);
@@ -239,6 +265,9 @@ impl Node {
         while let Some(message) = self.commons.outbox.loopback.pop_front() {
             self.handle_message(now, self.commons.outbox.me, message);
             stirred = true;
+        }
+        if let Some(view) = &self.commons.view {
+            self.shards.poll_restarts(now, view).into_iter().for_each(|change| self.coordinator.propose(now, change));
         }
         let (mut coordination, mut replication) = (Vec::new(), Vec::new());
         self.coordinator.poll(now, &mut coordination);
@@ -288,7 +317,7 @@ impl Node {
             copies::Event::Promoted { shard, epoch, contents } => {
                 self.shards.promote(now, &mut self.commons, shard, epoch, contents)
             }
-            copies::Event::Demoted { shard } if shard.home() == self.id() && !self.is_leaving() => {
+            copies::Event::Demoted { shard } if self.is_deposed(shard) => {
                 self.restart(now, "its shard has been given to another node".into())
             }
             copies::Event::Demoted { shard } => self.shards.demote(now, &mut self.commons, shard),
@@ -333,6 +362,13 @@ impl Node {
         } else {
             self.commons.blobs.discard(now, blob, &mut self.commons.outbox);
         }
+    }
+
+    /// Whether this node's own shard has been taken from it, and not merely restarted or given up after a panic.
+    fn is_deposed(&self, shard: ShardId) -> bool {
+        let config = self.commons.view.as_ref().and_then(|view| view.shards.get(&shard));
+        let is_after_panic = config.is_some_and(|it| it.primary == Some(self.commons.outbox.me) || it.lost);
+        shard.home() == self.id() && !self.is_leaving() && !is_after_panic
     }
 
     fn is_leaving(&self) -> bool {

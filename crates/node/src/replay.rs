@@ -10,6 +10,7 @@ use upwell_store::copies::{Contents, Limits};
 use upwell_store::tables::Tables;
 
 use crate::context::Context;
+use crate::{Applying, Hook, panics};
 
 /// Pure work, which shares nothing with the node that asked for it.
 pub struct Replay {
@@ -19,9 +20,10 @@ pub struct Replay {
     limits: Limits,
     contents: Contents,
     purpose: Purpose,
+    hook: Option<Hook>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Purpose {
     Promotion,
     Snapshot,
@@ -36,6 +38,7 @@ pub struct Replayed {
 pub(crate) enum Product {
     Inheritance(Box<Inheritance>),
     Snapshot { at: Position, tables: Bytes },
+    Panic(Purpose, String),
 }
 
 /// What a new primary starts from.
@@ -50,7 +53,8 @@ pub(crate) struct Inheritance {
 
 impl Replay {
     pub(crate) fn new(cx: &Context, shard: ShardId, epoch: Epoch, contents: Contents, purpose: Purpose) -> Self {
-        Replay { shard, epoch, registry: cx.view.registry, limits: cx.copies.limits(), contents, purpose }
+        let (registry, limits, hook) = (cx.view.registry, cx.copies.limits(), cx.hook.clone());
+        Replay { shard, epoch, registry, limits, contents, purpose, hook }
     }
 
     /// Of the snapshot and the log that it reads.
@@ -59,16 +63,23 @@ impl Replay {
     }
 
     pub fn run(self) -> Replayed {
-        let Replay { shard, epoch, registry, limits, contents, purpose } = self;
+        let Replay { shard, epoch, purpose, .. } = self;
+        let product = panics::catch(|| self.produce()).unwrap_or_else(|message| Product::Panic(purpose, message));
+        Replayed { shard, epoch, product }
+    }
+
+    fn produce(self) -> Product {
+        let Replay { shard, registry, limits, contents, purpose, hook, .. } = self;
         let Contents { snapshot, batches, end } = contents;
         let tables = snapshot.map_or_else(|| Ok(Tables::new(shard, registry)), |bytes| codec::decode(&bytes));
         let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
         let snapshot_entries = tables.entry_count();
         tables.limit(limits.open_jobs, limits.message_bytes);
+        let before = |tables: &_, record: &_| hook.iter().for_each(|hook| hook(tables, record, Applying::Replay));
         for batch in batches {
-            tables.replay(&batch).expect("a log that passed its checksums is well formed");
+            tables.replay(&batch, before).expect("a log that passed its checksums is well formed");
         }
-        let product = match purpose {
+        match purpose {
             Purpose::Promotion => {
                 let (ready, copied_blobs) = (tables.ready_jobs(), tables.objects().copied_blobs());
                 Product::Inheritance(Box::new(Inheritance {
@@ -82,8 +93,7 @@ impl Replay {
             Purpose::Snapshot => {
                 Product::Snapshot { at: end, tables: codec::encode(&tables).into_boxed_slice().into() }
             }
-        };
-        Replayed { shard, epoch, product }
+        }
     }
 }
 

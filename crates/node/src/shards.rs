@@ -1,16 +1,23 @@
 //! The shards of which a node is the primary, how it comes by them and loses them, and which session is with which.
+//!
+//! Every way into a shard is here, and catches a panic. The shard is then dropped, with its sessions and the records
+//! that it had not flushed, just as if its node had died. The [`Supervisor`] says what follows.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::{Reply, Request};
-use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{BlobId, CallerId, Epoch, Lsn, Map, SessionId, ShardId, Time, Value};
+use upwell_protocol::session::{Notice, Reply, Request};
+use upwell_protocol::watch::{Account, Query, Subject, What};
+use upwell_protocol::{
+    BlobId, CallerId, Durability, Epoch, Lsn, Map, SessionId, ShardChange, ShardId, Time, Value, View, earliest,
+};
 use upwell_store::copies::Contents;
 
 use crate::context::{Commons, Context};
 use crate::replay::{Inheritance, Product, Purpose};
 use crate::shard::Shard;
-use crate::{Output, Replay, Replayed};
+use crate::supervisor::{Supervisor, Verdict};
+use crate::{Output, Replay, Replayed, panics};
 
 /// Callers' serials start anywhere below this, so that an ID from another cluster is unlikely to mean something here.
 const FIRST_SERIALS: u64 = 1 << 28;
@@ -19,8 +26,17 @@ pub(crate) struct Shards {
     led: BTreeMap<ShardId, Shard>,
     /// Those that the node has been promoted to, and whose logs are being replayed.
     promotions: BTreeMap<ShardId, Promotion>,
-    sessions: Map<SessionId, ShardId>,
+    sessions: Map<SessionId, Attachment>,
     first_serial: u32,
+    supervisor: Supervisor,
+    /// A shard has panicked where it could only be read, and so could not be stopped.
+    has_bad_deadline: Cell<bool>,
+}
+
+struct Attachment {
+    shard: ShardId,
+    /// So it has had its welcome, which no other reply may overtake.
+    has_asked: bool,
 }
 
 struct Promotion {
@@ -30,10 +46,15 @@ struct Promotion {
     since: Time,
 }
 
+fn restart_warning(id: ShardId, message: &str) -> String {
+    format!("The shard of node {} met a bug in Upwell, and starts again from its log ({message}).", id.home())
+}
+
 impl Shards {
     pub fn new(seed: u64) -> Self {
         let first_serial = (seed % FIRST_SERIALS) as u32;
-        Shards { led: BTreeMap::new(), promotions: BTreeMap::new(), sessions: Map::default(), first_serial }
+        let (led, promotions, sessions, supervisor, has_bad_deadline) = Default::default();
+        Shards { led, promotions, sessions, first_serial, supervisor, has_bad_deadline }
     }
 
     pub fn get(&self, id: ShardId) -> Option<&Shard> {
@@ -50,19 +71,105 @@ impl Shards {
 
     /// Does nothing unless this node is the shard's primary.
     pub fn with(&mut self, now: Time, commons: &mut Commons, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context)) {
-        if let (Some(shard), Some(mut cx)) = (self.led.get_mut(&id), commons.lend(now)) {
-            shard.act(&mut cx, act);
+        self.on_behalf_of(None, now, commons, id, act);
+    }
+
+    fn on_behalf_of(
+        &mut self,
+        session: Option<SessionId>,
+        now: Time,
+        commons: &mut Commons,
+        id: ShardId,
+        act: impl FnOnce(&mut Shard, &mut Context),
+    ) {
+        if let (Some(shard), Some(mut cx)) = (self.led.get_mut(&id), commons.lend(now))
+            && let Err(message) = panics::catch(|| shard.act(&mut cx, act))
+        {
+            self.stop(&mut cx, id, session, &message);
         }
     }
 
     pub fn each(&mut self, now: Time, commons: &mut Commons, act: impl Fn(&mut Shard, &mut Context)) {
-        if let Some(mut cx) = commons.lend(now) {
-            self.led.values_mut().for_each(|shard| shard.act(&mut cx, &act));
+        let Some(mut cx) = commons.lend(now) else { return };
+        let outcomes = self.led.iter_mut().map(|(id, shard)| (*id, panics::catch(|| shard.act(&mut cx, &act))));
+        let panicked: Vec<_> = outcomes.filter_map(|(id, outcome)| Some((id, outcome.err()?))).collect();
+        panicked.into_iter().for_each(|(id, message)| self.stop(&mut cx, id, None, &message));
+    }
+
+    pub fn poll(&mut self, now: Time, commons: &mut Commons) {
+        if self.has_bad_deadline.take() {
+            self.each(now, commons, |shard, _| _ = shard.deadline());
         }
+        self.each(now, commons, Shard::poll);
+    }
+
+    /// What to ask of the coordinator, for the shards that have panicked.
+    pub fn poll_restarts(&mut self, now: Time, view: &View) -> Vec<ShardChange> {
+        self.supervisor.poll(now, view)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let deadlines = self.iter().map(Shard::deadline).chain([self.supervisor.deadline()]);
+        panics::catch(|| earliest(deadlines)).unwrap_or_else(|_| {
+            self.has_bad_deadline.set(true);
+            Some(Time(0))
+        })
+    }
+
+    /// A watcher changes nothing, so a panic costs only the rest of that shard's answer.
+    pub fn inspect(&self, now: Time, commons: &Commons, query: &Query, account: &mut Account) {
+        self.iter().for_each(|shard| _ = panics::catch(|| shard.inspect(now, &commons.blobs, query, account)));
+    }
+
+    /// The shard has panicked, while serving `session` if there is one.
+    fn stop(&mut self, cx: &mut Context, id: ShardId, session: Option<SessionId>, message: &str) {
+        let shard = self.led.remove(&id).expect("only a shard that is here acts");
+        let verdict = self.judge(cx, id, shard.epoch(), session.and_then(|it| shard.driver_on(it)), message);
+        for (other, Attachment { has_asked, .. }) in self.sessions.extract_if(|_, it| it.shard == id) {
+            let last_word = match verdict {
+                _ if !has_asked || shard.driver_on(other).is_none() => None,
+                Verdict::EndDriver if session == Some(other) => {
+                    Some(Reply::Terminated(format!("its requests keep meeting a bug in Upwell ({message})")))
+                }
+                Verdict::EndDriver | Verdict::Restart => {
+                    Some(Reply::Notice(Notice::Warning(restart_warning(id, message))))
+                }
+                Verdict::Quarantine if cx.view.charter.durability == Durability::None => {
+                    Some(Reply::Terminated(format!("it has met a bug in Upwell ({message})")))
+                }
+                // The driver finds out from the view, and is told what can be done.
+                Verdict::Quarantine => None,
+            };
+            last_word.into_iter().for_each(|reply| cx.reply(other, reply));
+            cx.outbox.push(Output::Close(other));
+        }
+        cx.blobs.suspect_all(cx.now);
+    }
+
+    fn judge(
+        &mut self,
+        cx: &mut Context,
+        id: ShardId,
+        epoch: Epoch,
+        driver: Option<CallerId>,
+        message: &str,
+    ) -> Verdict {
+        let verdict = self.supervisor.handle_panic(cx.now, cx.view, (id, epoch), driver, message);
+        let outcome = match verdict {
+            Verdict::Restart => "starts again from its log",
+            Verdict::EndDriver => "starts again without the driver that caused it",
+            Verdict::Quarantine => "is quarantined",
+        };
+        cx.outbox.push(Output::Panicked(format!("the shard of node {} panicked, and {outcome}: {message}", id.home())));
+        cx.chronicle.note(cx.now, Subject::Shard(id), What::Panicked(message.to_owned()));
+        verdict
     }
 
     pub fn promote(&mut self, now: Time, commons: &mut Commons, id: ShardId, epoch: Epoch, contents: Contents) {
         let cx = commons.lend(now).expect("only a view promotes");
+        if cx.view.is_quarantined(id) {
+            return cx.copies.adopt_all_blobs(now, id);
+        }
         let replay = Replay::new(&cx, id, epoch, contents, Purpose::Promotion);
         self.promotions.insert(id, Promotion { epoch, saved: None, since: now });
         if commons.copies.is_large(id) {
@@ -84,6 +191,7 @@ impl Shards {
     pub fn clear(&mut self) {
         self.led.clear();
         self.promotions.clear();
+        self.supervisor = Supervisor::default();
     }
 
     pub fn handle_saved(&mut self, now: Time, commons: &mut Commons, id: ShardId, through: Lsn) {
@@ -98,16 +206,38 @@ impl Shards {
             Product::Snapshot { at, tables } => {
                 self.with(now, commons, id, |shard, cx| shard.handle_snapshot(cx, epoch, at, tables));
             }
-            Product::Inheritance(inheritance) if let Some(mut cx) = commons.lend(now) => {
-                self.take_over(&mut cx, id, epoch, *inheritance);
+            Product::Panic(Purpose::Snapshot, message) => {
+                let line = format!("the log of node {}'s shard fails on replay, and is replaced: {message}", id.home());
+                commons.outbox.push(Output::Panicked(line));
+                self.with(now, commons, id, |shard, cx| shard.handle_failed_snapshot(cx, epoch));
             }
-            Product::Inheritance(_) => {}
+            Product::Inheritance(inheritance) => self.end_promotion(now, commons, id, epoch, Ok(*inheritance)),
+            Product::Panic(Purpose::Promotion, message) => self.end_promotion(now, commons, id, epoch, Err(message)),
         }
     }
 
-    fn take_over(&mut self, cx: &mut Context, id: ShardId, epoch: Epoch, inheritance: Inheritance) {
+    fn end_promotion(
+        &mut self,
+        now: Time,
+        commons: &mut Commons,
+        id: ShardId,
+        epoch: Epoch,
+        replayed: Result<Inheritance, String>,
+    ) {
         let promotion = self.promotions.extract_if(id..=id, |_, awaited| awaited.epoch == epoch).next();
-        let Some((_, Promotion { saved, since, .. })) = promotion else { return };
+        let (Some((_, promotion)), Some(mut cx)) = (promotion, commons.lend(now)) else { return };
+        match replayed.and_then(|inheritance| panics::catch(|| self.take_over(&mut cx, id, promotion, inheritance))) {
+            Ok(()) => {
+                if let Some(warning) = self.supervisor.handle_running(now, id).map(|it| restart_warning(id, it)) {
+                    self.with(now, commons, id, |shard, cx| shard.warn_drivers(cx, &warning));
+                }
+            }
+            Err(message) => _ = self.judge(&mut cx, id, epoch, None, &message),
+        }
+    }
+
+    fn take_over(&mut self, cx: &mut Context, id: ShardId, promotion: Promotion, inheritance: Inheritance) {
+        let Promotion { epoch, saved, since } = promotion;
         if epoch > Epoch(1) {
             let (jobs, took_us) = (inheritance.tables.job_count() as u64, (cx.now - since).as_micros() as u64);
             cx.chronicle.note(cx.now, Subject::Shard(id), What::TakenOver { jobs, took_us });
@@ -118,7 +248,10 @@ impl Shards {
 
     pub fn admit_worker(&mut self, now: Time, commons: &mut Commons, session: SessionId) {
         let home = commons.outbox.me.node.shard();
-        self.sessions.insert(session, home);
+        if !self.led.contains_key(&home) {
+            return commons.outbox.push(Output::Close(session));
+        }
+        self.sessions.insert(session, Attachment { shard: home, has_asked: false });
         self.with(now, commons, home, |shard, cx| shard.reception().admit_worker(cx, session));
     }
 
@@ -127,7 +260,7 @@ impl Shards {
         let me = commons.outbox.me;
         let id = resume.map_or(me.node.shard(), |caller| caller.shard);
         if self.led.contains_key(&id) {
-            self.sessions.insert(session, id);
+            self.sessions.insert(session, Attachment { shard: id, has_asked: false });
             return self.with(now, commons, id, |shard, cx| shard.reception().admit_driver(cx, session, resume));
         }
         let primary = commons.view.as_ref().and_then(|view| view.primary(id)).filter(|primary| *primary != me);
@@ -136,13 +269,16 @@ impl Shards {
     }
 
     pub fn handle_request(&mut self, now: Time, commons: &mut Commons, session: SessionId, request: Request) {
-        if let Some(&id) = self.sessions.get(&session) {
-            self.with(now, commons, id, |shard, cx| shard.reception().handle_request(cx, session, request));
+        if let Some(attachment) = self.sessions.get_mut(&session) {
+            attachment.has_asked = true;
+            let id = attachment.shard;
+            let serve = |shard: &mut Shard, cx: &mut Context| shard.reception().handle_request(cx, session, request);
+            self.on_behalf_of(Some(session), now, commons, id, serve);
         }
     }
 
     pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {
-        if let Some(id) = self.sessions.remove(&session) {
+        if let Some(Attachment { shard: id, .. }) = self.sessions.remove(&session) {
             self.with(now, commons, id, |shard, cx| shard.reception().handle_closed(cx, session, for_good));
         }
     }
@@ -158,7 +294,7 @@ impl Shards {
             !broken.contains(session)
         });
         for session in broken {
-            if let Some(&id) = self.sessions.get(&session) {
+            if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&session) {
                 self.with(now, commons, id, |shard, cx| shard.reception().break_off(cx, session));
             }
         }

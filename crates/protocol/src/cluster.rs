@@ -77,7 +77,7 @@ pub enum Duty {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardConfig {
-    /// Rises whenever the primary changes, and only then.
+    /// Rises whenever the primary changes or is to start again, and only then.
     pub epoch: Epoch,
     /// Rises with every change to this configuration.
     pub version: u64,
@@ -95,6 +95,8 @@ pub struct ShardConfig {
     /// All of `last_proven` came back with nothing usable, or an operator gave up on them. This is final: other shards
     /// fail what depended on this one, so it never has a primary again.
     pub lost: bool,
+    /// The message of the panic for which the shard is not being run. Its log is kept and copied as ever.
+    pub quarantine: Option<String>,
     /// Shards with the same number are kept on each other's home nodes, once the cluster is large.
     pub copyset: u32,
 }
@@ -131,9 +133,11 @@ pub enum ShardChange {
     /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. It is `intact` if
     /// the life named there, and each since, ended in good order and left on disk all that it had in memory.
     Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, intact: bool },
-    /// From an operator: the shard, which has no primary, is lost. Going on from a shorter log is no alternative,
-    /// since other shards have counted its letters.
+    /// From an operator: the shard, which has no primary or is quarantined, is lost. Going on from a shorter log is no
+    /// alternative, since other shards have counted its letters.
     Abandon { shard: ShardId, version: u64 },
+    /// From a primary that has panicked, or from an operator: begin a new epoch, in quarantine or out of it.
+    Restart { shard: ShardId, version: u64, quarantine: Option<String> },
 }
 
 impl ShardChange {
@@ -142,6 +146,7 @@ impl ShardChange {
         let (ShardChange::Prove { shard, version, .. }
         | ShardChange::Evict { shard, version, .. }
         | ShardChange::Offer { shard, version, .. }
+        | ShardChange::Restart { shard, version, .. }
         | ShardChange::Abandon { shard, version }) = *self;
         (shard, version)
     }
@@ -190,8 +195,9 @@ impl View {
         self.members.keys().filter_map(|node| self.working(*node))
     }
 
+    /// The node that runs the shard. Nobody runs one that is quarantined, though one of its copies leads the others.
     pub fn primary(&self, shard: ShardId) -> Option<Peer> {
-        self.shards.get(&shard)?.primary
+        self.shards.get(&shard).filter(|config| config.quarantine.is_none())?.primary
     }
 
     /// The shards that are new since an earlier view, or differ from it. With no earlier view, that is all of them.
@@ -226,6 +232,10 @@ impl View {
 
     pub fn is_lost(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_some_and(|config| config.lost)
+    }
+
+    pub fn is_quarantined(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|config| config.quarantine.is_some() && !config.lost)
     }
 
     pub fn seniority(&self, node: NodeId) -> usize {
@@ -265,8 +275,10 @@ impl View {
 pub enum Command {
     /// Hand everything over to other nodes, and exit.
     Drain,
-    /// Stop waiting for the copies of a shard that has no primary.
+    /// Stop waiting for a shard that has no primary, or is quarantined.
     DeclareLost(ShardId),
+    /// Run a quarantined shard again.
+    Retry(ShardId),
 }
 
 /// One node's account of the cluster.

@@ -9,6 +9,7 @@ pub mod watch;
 pub mod wire;
 
 mod cluster;
+mod dependency;
 mod disk;
 mod extras;
 mod group;
@@ -25,6 +26,7 @@ mod validation;
 mod value;
 
 pub use cluster::*;
+pub use dependency::*;
 pub use disk::*;
 pub use extras::*;
 pub use group::*;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobMessage, CallerId, Duration, GroupId, NodeId, Peer, Resources, ShardId, Terms, coordination, replication,
-    session::Notice,
+    BlobMessage, CallerId, DependencyProbe, Duration, GroupId, NodeId, Peer, Resources, ShardId, Terms, coordination,
+    replication, session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub enum Message {
     Probe,
     Echo,
     Relayed(Box<Relayed>),
+    Dependency(Box<DependencyProbe>),
 }
 
 /// A message on its way through a third node. It is the same on both hops.

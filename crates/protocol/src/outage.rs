@@ -23,6 +23,8 @@ pub enum Cause {
     Awaits(Vec<NodeId>),
     /// Every copy restarted, and what was saved only in their memory may be gone.
     TailUnknown,
+    /// It kept panicking, last with this message.
+    Quarantined(String),
     Lost,
 }
 
@@ -32,6 +34,7 @@ impl Outage {
         let config = view.shards.get(&shard)?;
         let absent: Vec<_> = config.last_proven.keys().copied().filter(|node| view.living(*node).is_none()).collect();
         let cause = match config.primary {
+            _ if let Some(message) = config.quarantine.clone().filter(|_| !config.lost) => Cause::Quarantined(message),
             Some(_) if 1 + config.backups.len() >= view.copies_to_save() => return None,
             Some(_) => Cause::Alone,
             None if config.lost => Cause::Lost,
@@ -80,6 +83,12 @@ impl fmt::Display for Outage {
                 f,
                 "was saved only in memory and all of its copies died, so the tail of its log is unknown. What depends \
                  on it waits until `upwell declare-lost {home}` fails it."
+            ),
+            Cause::Quarantined(message) => write!(
+                f,
+                "is quarantined, since it keeps meeting a bug in Upwell ({message}). Its data is kept. `upwell retry \
+                 {home}` runs it again, say on a version with a fix, and `upwell declare-lost {home}` fails what \
+                 depends on it for good."
             ),
             Cause::Lost => write!(
                 f,

@@ -308,7 +308,12 @@ pub enum Reply {
         number: u64,
         indices: Vec<u32>,
     },
-    /// Goes just before such an answer to a reader that is no step: the small values that it may be about to get.
+    /// Ends a driver's get or wait that depends on a quarantined shard. The same read may succeed later.
+    Stuck {
+        number: u64,
+        reason: String,
+    },
+    /// Goes just before a `Ready` to a reader that is no step: the small values that it may be about to get.
     Previews(Vec<(ObjectId, Value)>),
     Cluster {
         number: u64,

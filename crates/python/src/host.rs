@@ -11,6 +11,13 @@ pyo3::create_exception!(
     "The session is closed, its lease has expired, or its cluster is gone for good."
 );
 
+pyo3::create_exception!(
+    upwell._native,
+    ShardQuarantinedError,
+    PyRuntimeError,
+    "A get or a wait depends on a shard that a bug in Upwell has stopped. It may succeed once the shard runs again."
+);
+
 pub struct Interpreter<'a> {
     pub py: Python<'a>,
     pub need_thread: Option<&'a Py<PyAny>>,
@@ -63,6 +70,7 @@ impl<T> OrRaise<T> for Result<T, Error> {
                 Error::Link(_) | Error::Unreachable { .. } | Error::NotReady { .. } => {
                     PyConnectionError::new_err(message)
                 }
+                Error::Stuck(_) => ShardQuarantinedError::new_err(message),
                 Error::Cancelled => PyKeyboardInterrupt::new_err(()),
                 Error::NoStep | Error::BadPayload => PyRuntimeError::new_err(message),
                 Error::System(error) => error.into(),

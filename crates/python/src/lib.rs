@@ -32,7 +32,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         caller::Caller,
-        host::SessionLost,
+        host::{SessionLost, ShardQuarantinedError},
         inputs::{ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},

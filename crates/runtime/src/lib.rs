@@ -4,7 +4,7 @@
 //! and reports to the `mailbox`: slow writes in `disk`, spilling and persisting in `blobs`, and handshakes and
 //! transfers in `net`.
 //!
-//! A panic aborts the process. So nothing goes on with a poisoned lock, and `lock().unwrap()` needs no reason.
+//! The node catches the panics of its shards. Any other aborts the process, so nothing goes on with a poisoned lock, and `lock().unwrap()` needs no reason.
 
 mod blobs;
 mod disk;
@@ -23,14 +23,18 @@ mod tokens;
 use host::Host;
 use life::{Core, Ending, Life};
 pub use options::{Error, Listening, Options};
-use upwell_node::{Config, Node};
+use upwell_node::{Config, Hook, Node};
 use upwell_protocol::{DiskImage, Time};
 
 /// Runs a node on this thread until it has drained. SIGTERM or SIGINT, whose handlers it replaces for good, starts
-/// that, and a second signal ends the node at once. A panic in any of its
-/// threads aborts the process.
+/// that, and a second signal ends the node at once. A panic outside its shards aborts the process.
 pub fn run(options: Options, on_listening: impl FnOnce(Listening)) -> Result<(), Error> {
     drive(options, on_listening, Node::new)
+}
+
+/// The same, with a [`Hook`] in each of the node's incarnations.
+pub fn run_with_hook(options: Options, on_listening: impl FnOnce(Listening), hook: &Hook) -> Result<(), Error> {
+    drive(options, on_listening, |config, disk, now| Node::new(config, disk, now).with_hook(hook.clone()))
 }
 
 fn drive<C: Core>(

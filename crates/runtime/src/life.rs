@@ -372,7 +372,7 @@ impl<C: Core> Life<C> {
             }
             Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Hotline(workers) => self.sessions.join(now, workers, &self.blobs),
-            Output::Log(line) => log!("{line}"),
+            Output::Log(line) | Output::Panicked(line) => log!("{line}"),
             Output::Exit { outcome } => {
                 // An embedded node shares its script's terminal, and has nothing to tell.
                 if self.volumes.is_some() {

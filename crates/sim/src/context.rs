@@ -11,6 +11,7 @@ use crate::oracle::Oracle;
 use crate::rng::Rng;
 use crate::setup::{Costs, Setup};
 use crate::trace::{Detail, Trace};
+use crate::tripwire::Tripwire;
 use crate::workload::Library;
 
 /// A node's place in the cluster, which is also its `NodeId`.
@@ -47,6 +48,7 @@ pub struct Context {
     pub oracle: Oracle,
     pub trace: Trace,
     pub activity: Activity,
+    pub tripwire: Tripwire,
     sessions: u64,
 }
 
@@ -69,6 +71,7 @@ impl Context {
             library,
             trace,
             activity: Activity::default(),
+            tripwire: Tripwire::default(),
             sessions: 0,
         }
     }

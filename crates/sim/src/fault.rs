@@ -4,6 +4,7 @@ use upwell_protocol::Duration;
 
 use crate::cluster::{Congestion, Cut, Damage, Noise};
 use crate::context::{DriverId, HostId};
+use crate::tripwire::Plant;
 
 /// A fault that names a time ends by itself after it.
 #[derive(Clone, Debug)]
@@ -61,6 +62,10 @@ pub enum Fault {
     Join(HostId),
     /// An operator asks every node to give up on the shard of this one.
     DeclareLost(HostId),
+    PlantPanic(Plant),
+    FixPanics,
+    /// An operator asks every node to run the quarantined shard of this one again.
+    Retry(HostId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,6 +22,7 @@ mod run;
 mod setup;
 mod simulation;
 mod trace;
+mod tripwire;
 
 pub use agenda::Agenda;
 pub use audit::{audit, finish_work};
@@ -32,7 +33,8 @@ pub use context::{Activity, DriverId, HostId};
 pub use fault::{Death, Fault};
 pub use oracle::{Oracle, Promise, Violation};
 pub use rng::{Rng, mix};
-pub use run::{Report, run_dense, run_seed, run_seeds};
+pub use run::{Report, run_dense, run_panics, run_seed, run_seeds};
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;
 pub use trace::{Detail, Passage, Tap, Trace};
+pub use tripwire::Plant;

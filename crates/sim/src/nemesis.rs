@@ -3,7 +3,9 @@
 //! The edge is this: a fault that destroys data strikes one machine, and only when every shard has all its copies.
 
 use enum_map::Enum;
+use upwell_node::Applying;
 use upwell_protocol::{Durability, Duration, NodeId, ShardId, View};
+use upwell_store::tables::Record;
 
 use crate::audit;
 use crate::cluster::{Bottleneck, Congestion, Cut, Damage, Host, Noise};
@@ -13,6 +15,7 @@ use crate::oracle::{Promise, Violation};
 use crate::rng::Rng;
 use crate::setup::Setup;
 use crate::simulation::Simulation;
+use crate::tripwire::Plant;
 use crate::workload::FunctionId;
 
 /// No fault begins later than this after the first, so that a gone driver's refs outlast them all.
@@ -49,6 +52,8 @@ enum Kind {
     BreakSession,
     CutOffDriver,
     KillDriver,
+    /// A shard panics at one of its next few records, and perhaps again as it starts.
+    Panic,
 }
 
 pub struct Nemesis {
@@ -67,6 +72,8 @@ impl Kind {
         let has_copies = setup.charter.copies > 1;
         match self {
             CrashWorkers | StallDisk | BreakSession | CutOffDriver | KillDriver | ResetConnections => true,
+            // It has runs of its own.
+            Panic => false,
             KillSeveral | PowerOffEverything | FailDisk | FillDisk => is_on_disk,
             DamageDisk | DestroyMachine => has_copies,
             WipeLonePrimary => is_on_disk && has_copies,
@@ -107,6 +114,15 @@ impl Nemesis {
         Nemesis { rng, kinds, is_wounded: false, is_dense: true }
     }
 
+    /// Half of the faults are panics.
+    pub fn draw_panics(setup: &Setup) -> Self {
+        let mut nemesis = Nemesis::draw(setup);
+        if setup.charter.durability != Durability::None {
+            nemesis.kinds.extend(vec![Kind::Panic; nemesis.kinds.len()]);
+        }
+        nemesis
+    }
+
     pub fn crashes_workers(&self) -> bool {
         self.kinds.contains(&Kind::CrashWorkers)
     }
@@ -114,6 +130,7 @@ impl Nemesis {
     /// Runs the scripts, and more of them whenever the cluster would otherwise be struck while it is idle.
     pub fn torment(&mut self, sim: &mut Simulation, scripts: &[FunctionId]) -> Result<(), Violation> {
         let end = sim.now() + LONGEST_TORMENT;
+        sim.has_operator = self.kinds.contains(&Kind::Panic);
         let nodes = sim.setup.machines.len();
         let mut latecomers = nodes - sim.setup.latecomers..nodes;
         scripts.iter().for_each(|script| _ = sim.start_driver(*script, self.rng.below(nodes)));
@@ -224,6 +241,17 @@ impl Nemesis {
                 is_spare.then_some(Fault::Destroy { hosts: machine, how })?
             }
             Kind::WipeLonePrimary => unreachable!("it takes two strikes"),
+            Kind::Panic => {
+                let triggers: [fn(&Record, Applying) -> bool; 5] = [
+                    |_, _| true,
+                    |_, applying| applying == Applying::FirstTime,
+                    |record, _| matches!(record, Record::Letter { .. }),
+                    |record, _| matches!(record, Record::Finish { .. }),
+                    |record, _| matches!(record, Record::Submit { .. }),
+                ];
+                let (at, times) = (self.rng.pick(&triggers), self.rng.pick(&[1, 1, 2, 3]));
+                Fault::PlantPanic(Plant { shard: ShardId(host as u32), at, times })
+            }
             Kind::FailDisk => Fault::FailDisk(host),
             Kind::FillDisk => Fault::FillDisk { host, room_bytes: self.rng.pick(&[0, 300, 5_000]), span },
             Kind::StallDisk => Fault::StallDisk(host, span),

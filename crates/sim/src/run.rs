@@ -29,6 +29,11 @@ pub fn run_dense(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against(Nemesis::draw_dense, seed, trace.into())
 }
 
+/// The same, with panics planted in shards, and an operator who runs the quarantined ones again.
+pub fn run_panics(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against(Nemesis::draw_panics, seed, trace.into())
+}
+
 fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, seed: u64, trace: Trace) -> Report {
     let setup = Setup::draw(seed);
     let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));

@@ -15,10 +15,14 @@ use crate::workload::{Function, FunctionId, Library};
 
 /// How often a condition that is costly to check is checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// The chance, at each such check, that the operator acts.
+const RETRY_PERCENT: usize = 10;
 const MAX_SPECS_LISTED: usize = 8;
 
 pub struct Simulation {
     pub setup: Setup,
+    /// Somebody runs quarantined shards again, sooner or later.
+    pub(crate) has_operator: bool,
     hosts: Vec<Host>,
     drivers: Vec<Driver>,
     cx: Context,
@@ -34,8 +38,8 @@ impl Simulation {
         cx.tell(Detail::Faults, format_args!("{setup:?}"));
         let hosts: Vec<_> = (0..setup.machines.len()).map(|id| Host::new(id, &setup)).collect();
         hosts.iter().for_each(|host| cx.after_about(Duration::from_millis(50), Event::Boot(host.id)));
-        let (drivers, events, calm_from, clock_jumps) = Default::default();
-        Simulation { setup, hosts, drivers, cx, events, calm_from, clock_jumps }
+        let (drivers, events, calm_from, clock_jumps, has_operator) = Default::default();
+        Simulation { setup, has_operator, hosts, drivers, cx, events, calm_from, clock_jumps }
     }
 
     pub fn now(&self) -> Time {
@@ -108,6 +112,10 @@ impl Simulation {
         (0..self.drivers.len()).filter(|driver| !self.drivers[*driver].is_gone).collect()
     }
 
+    pub fn was_stuck(&self, driver: DriverId) -> bool {
+        self.drivers[driver].was_stuck
+    }
+
     pub fn add_script(&mut self, script: Function) -> FunctionId {
         Rc::make_mut(&mut self.cx.library).add(script)
     }
@@ -145,8 +153,18 @@ impl Simulation {
                 return Ok(false);
             }
             self.run_for(CHECK_INTERVAL)?;
+            if self.has_operator && self.cx.rng.percent(RETRY_PERCENT) {
+                self.retry_quarantined();
+            }
         }
         Ok(true)
+    }
+
+    fn retry_quarantined(&mut self) {
+        let Some(view) = self.view() else { return };
+        for shard in view.shards.keys().filter(|shard| view.is_quarantined(**shard)) {
+            self.strike(Fault::Retry(shard.0 as HostId));
+        }
     }
 
     /// `promise` is broken unless `done` comes true within `span`.
@@ -237,6 +255,11 @@ impl Simulation {
                 let command = Command::DeclareLost(ShardId(home as u32));
                 self.hosts.iter_mut().for_each(|host| host.command(command, cx));
             }
+            Fault::PlantPanic(plant) => cx.tripwire.plant(plant),
+            Fault::FixPanics => cx.tripwire.clear(),
+            Fault::Retry(home) => {
+                self.hosts.iter_mut().for_each(|host| host.command(Command::Retry(ShardId(home as u32)), cx));
+            }
             Fault::Join(host) => {
                 self.hosts[host].absent = false;
                 self.hosts[host].boot(cx);
@@ -253,6 +276,7 @@ impl Simulation {
     /// Runs until every fault so far is over. A failing disk that nothing has written to since is mended.
     pub fn outlast_faults(&mut self) -> Result<(), Violation> {
         self.run_for(self.calm_from - self.now())?;
+        self.cx.tripwire.clear();
         self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.writer.is_failing = false);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::thread;
 
 use upwell_protocol::Failure;
-use upwell_sim::{Detail, Report, run_broken_links, run_catastrophe, run_seed, run_seeds};
+use upwell_sim::{Detail, Report, run_broken_links, run_catastrophe, run_panics, run_seed, run_seeds};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -34,6 +34,19 @@ fn once_a_shard_is_lost_nothing_hangs_and_nothing_is_wrong() {
         runs_with_losses += usize::from(simulation.oracle().failures_shown().contains(&Failure::Lost));
     }
     assert!(runs_with_losses > 100, "only {runs_with_losses} runs depended on the lost shard");
+}
+
+#[test]
+fn shards_that_panic_and_start_again_keep_every_promise() {
+    let (mut runs_with_quarantines, mut runs_with_bad_logs) = (0, 0);
+    for seed in 0..200 {
+        let Report { verdict, simulation, .. } = run_panics(seed, Detail::Faults);
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
+        runs_with_quarantines += usize::from(simulation.trace().story().contains("is quarantined"));
+        runs_with_bad_logs += usize::from(simulation.trace().story().contains("fails on replay, and is replaced"));
+    }
+    assert!(runs_with_quarantines > 20, "only {runs_with_quarantines} runs had a quarantine");
+    assert!(runs_with_bad_logs > 0, "no snapshot met a panic");
 }
 
 #[test]

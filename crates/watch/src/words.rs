@@ -73,7 +73,7 @@ fn why_queued(Demand { resources: needs, placement, terms, .. }: &Demand, view: 
 
 pub fn kind(what: &What) -> &'static str {
     match what {
-        What::Died | What::Crashed | What::Failed(_) | What::CopiesShort => "failure",
+        What::Died | What::Crashed | What::Failed(_) | What::Panicked(_) | What::CopiesShort => "failure",
         What::TakenOver { .. } | What::CopiesRestored { .. } | What::Rescued { .. } => "recovery",
         What::Restored { .. } | What::Rebuilt => "recovery",
         What::Joined | What::Left | What::Started => "change",
@@ -97,6 +97,7 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
         What::TakenOver { jobs, took_us } => {
             format!("was rebuilt on node {on}, with {jobs} job(s), in {}", duration(*took_us))
         }
+        What::Panicked(message) => format!("met a bug in Upwell on node {on}: {message}"),
         What::CopiesShort => "is short of copies".into(),
         What::CopiesRestored { took_us } => format!("has all its copies again, after {}", duration(*took_us)),
         What::Crashed => format!("lost its worker on node {on}"),

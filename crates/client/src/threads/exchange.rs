@@ -78,7 +78,11 @@ impl Exchange {
                 state.write();
             }
         }
-        if let Ok(Some(Answer::Interrupted)) = answer { Err(Error::Cancelled) } else { answer }
+        match answer {
+            Ok(Some(Answer::Interrupted)) => Err(Error::Cancelled),
+            Ok(Some(Answer::Stuck(reason))) => Err(Error::Stuck(reason)),
+            answer => answer,
+        }
     }
 
     /// Returns when there may be something for this thread to do.

@@ -133,6 +133,10 @@ impl Keeper {
                 None if scout.view().is_lost(caller.shard) => {
                     self.exchange.state.lock().end(Ending::ShardLost(caller.shard.home()));
                 }
+                None if scout.view().is_quarantined(caller.shard) => {
+                    let outage = Outage::observed(scout.view(), caller.shard).to_string();
+                    self.exchange.state.lock().end(Ending::ShardQuarantined(outage));
+                }
                 None if scout.answered_at().max(lost_at).elapsed() > *timeout => {
                     self.exchange.state.lock().end(Ending::ClusterGone(*timeout));
                 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Durability, Epoch, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{Durability, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
 use super::{Evictions, Offers, offers::Offer, placement::Placement};
 use crate::topology::is_living;
@@ -46,10 +46,12 @@ pub(super) fn revise(
     }
     let mut reviser = Reviser { now, view, placement: Placement::new(view), offers, evictions, primaries };
     let revised = view.shards.iter().filter_map(|(&shard, old)| {
-        let mut config = reviser.revise(shard, old, requests.get(&shard).map_or(&[], Vec::as_slice));
+        let requests = requests.get(&shard).map_or(&[][..], Vec::as_slice);
+        let mut config = reviser.revise(shard, old, requests);
+        let restarts = requests.iter().any(|request| matches!(request, ShardChange::Restart { .. }));
+        config.epoch.0 += u32::from(config.primary.is_some() && (restarts || config.primary != old.primary));
         (config != **old).then(|| {
             config.version += 1;
-            config.epoch = Epoch(old.epoch.0 + u32::from(config.primary.is_some() && config.primary != old.primary));
             (shard, config)
         })
     });
@@ -73,8 +75,16 @@ impl Reviser<'_> {
             return config;
         }
         for request in requests {
-            if let ShardChange::Prove { learner, .. } = request {
-                config.backups.extend(config.learners.extract_if(.., |other| other == learner));
+            match request {
+                ShardChange::Prove { learner, .. } => {
+                    config.backups.extend(config.learners.extract_if(.., |other| other == learner));
+                }
+                ShardChange::Restart { quarantine, .. } => config.quarantine.clone_from(quarantine),
+                ShardChange::Abandon { .. } if old.quarantine.is_some() => {
+                    let ShardConfig { epoch, version, copyset, .. } = config;
+                    return ShardConfig { epoch, version, copyset, lost: true, ..ShardConfig::default() };
+                }
+                ShardChange::Abandon { .. } | ShardChange::Evict { .. } | ShardChange::Offer { .. } => {}
             }
         }
         let proven: BTreeMap<_, _> = config.proven().map(|peer| (peer.node, peer.incarnation)).collect();

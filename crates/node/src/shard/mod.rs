@@ -218,7 +218,9 @@ impl Shard {
         self.collect(cx);
         self.mailer.take_early_mail(cx, &mut self.ledger);
         self.follow_up(cx);
-        self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads);
+        if self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads) {
+            self.reception().probe_reads(cx);
+        }
         self.reads.poll(cx, &mut self.ledger, &mut self.executor);
         while let Some(job) = self.intake.poll(cx.now, &self.ledger) {
             self.place(cx, job);
@@ -313,6 +315,10 @@ impl Shard {
         self.ledger.snapshots.handle_made(cx, self.ledger.shard, epoch, at, tables);
     }
 
+    pub fn handle_failed_snapshot(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.ledger.handle_failed_snapshot(cx, epoch);
+    }
+
     pub fn warn_drivers(&self, cx: &mut Context, text: &str) {
         log::warn_drivers(cx, &self.ledger, &self.callers, text);
     }
@@ -362,6 +368,14 @@ impl Shard {
 
     pub fn is_saving(&self) -> bool {
         self.ledger.is_saved(Lsn(0))
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.ledger.snapshots.epoch
+    }
+
+    pub fn driver_on(&self, session: SessionId) -> Option<CallerId> {
+        self.callers.driver_on(session)
     }
 
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {

@@ -168,6 +168,7 @@ pub enum What {
         jobs: u64,
         took_us: u64,
     },
+    Panicked(String),
     CopiesShort,
     CopiesRestored {
         took_us: u64,

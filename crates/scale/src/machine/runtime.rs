@@ -266,6 +266,7 @@ impl Runtime {
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
             Output::Hotline(workers) => self.sessions.join(workers),
             Output::Log(_) => {}
+            Output::Panicked(line) => panic!("{line}"),
             Output::Restart { .. } => self.has_ended = true,
             Output::Replay(replay) => {
                 let done_at = now + micros(costs.applying_us(replay.size_bytes() as u64));

@@ -41,6 +41,8 @@ pub struct Driver {
     /// A session whose replies no longer arrive.
     silent: Option<SessionId>,
     pub is_gone: bool,
+    /// It has been told that a read depends on a quarantined shard.
+    pub was_stuck: bool,
 }
 
 impl Driver {
@@ -57,6 +59,7 @@ impl Driver {
             cut: Default::default(),
             silent: None,
             is_gone: false,
+            was_stuck: false,
         }
     }
 
@@ -132,6 +135,15 @@ impl Driver {
 
     fn hear(&mut self, delivery: &Delivery, cx: &mut Context) {
         let Some((caller, thread)) = &mut self.running else { return };
+        match delivery.reply {
+            Reply::Terminated(_) => return self.leave(false, cx),
+            // As a program would that catches the error, and tries again.
+            Reply::Stuck { .. } => {
+                self.was_stuck = true;
+                return thread.ask_again(caller, cx);
+            }
+            _ => {}
+        }
         if let Reply::Previews(previews) = &delivery.reply {
             for (object, value) in previews {
                 let outcome = delivery.outcome(*object, value, &mut cx.oracle);

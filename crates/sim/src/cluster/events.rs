@@ -55,7 +55,7 @@ pub fn tell_output(host: usize, output: &Output, cx: &mut Context) {
             cx.tell(Detail::Sessions, format_args!("n{host} -> s{} {reply:?}", session.0));
         }
         Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
-        Output::Log(line) => cx.tell(Detail::Faults, format_args!("n{host} logs: {line}")),
+        Output::Log(line) | Output::Panicked(line) => cx.tell(Detail::Faults, format_args!("n{host} logs: {line}")),
         Output::Exit { outcome } => cx.tell(Detail::Faults, format_args!("n{host} exits: {outcome}")),
         Output::Restart { reason, .. } => cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}")),
         _ => cx.tell(Detail::Sessions, format_args!("n{host} -> {output:?}")),

@@ -16,6 +16,7 @@ use crate::client::{Delivery, DriverEvent, End, Pipe, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
 use crate::hotline::Signal;
 use crate::oracle::Promise;
+use crate::tripwire::PLANTED;
 use crate::workload::BLOB_BYTES;
 
 /// A node that is overdue this often in a row, with no input, would spin a real core.
@@ -76,7 +77,7 @@ impl Process {
             life,
             peer: config.info.peer,
             writer: Writer::new(cx.now(), life, &image),
-            node: Node::new(config, image, cx.now() + clock_offset),
+            node: Node::new(config, image, cx.now() + clock_offset).with_hook(cx.tripwire.hook()),
             clock_offset,
             next_poll: None,
             idle_polls: 0,
@@ -353,9 +354,12 @@ impl Process {
                 disk.rotten.remove(&blob);
             }
             Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
-            Output::Reply { reply: Reply::Terminated(reason), .. } => cx.oracle.flag(Promise::Contract, reason),
+            Output::Reply { reply: Reply::Terminated(reason), .. } if !reason.contains(PLANTED) => {
+                cx.oracle.flag(Promise::Contract, reason)
+            }
             Output::Reply { session, reply } => self.reply(session, reply, cx),
-            Output::Log(_) => {}
+            Output::Panicked(line) if !line.contains(PLANTED) => cx.oracle.flag(Promise::NoPanic, line),
+            Output::Log(_) | Output::Panicked(_) => {}
             Output::Close(id) => {
                 if let Some(Session { client: Client::Driver(driver), mut last_reply, .. }) = self.remove(id, cx) {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));

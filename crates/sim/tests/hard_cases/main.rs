@@ -7,6 +7,7 @@ mod drivers;
 mod jobs;
 mod links;
 mod overtaking;
+mod panics;
 mod values;
 
 use upwell_protocol::{Duration, NodeId, Placement};

@@ -24,6 +24,11 @@ impl Holdings {
         self.0.get(&blob) == Some(&Holding::Kept)
     }
 
+    /// With those that are being fetched.
+    pub fn all(&self) -> impl Iterator<Item = BlobId> {
+        self.0.keys().copied()
+    }
+
     pub fn kept(&self) -> impl Iterator<Item = BlobId> {
         self.0.iter().filter(|(_, holding)| **holding == Holding::Kept).map(|(&blob, _)| blob)
     }

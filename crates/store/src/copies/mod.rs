@@ -249,6 +249,14 @@ impl Copies {
         }
     }
 
+    /// In place of [`Self::adopt_blobs`], for a shard whose tables cannot be read. A proven copy has all that they need.
+    pub fn adopt_all_blobs(&mut self, now: Time, shard: ShardId) {
+        if let Some((_, _, holdings)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
+            let held = holdings.all().collect();
+            self.adopt_blobs(now, shard, held);
+        }
+    }
+
     /// Fires timers, and appends all that is to be done.
     pub fn poll(&mut self, now: Time, events: &mut Vec<Event>) {
         if self.due.take_if(|due| *due <= now).is_none() {

@@ -54,6 +54,13 @@ impl Lanes {
         self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.iter_mut().find(|unsent| unsent.spec.id == call)
     }
 
+    /// The first in line, if `call` is yet to be sent.
+    pub fn holding_up(&self, call: TaskId) -> Option<&Unsent> {
+        let (caller, actor) = self.find(call)?;
+        let unsent = &self.lanes.get(&caller)?.get(&actor)?.unsent;
+        unsent.front().filter(|_| unsent.iter().any(|unsent| unsent.spec.id == call))
+    }
+
     pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Unsent> {
         self.lanes.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|call| is_ready(call.spec.id))
     }

@@ -50,6 +50,10 @@ impl Expectations {
         self.abroad.keys().copied()
     }
 
+    pub fn victim_of(&self, kill: TaskId) -> Option<ActorId> {
+        self.kills.get(&kill).copied()
+    }
+
     pub fn expect_kill(&mut self, task: TaskId, actor: ActorId) {
         self.kills.insert(task, actor);
     }

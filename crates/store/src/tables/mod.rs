@@ -15,6 +15,7 @@ mod chains;
 mod crashes;
 mod debts;
 mod delivery;
+mod dependencies;
 mod errands;
 pub mod estates;
 mod groups;
@@ -155,12 +156,13 @@ impl Tables {
         self.post.max_part_bytes.get_or_insert(max_letter_bytes);
     }
 
-    /// Applies encoded records that an earlier primary wrote.
-    pub fn replay(&mut self, mut batch: &[u8]) -> Result<(), codec::Malformed> {
+    /// Applies encoded records that an earlier primary wrote, and shows each to `before` first.
+    pub fn replay(&mut self, mut batch: &[u8], before: impl Fn(&Self, &Record)) -> Result<(), codec::Malformed> {
         let mut effects = Vec::new();
         while !batch.is_empty() {
             let record;
             (record, batch) = codec::decode_first(batch)?;
+            before(self, &record);
             self.apply(record, Lsn(0), &mut effects);
             effects.clear();
         }
@@ -172,6 +174,10 @@ impl Tables {
         self.jobs.tidy();
         self.objects.tidy();
         shrink_if_sparse(&mut self.lacking);
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
     }
 
     pub fn objects(&self) -> &Objects {

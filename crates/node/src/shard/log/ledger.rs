@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, Duration, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, earliest,
+    BlobId, Duration, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, earliest,
 };
 use upwell_store::tables::{Effect, Marks, Record, Tables};
 
 use super::private::PrivateChildren;
 use super::snapshots::Snapshots;
 use super::stopwatch::Stopwatch;
+use crate::Applying;
 use crate::context::Context;
 use crate::shard::sessions::ReadId;
 
@@ -154,12 +155,15 @@ impl Ledger {
         Some(self.awaited).filter(|lsn| !self.is_saved(*lsn))
     }
 
-    /// The only way in which the tables change.
+    /// The only way in which the tables change. A record that they panic at is never flushed.
     pub fn commit(&mut self, cx: &mut Context, record: Record) {
         self.appended = cx.copies.append(self.shard, &record);
         self.flush_at.get_or_insert(cx.now + LAZY_FLUSH);
         self.snapshots.handle_change(cx.now);
         cx.chronicle.note_record(cx.now, &self.tables, &record, self.shard.home() != cx.me());
+        if let Some(hook) = cx.hook {
+            hook(&self.tables, &record, Applying::FirstTime);
+        }
         self.tables.apply(record, self.appended, &mut self.effects);
         self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
     }
@@ -320,6 +324,10 @@ impl Ledger {
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);
         }
         self.snapshots.poll(cx, self.shard, &self.tables);
+    }
+
+    pub fn handle_failed_snapshot(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.snapshots.handle_failed(cx, self.shard, epoch, &self.tables);
     }
 
     pub fn deadline(&self) -> Option<Time> {

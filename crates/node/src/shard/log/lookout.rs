@@ -32,7 +32,8 @@ struct Look {
 }
 
 impl Lookout {
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, callers: &Callers, reads: &Reads) {
+    /// Returns whether it is time to look for the reads that a quarantined shard holds up.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, callers: &Callers, reads: &Reads) -> bool {
         if self.view.as_ref().is_none_or(|view| view.version != cx.view.version) {
             let mut shards =
                 BTreeSet::from_iter(cx.view.shards_changed_since(self.view.replace(cx.view.clone()).as_ref()));
@@ -46,9 +47,11 @@ impl Lookout {
             }
             name_route::replace_lost_registry(cx, ledger);
         }
-        if self.look_at.take_if(|at| *at <= cx.now).is_some() {
-            self.look(cx, ledger, callers, reads);
+        if self.look_at.take_if(|at| *at <= cx.now).is_none() {
+            return false;
         }
+        self.look(cx, ledger, callers, reads);
+        self.outages.iter().any(|outage| matches!(outage.cause, Cause::Quarantined(_)))
     }
 
     /// Call once all else has acted. While nothing is amiss and nothing is being saved, no timer runs.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{Duration, Inquiry, Mail, Map, Peer, Relayable, ShardId, Time, earliest};
+use upwell_protocol::{Duration, Epoch, Inquiry, Mail, Map, Peer, Relayable, ShardId, Time, earliest};
 use upwell_store::tables::{Channel, Record};
 
 use super::ledger::{Deferred, Ledger};
@@ -38,7 +38,8 @@ struct Route {
     /// For each unacknowledged mail, the count of letters that it ends at, and its size.
     in_flight: VecDeque<(u64, usize)>,
     bytes_in_flight: usize,
-    sent_to: Option<Peer>,
+    /// A shard that starts again on the same node has forgotten as much as one that moves.
+    sent_to: Option<(Peer, Epoch)>,
     retry_at: Option<Time>,
     retries: u32,
     questions: u64,
@@ -154,7 +155,8 @@ impl Route {
 
     fn poll(&mut self, cx: &mut Context, from: ShardId, to: ShardId, channel: &Channel) {
         let primary = cx.view.primary(to);
-        if std::mem::replace(&mut self.sent_to, primary) != primary {
+        let reader = primary.map(|primary| (primary, cx.view.shards[&to].epoch));
+        if std::mem::replace(&mut self.sent_to, reader) != reader {
             self.rewind(0);
         }
         while let Some((_, size_bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= channel.acknowledged) {

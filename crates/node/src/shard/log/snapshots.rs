@@ -16,7 +16,7 @@ const TIDY_GAP: Duration = Duration::from_secs(5);
 const LEAST_ENTRY_BYTES: usize = 16;
 
 pub(crate) struct Snapshots {
-    epoch: Epoch,
+    pub epoch: Epoch,
     /// How many entries the last snapshot has.
     entries: usize,
     tidy_at: Option<Time>,
@@ -44,6 +44,14 @@ impl Snapshots {
             self.is_replaying = false;
             self.handle_change(cx.now);
             cx.copies.snapshot(cx.now, shard, Some(at), tables);
+        }
+    }
+
+    /// The log cannot be replayed, so only a snapshot of the living tables can save the shard from its next failover.
+    pub fn handle_failed(&mut self, cx: &mut Context, shard: ShardId, epoch: Epoch, tables: &Tables) {
+        if epoch == self.epoch {
+            self.is_replaying = false;
+            cx.copies.snapshot(cx.now, shard, None, codec::encode(tables).into());
         }
     }
 

@@ -69,6 +69,10 @@ impl Callers {
         self.sessions.get_mut(&session)
     }
 
+    pub fn driver_on(&self, session: SessionId) -> Option<CallerId> {
+        self.sessions.get(&session).filter(|caller| caller.driver).map(|caller| caller.id)
+    }
+
     pub fn session_of(&self, id: CallerId) -> Option<SessionId> {
         self.session_of.get(&id).copied()
     }

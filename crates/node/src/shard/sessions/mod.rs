@@ -9,6 +9,7 @@ mod pairing;
 mod reads;
 mod reception;
 mod requests;
+mod stalls;
 
 pub(crate) use self::callers::Callers;
 pub(crate) use self::census::Census;

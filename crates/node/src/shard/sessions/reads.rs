@@ -259,6 +259,23 @@ impl Reads {
         objects.copied().take(MAX_OBJECTS_INSPECTED).find(|id| ledger.tables().objects().is_pending(*id))
     }
 
+    /// Pending values of which the read cannot end without at least one. `None` if it will end in any case.
+    pub fn indispensable(&self, ledger: &Ledger, id: ReadId) -> Option<Vec<ObjectId>> {
+        let read = self.open.get(&id)?;
+        let mut pending = read.objects.iter().copied().filter(|id| ledger.tables().objects().is_pending(*id));
+        match read.kind {
+            Kind::Get { .. } => pending.next().map(|first| vec![first]),
+            Kind::Wait { lacking: lacking @ 1.., timeout_at: None, .. } => {
+                Some(pending.skip(lacking - 1).collect()).filter(|rest: &Vec<_>| !rest.is_empty())
+            }
+            Kind::Wait { .. } | Kind::Room { .. } => None,
+        }
+    }
+
+    pub fn is_made_by(&self, id: ReadId, task: TaskId) -> bool {
+        self.open.get(&id).is_some_and(|read| read.reader.task == Some(task))
+    }
+
     pub fn of_session(&self, session: SessionId) -> Vec<ReadId> {
         let ids = ReadId { session, number: 0 }..=ReadId { session, number: u64::MAX };
         self.open.range(ids).map(|(id, _)| *id).collect()

@@ -122,7 +122,7 @@ impl Coordinator {
                 config.learners.retain(|&peer| peer != copy);
                 config.backups.retain(|&peer| peer != copy);
             }
-            ShardChange::Abandon { .. } => {}
+            ShardChange::Abandon { .. } | ShardChange::Restart { .. } => {}
             ShardChange::Offer { from, reach, .. } => {
                 offers.insert(from, reach);
                 let furthest = offers.iter().filter_map(|(&peer, &reach)| Some((reach?, peer))).max();
