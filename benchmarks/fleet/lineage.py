@@ -2,12 +2,12 @@
 
 import functools
 import random
-import time
 import zlib
 from typing import NamedTuple
 
 import numpy as np
 
+from ..training import clock
 from ..training.engines import Engine
 from ..training.work import spin
 from .notes import Notes
@@ -46,7 +46,7 @@ def _content(owner: int, number: int, previous: bytes) -> bytes:
 
 
 def make(estate: Estate, number: int, previous: bytes = b"") -> bytes:
-    if time.time() > estate.built_by_s:
+    if clock.wall() > estate.built_by_s:
         estate.notes.append("runs", np.array([(estate.owner, number)], RUN))
     spin(HOARDED_MS if number < 0 else 0)
     return _content(estate.owner, number, previous)
@@ -77,9 +77,9 @@ def inherit(estate: Estate, refs: dict) -> tuple[list[int], float, float]:
     api = _maker(estate.notes.engine)[0].api
     tip, *hoard = (refs[number] for number in estate.wanted())
     values = [api.get(tip)]
-    tip_s = time.time()
+    tip_s = clock.wall()
     values += api.get(hoard)
-    return [zlib.crc32(value) for value in values], tip_s, time.time()
+    return [zlib.crc32(value) for value in values], tip_s, clock.wall()
 
 
 def audit(runs: np.ndarray, lost: list[Estate]) -> dict:

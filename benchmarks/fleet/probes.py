@@ -6,6 +6,7 @@ import time
 import numpy as np
 import psutil
 
+from ..training import clock
 from . import histogram
 
 ECHO_PORT = 7599
@@ -14,7 +15,7 @@ PING_TIMEOUT_S = 1.0
 
 
 def _sleep_until(at_s: float) -> None:
-    time.sleep(max(0, at_s - time.time()))
+    time.sleep(max(0, at_s - clock.wall()))
 
 
 def _node_process() -> psutil.Process:
@@ -35,7 +36,7 @@ def costs(host: str, start_s: float, end_s: float) -> dict[str, float]:
         sent = psutil.net_io_counters(pernic=True)[card]
         times = psutil.cpu_times()
         busy_s = (sum(times) - times.idle - times.iowait) / psutil.cpu_count()
-        return np.array([time.time(), sum(node.cpu_times()[:2]), busy_s, sent.packets_sent, sent.bytes_sent])
+        return np.array([clock.wall(), sum(node.cpu_times()[:2]), busy_s, sent.packets_sent, sent.bytes_sent])
 
     _sleep_until(start_s)
     before = counters()
@@ -63,7 +64,7 @@ def echo(host: str, end_s: float) -> None:
         server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         server.bind((host, ECHO_PORT))
         server.settimeout(PING_TIMEOUT_S)
-        while time.time() < end_s + PING_TIMEOUT_S:
+        while clock.wall() < end_s + PING_TIMEOUT_S:
             try:
                 server.sendto(*server.recvfrom(64))
             except TimeoutError:
@@ -76,14 +77,14 @@ def ping(host: str, start_s: float, end_s: float) -> np.ndarray:
     _sleep_until(start_s)
     with socket.socket(type=socket.SOCK_DGRAM) as client:
         client.settimeout(PING_TIMEOUT_S)
-        while time.time() < end_s:
-            message, sent_s = len(trips_ms).to_bytes(8, "little"), time.monotonic()
+        while clock.wall() < end_s:
+            message, sent_s = len(trips_ms).to_bytes(8, "little"), clock.monotonic()
             client.sendto(message, (host, ECHO_PORT))
             try:
                 while client.recv(64) != message:
                     pass
             except TimeoutError:
                 pass
-            trips_ms.append((time.monotonic() - sent_s) * 1e3)
+            trips_ms.append((clock.monotonic() - sent_s) * 1e3)
             time.sleep(PING_GAP_S)
     return histogram.of(np.array(trips_ms))

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from ..training import clock
 from ..training.engines import Engine
 from ..training.work import spin
 from . import histogram
@@ -84,13 +85,13 @@ def produce(notes: Notes, declared: bool, timetable: Timetable, first: int):
     def read() -> None:
         for index in range(len(numbers)):
             results.append(engine.api.get(refs.get()))
-            samples["returned_s"][index] = time.time()
+            samples["returned_s"][index] = clock.wall()
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
     successor = None
     for number, due_s in zip(numbers, samples["due_s"].tolist(), strict=True):
-        if (early_s := due_s - time.time()) > 0:
+        if (early_s := due_s - clock.wall()) > 0:
             time.sleep(early_s)
         refs.put(task.remote(timetable.seed, number))
         if number == numbers[len(numbers) * 3 // 4] and numbers.stop < timetable.count:

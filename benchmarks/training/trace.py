@@ -12,11 +12,12 @@ import functools
 import importlib
 import os
 import struct
-import time
 import zlib
 from pathlib import Path
 
 import numpy as np
+
+from . import clock
 
 # Where one call in this many ran is noted. That is plenty for a share, and keeps the trace small.
 PLACEMENT_SAMPLED_EVERY = 8
@@ -80,14 +81,14 @@ class Writer:
 
     def returned(self, call: int, due_s: float, nominal_ms: float) -> float:
         """Notes that the caller has the call's result now, and returns the time."""
-        now = time.monotonic()
+        now = clock.monotonic()
         os.write(self._file, _PACK(call, now, (now - due_s) * 1e3 - nominal_ms, nominal_ms, self._node, False))
         return now
 
     def ran(self, call: int) -> None:
         # The lowest bits of these are the episode's and the step's.
         if ((call >> _EPISODE_SHIFT) + call) % PLACEMENT_SAMPLED_EVERY == 0:
-            os.write(self._file, _PACK(call, time.monotonic(), 0, 0, self._node, True))
+            os.write(self._file, _PACK(call, clock.monotonic(), 0, 0, self._node, True))
 
 
 writer = functools.cache(Writer)
@@ -112,7 +113,7 @@ def take(folder: str, ticket: str) -> bytes:
 
 def _wall_clock_ahead_s() -> float:
     """A process that is interrupted between reading the two clocks would be too low, so this is the best of a few."""
-    return max(time.time() - time.monotonic() for _ in range(5))
+    return max(clock.wall() - clock.monotonic() for _ in range(5))
 
 
 def remove(folder: str) -> None:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from . import model, trace, watchers
+from . import clock, model, trace, watchers
 from .engines import Engine
 from .record import Episode
 from .trace import Kind
@@ -163,7 +163,7 @@ class Caller:
 
     def call(self, call: int, nominal_ms: float, remote, *args) -> Watched:
         """Another thread does the `get`, so that the rollout neither waits for the call nor notices its result late."""
-        due_s = time.monotonic()
+        due_s = clock.monotonic()
         ref = remote.remote(*args)
         return Watched(ref, watchers.start(self._watch, ref, call, due_s, nominal_ms))
 
@@ -187,7 +187,7 @@ def rollout(
     observation: int,
 ) -> tuple[Episode, Ref | None]:
     """Plays one episode. Returns its record, and the next rollout unless the learner has said to stop."""
-    due_s = time.monotonic()
+    due_s = clock.monotonic()
     tasks = remotes(setup.engine, setup.declared)
     api, steps_ms = tasks.api, model.steps_ms(setup.seed, index, episode)
     policy = api.get(weights.ref)
