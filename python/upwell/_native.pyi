@@ -347,10 +347,6 @@ class Recorder:
         """Where a new seed would be recorded, if this is a moment at which the generator may be given one."""
 
     @staticmethod
-    def leave_gap() -> None:
-        """The step has read something that cannot be recorded."""
-
-    @staticmethod
     def usage() -> tuple[int, bool] | None:
         """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""
 

@@ -10,6 +10,7 @@ import queue
 import random
 import secrets
 import socket
+import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -298,6 +299,32 @@ def test_an_actor_does_not_load_the_file_that_it_saved_later(testbed, ballast_by
     assert upwell.get([trainer.train_and_save.remote(path) for _ in range(3)]) == [1, 2, 3]
     testbed.kill_node_of("Trainer")
     assert upwell.get(trainer.train_and_save.remote(path)) == 4
+
+
+@upwell.remote
+class Reader:
+    def __init__(self, ballast_bytes):
+        self.ballast, self.total = bytes(ballast_bytes), 0
+
+    def add_rows(self, path):
+        time.sleep(0.001)
+        self.total += sqlite3.connect(path).execute("select count(*) from rows").fetchone()[0]
+
+    def read(self):
+        return self.total
+
+
+@pytest.mark.parametrize("ballast_bytes", [0, 40_000_000])
+def test_what_an_actor_read_by_way_of_c_is_checkpointed_or_else_warned_of(testbed, ballast_bytes):
+    path = os.path.join(testbed.cluster.directory, "database")
+    database = sqlite3.connect(path, isolation_level=None)
+    database.execute("create table rows as select 1")
+    reader = Reader.remote(ballast_bytes)
+    upwell.get([reader.add_rows.remote(path) for _ in range(20)])
+    database.execute("insert into rows values (2)")
+    testbed.kill_node_of("Reader")
+    if upwell.get(reader.read.remote()) != 20:
+        assert ballast_bytes and "add_rows" in testbed.warnings()[0]
 
 
 def test_a_large_file_that_has_changed_is_named(testbed):

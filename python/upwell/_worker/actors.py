@@ -16,7 +16,9 @@ from upwell._extras import is_async
 from upwell._interface import BUILT_IN_METHODS, ActorSettings
 from upwell._native import ObjectRef, Restore, Run
 from upwell._process import process, thread
-from upwell._worker import checkpoints, inputs, randomness
+from upwell._serialization import forwarded
+from upwell._worker import checkpoints, randomness
+from upwell._worker.inputs.calls import CallInputs
 
 if TYPE_CHECKING:
     from upwell._likeness import Likeness
@@ -31,8 +33,6 @@ class HostedActor:
     """Runs its calls, if they may overlap."""
     is_exiting = False
     _instance: Any = None
-    _state_bytes = 0
-    """Of its last checkpoint."""
 
     def __init__(
         self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded, stage: Stage, past: list[PastTurns]
@@ -47,6 +47,7 @@ class HostedActor:
         self._loaded = loaded
         self._stage = stage
         self._past = past
+        self.inputs = CallInputs(self.cls.__name__, self.save)
         self._warned = False
         self._cleaning = threading.Lock()
 
@@ -113,21 +114,6 @@ class HostedActor:
         shared = types.SimpleNamespace(**{name: it for name, it in vars(self.cls).items() if not name.startswith("__")})
         return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
 
-    def save_instead_of_inputs(self) -> Outgoing | None:
-        """For the call that has just ended: a checkpoint, if that is cheaper or surer than a replay."""
-        if not inputs.prefers_checkpoint(self._state_bytes):
-            return None
-        checkpoint = self.save()
-        if checkpoint is None and inputs.has_gap():
-            name = self.cls.__name__
-            warning = (
-                f"The actor {name} may not be recovered exactly: {thread.label} read more than can be recorded, from a "
-                "pipe or a clock, and no checkpoint could be taken in its place. Give it __upwell_save__ and "
-                "__upwell_restore__ methods."
-            )
-            self._loaded.attachment.session.warn_once(self._driver, f"inputs:{name}", warning)
-        return checkpoint
-
     def save(self) -> Outgoing | None:
         if self.settings.keeps_no_history:
             return None
@@ -148,17 +134,13 @@ class HostedActor:
             return None
         if self.overlap:
             self.overlap.start_afresh()
-        self._state_bytes = _size_bytes(checkpoint)
+        self.inputs.note_checkpoint(checkpoint)
         return checkpoint
 
     def restore(self, checkpoint: Incoming) -> None:
+        self.inputs.note_checkpoint(forwarded(checkpoint))
         _, state = checkpoints.load(checkpoint, self._loaded.classes)
         self._instance = checkpoints.revive(self.cls, state)
-
-
-def _size_bytes(checkpoint: Any) -> int:
-    _, pieces, buffers, _ = checkpoint
-    return sum(memoryview(part).nbytes for part in (*pieces, *buffers))
 
 
 class _Settings:

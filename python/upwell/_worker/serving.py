@@ -17,7 +17,6 @@ from upwell._native import (
     ObjectRef,
     PastTurns,
     Performer,
-    Recorder,
     Restore,
     Run,
     Session,
@@ -29,7 +28,6 @@ from upwell._process import process, thread
 from upwell._submission import unpack
 from upwell._worker import checkpoints, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.inputs import peers
 from upwell._worker.library import Library, Loaded
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -197,13 +195,13 @@ class Worker:
         if actor:
             if actor.is_exiting:
                 raise ActorExit
-            peers.end_call()
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.
             is_unrepeatable = kind == "constructor" and not run.deterministic
-            if (is_unrepeatable or actor.settings.checkpoint_every_call) and not run.finished:
+            is_due = is_unrepeatable or actor.settings.checkpoint_every_call
+            if not run.deterministic:
+                checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
+            if is_due and not run.finished:
                 checkpoint = actor.save()
-            elif Recorder.usage() and not run.finished:
-                checkpoint = checkpoint or actor.save_instead_of_inputs()
         elif drawers and run.id in drawers:
             drawers.remove(run.id)
             randomness.end_task(run.id)

@@ -190,11 +190,6 @@ impl Recorder<'_> {
         self.with_tape(site, |tape, key, _| tape.record(key, |track| track.record_bytes(entry)));
     }
 
-    /// The step has read something that cannot be recorded.
-    pub fn leave_gap(self) {
-        self.with_tape(Site(0), |tape, _, _| tape.leave_gap());
-    }
-
     pub fn usage(self) -> Option<Usage> {
         let mut state = self.0.author.exchange.lock().ok()?;
         let tape = &mut state.work.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?.tape;

@@ -109,7 +109,7 @@ impl Tape {
     }
 
     /// The step has read something that is not on the tape.
-    pub fn leave_gap(&mut self) {
+    fn leave_gap(&mut self) {
         if !std::mem::replace(&mut self.has_gap, true) {
             self.record(GAP, |track| track.record_flag(true));
         }

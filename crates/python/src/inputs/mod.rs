@@ -126,11 +126,6 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn leave_gap() {
-        recorder().inspect(|it| it.leave_gap());
-    }
-
-    #[staticmethod]
     fn usage() -> Option<(usize, bool)> {
         recorder()?.usage().map(|usage| (usage.unlogged_bytes, usage.has_gap))
     }

@@ -56,9 +56,24 @@ class _Sighting(NamedTuple):
 
 def install() -> None:
     builtins.open = sites.replace(io, "open", _open)
+    _notice(os, "scandir")
     for table, has_effect in (_QUESTIONS, False), (_ACTIONS, True):
         for owner, names in table.items():
             when_imported(owner.partition(".")[0], functools.partial(_record_all, owner, names.split(), has_effect))
+
+
+def _notice(module: Any, name: str) -> None:
+    """For a function whose result cannot be recorded."""
+    real = getattr(module, name)
+
+    def call(*args: Any, **keywords: Any) -> Any:
+        if (frame := sites.caller()) and sites.is_by(frame, Author.USER):
+            outside.touch_unrecorded()
+        return real(*args, **keywords)
+
+    stand_in = sites.replace(module, name, call)
+    if real in os.supports_fd:
+        os.supports_fd.add(stand_in)
 
 
 def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:

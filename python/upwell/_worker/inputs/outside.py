@@ -16,6 +16,7 @@ MAX_RECORDED_BYTES = 1 << 20
 """Of one file, or one answer. What is larger is only checked."""
 
 _bytes_read: int | None = None
+_is_unrecorded = False
 
 
 class _Raised(NamedTuple):
@@ -27,11 +28,17 @@ def touch(read_bytes: int = 0) -> None:
     _bytes_read = (_bytes_read or 0) + read_bytes
 
 
-def take_bytes_read() -> int | None:
-    """None if the outside world has not been touched since last time."""
-    global _bytes_read
-    read_bytes, _bytes_read = _bytes_read, None
-    return read_bytes
+def touch_unrecorded() -> None:
+    global _is_unrecorded
+    _is_unrecorded = True
+    touch()
+
+
+def take_reads() -> tuple[int | None, bool]:
+    """Since last time: how much was read, unless the outside was not touched, and whether any went unrecorded."""
+    global _bytes_read, _is_unrecorded
+    reads, _bytes_read, _is_unrecorded = (_bytes_read, _is_unrecorded), None, False
+    return reads
 
 
 def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:

@@ -35,7 +35,7 @@ def end_call() -> None:
     global _received
     if _open_pipes:
         _open_pipes.clear()
-        Recorder.leave_gap()
+        outside.touch_unrecorded()
     if _received:
         digest, _received = _received.digest(), None
         if replayed(_RECEIVED, lambda: digest) != digest:

@@ -1,0 +1,81 @@
+"""Decides, as each call of a plain actor ends, whether to leave it to a replay or to checkpoint with its reply."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from upwell._native import Recorder
+from upwell._process import attached, thread
+from upwell._recording import site_of
+from upwell._worker.inputs import outside, peers
+from upwell._worker.inputs.native_reads import NativeReads
+
+if TYPE_CHECKING:
+    from upwell._native import Outgoing, Run
+
+_SMALL_STATE_BYTES = 256 << 10
+"""An actor this small is checkpointed with the reply to any call that touched the outside world."""
+_STATE_PER_BYTE_READ = 4
+"""So is one for which a checkpoint costs little more than the reading did."""
+_SMALL_TAPE_BYTES = 16 << 10
+_ALLOWANCE_BYTES_PER_S = 10 << 20
+"""Any other may spend this much on checkpoints that cover reads which could not be recorded..."""
+_ALLOWANCE_CHECKPOINTS = 3
+"""...and may save up for this many, since libraries read their own files when they are first used."""
+_UNRECORDED = site_of("unrecorded read")
+
+
+class CallInputs:
+    def __init__(self, class_name: str, save: Callable[[], Outgoing | None]) -> None:
+        self._class_name = class_name
+        self._save = save
+        self._native_reads = NativeReads()
+        self._state_bytes = 0
+        self._paid_up_at_s = 0.0
+
+    def note_checkpoint(self, checkpoint: Any) -> None:
+        _, pieces, buffers, _ = checkpoint
+        self._state_bytes = sum(memoryview(part).nbytes for part in (*pieces, *buffers))
+
+    def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
+        peers.end_call()
+        native_bytes = self._native_reads.take_bytes()
+        usage = Recorder.usage()
+        read_bytes, is_unrecorded = outside.take_reads()
+        if not usage and not native_bytes and read_bytes is None:
+            return None
+        if native_bytes and read_bytes is None and Recorder.is_recording():
+            read_bytes, is_unrecorded = native_bytes, True
+        if run.finished:
+            self._warn_of_trust(run, has_gap=bool(usage and usage[1]))
+            return None
+        if is_saved_anyway:
+            return None
+        tape_bytes, has_gap = usage or (0, False)
+        is_cheap = read_bytes is not None and self._state_bytes <= max(
+            _SMALL_STATE_BYTES, _STATE_PER_BYTE_READ * read_bytes
+        )
+        is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self._state_bytes)
+        checkpoint = self._save() if is_cheap or is_cheaper or has_gap or (is_unrecorded and self._afford()) else None
+        if checkpoint is None and is_unrecorded:
+            Recorder.record(_UNRECORDED, b"")
+        return checkpoint
+
+    def _afford(self) -> bool:
+        cost_s, now_s = self._state_bytes / _ALLOWANCE_BYTES_PER_S, time.monotonic()
+        paid_up_at_s = max(self._paid_up_at_s, now_s) + cost_s
+        if is_affordable := paid_up_at_s - now_s <= _ALLOWANCE_CHECKPOINTS * cost_s + 1e-6:
+            self._paid_up_at_s = paid_up_at_s
+        return is_affordable
+
+    def _warn_of_trust(self, run: Run, has_gap: bool) -> None:
+        if has_gap or Recorder.recall(_UNRECORDED) is not None:
+            warning = (
+                f"The actor {self._class_name} was recovered by running {thread.label} again, which reads what cannot "
+                "be recorded: a file or a pipe by way of C, or a clock many millions of times. Its replies and calls "
+                "are compared, but its state may differ if the source has changed. To avoid such replays, give it "
+                'checkpoint="every_call".'
+            )
+            attached().session.warn_once(run.driver, f"inputs:{self._class_name}", warning)

@@ -1,0 +1,43 @@
+"""Notices that an actor's call has read a file by way of C, as SQLite, HDF5 and image decoders do.
+
+Nothing can record what such code reads, but the kernel counts the bytes that each thread has read.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+import time
+
+_LOOK_GAP_S = 0.0002
+"""A look costs a few microseconds, so calls that follow each other more quickly than this share one."""
+_WAKE_UP_BYTES = 8
+"""The engine itself reads this much at a time, from event counters."""
+
+
+class NativeReads:
+    """Made and used by the thread that runs the calls."""
+
+    def __init__(self) -> None:
+        try:
+            self._counters: int | None = os.open("/proc/thread-self/io", os.O_RDONLY)
+        except OSError:  # This kernel keeps none.
+            self._counters = None
+        self._next_look_s = 0.0
+        self._counted_bytes = self._modules = 0
+
+    def take_bytes(self) -> int:
+        """Since last time. What is read while a module is being imported is taken to be that module."""
+        if self._counters is None or (now_s := time.monotonic()) < self._next_look_s:
+            return 0
+        self._next_look_s = now_s + _LOOK_GAP_S
+        try:
+            text = os.pread(self._counters, 256, 0)
+            _, total_bytes, _, _, _, reads, *_ = text.split()
+            counted_bytes = int(total_bytes) - _WAKE_UP_BYTES * int(reads)
+        except (OSError, ValueError):  # User code has closed it.
+            self._counters = None
+            return 0
+        read_bytes, has_imported = counted_bytes - self._counted_bytes, len(sys.modules) != self._modules
+        self._counted_bytes, self._modules = counted_bytes + len(text) - _WAKE_UP_BYTES, len(sys.modules)
+        return 0 if has_imported else max(read_bytes, 0)
