@@ -172,6 +172,13 @@ pub struct Want {
     pub parcel: Option<Parcel>,
 }
 
+impl Want {
+    /// How many cores the jobs are worth spreading over.
+    pub fn cores(&self) -> u32 {
+        self.count.div_ceil(self.parcel.map_or(1, |parcel| parcel.jobs.max(1)))
+    }
+}
+
 /// Brief jobs travel together, since one would not be worth its packets and saves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel {

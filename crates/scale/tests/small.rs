@@ -144,3 +144,13 @@ fn the_learner_publishes_weights_for_every_section() {
     assert!(counts[Count::Updates].total >= 2.0 && counts[Count::Episodes].total >= 52.0, "{counts:?}");
     assert!(counts[Count::BlobBytesReceived].median >= 1e6, "{counts:?}");
 }
+
+#[test]
+fn lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler() {
+    let hot = "--nodes 60 --nodes-each 2 --cores 1 --copies 3 --actors 0 --rate 750 --skewed --tunnel-us 60";
+    let report = with_kept_children::<Steady>(&format!("{hot} --skip-seconds 1 --seconds 1")).run().unwrap();
+    let counts = report.load.counts;
+    assert!(counts[Count::Tasks].total >= 0.98 * f64::from(report.tasks_offered_per_s), "{counts:?}");
+    assert!(counts[Count::Credit].total <= counts[Count::TasksRun].total / 10.0, "{counts:?}");
+    assert!(report.peers.most <= 48.0, "{:?}", report.peers);
+}

@@ -2,9 +2,11 @@
 
 use upwell_protocol::{Duration, Load, NodeId, Time, View};
 
+use crate::Local;
+
 /// A changing load is reported at most this often.
 const REPORT_GAP: Duration = Duration::from_millis(10);
-/// Cores fall free and are taken all the time, and without a queue here that is less pressing news.
+/// Cores fall free and are taken all the time, and without a long queue here that is less pressing news.
 const CALM_REPORT_GAP: Duration = Duration::from_millis(40);
 /// An unchanged one is repeated this often, for schedulers that are new or missed it.
 const REPORT_REFRESH: Duration = Duration::from_secs(1);
@@ -13,8 +15,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(16);
 /// How many districts a node offers its overflow to at first, however large the cluster is...
 const NEAR_DISTRICTS: usize = 2;
-/// ...and what makes one more worth the connections: this many more jobs, or this much more waiting.
-const JOBS_PER_DISTRICT: u32 = 32;
+/// ...and what makes one more worth the connections: work for this many more cores, or this much more waiting.
+const CORES_PER_DISTRICT: u32 = 16;
 const WAIT_PER_DISTRICT: Duration = Duration::from_millis(10);
 
 /// A *district* is the nodes that report to one scheduler. Each node is in two, so this many cover the cluster.
@@ -45,7 +47,8 @@ impl<'a> Schedulers<'a> {
 
 #[derive(Default)]
 pub struct Reporter {
-    last: Option<(Load, Time)>,
+    /// The load, when it was reported, and whether the node was calm.
+    last: Option<(Load, Time, bool)>,
 }
 
 impl Reporter {
@@ -54,10 +57,11 @@ impl Reporter {
         self.last = None;
     }
 
-    pub fn deadline(&self, load: &Load) -> Time {
-        let Some((last, at)) = &self.last else { return Time(0) };
+    pub fn deadline(&self, local: &Local) -> Time {
+        let Some((last, at, was_calm)) = &self.last else { return Time(0) };
+        let load = local.load();
         let is_calm =
-            last.queued + load.queued == 0 && (last.capacity.cpu, last.edition) == (load.capacity.cpu, load.edition);
+            *was_calm && local.is_calm() && (last.capacity.cpu, last.edition) == (load.capacity.cpu, load.edition);
         *at + match is_calm {
             _ if last.outline() == load.outline() => REPORT_REFRESH,
             true => CALM_REPORT_GAP,
@@ -65,9 +69,9 @@ impl Reporter {
         }
     }
 
-    /// Call at the deadline. Returns the schedulers to send `load` to.
-    pub fn report(&mut self, now: Time, load: &Load, schedulers: Schedulers) -> Vec<NodeId> {
-        self.last = Some((load.clone(), now));
+    /// Call at the deadline. Returns the schedulers to send the load to.
+    pub fn report(&mut self, now: Time, local: &Local, schedulers: Schedulers) -> Vec<NodeId> {
+        self.last = Some((local.load().clone(), now, local.is_calm()));
         (0..schedulers.pool.len().min(2)).filter_map(|nth| schedulers.nth(nth)).collect()
     }
 }
@@ -76,7 +80,7 @@ impl Reporter {
 #[derive(Clone, Copy)]
 pub enum Reach {
     /// For jobs that could run here in the end.
-    Nearby { jobs: u32, waited: Duration },
+    Nearby { cores: u32, waited: Duration },
     /// For actors, which are placed for life, and for jobs that cannot run here.
     Everywhere,
 }
@@ -92,6 +96,8 @@ pub struct Asker {
     is_unanswered: bool,
     /// That district took some of the jobs but not all, so the next is a better bet than one that was filled before.
     fell_short: bool,
+    /// How many districts are in reach. While each falls short, the queue keeps the reach that it had at its longest.
+    within: usize,
     /// How many refusals show nothing yet, because the districts that are left may have what the others lack.
     excused: u32,
     refusals: u32,
@@ -109,15 +115,16 @@ impl Asker {
         self.next_at = now + ANSWER_TIMEOUT;
         let lap = districts(schedulers.pool.len());
         let (within, excused) = match reach {
-            Reach::Nearby { jobs, waited } => {
-                let further = u128::from(jobs / JOBS_PER_DISTRICT) + waited.as_micros() / WAIT_PER_DISTRICT.as_micros();
+            Reach::Nearby { cores, waited } => {
+                let further =
+                    u128::from(cores / CORES_PER_DISTRICT) + waited.as_micros() / WAIT_PER_DISTRICT.as_micros();
                 (NEAR_DISTRICTS + further as usize, 0)
             }
             Reach::Everywhere => (usize::MAX, lap as u32 - 1),
         };
         self.excused = excused;
-        let within = if std::mem::take(&mut self.fell_short) { usize::MAX } else { within };
-        self.district = Some(self.district + 1).filter(|next| *next < within.min(lap)).unwrap_or(0);
+        self.within = if std::mem::take(&mut self.fell_short) { self.within.max(within) } else { within };
+        self.district = Some(self.district + 1).filter(|next| *next < self.within.min(lap)).unwrap_or(0);
         // Neighbours in the pool would grant the same room, so every other one is asked, until one is silent.
         self.side ^= usize::from(std::mem::replace(&mut self.is_unanswered, true) || lap == 1);
         let nth = 2 * self.district + self.side;
@@ -164,13 +171,13 @@ mod tests {
             scheduler
         };
         let asked: BTreeSet<_> = (0..1000).map(ask).collect();
-        let reports = |node| Reporter::default().report(Time(0), &Load::default(), of(node as usize));
+        let reports = |node| Reporter::default().report(Time(0), &Local::new(Default::default()), of(node as usize));
         (asked.len(), (0..8 * pool_size).filter(|node| reports(*node).iter().any(|to| asked.contains(to))).count())
     }
 
     #[test]
     fn brief_overflow_goes_to_as_few_nodes_in_a_large_cluster_as_in_a_small_one() {
-        let brief = Reach::Nearby { jobs: 3, waited: Duration::ZERO };
+        let brief = Reach::Nearby { cores: 3, waited: Duration::ZERO };
         assert_eq!([2, 26, 250].map(|pool_size| asked(pool_size, brief)), [(2, 16), (2, 32), (2, 32)]);
     }
 
@@ -178,7 +185,7 @@ mod tests {
     fn a_queue_that_shrinks_as_it_spreads_goes_on_outwards() {
         let (pool, mut asker): (Vec<_>, _) = ((0..14).map(NodeId).collect(), Asker::default());
         let asked = (1..=100).rev().step_by(16).map(|jobs| {
-            let reach = Reach::Nearby { jobs, waited: Duration::ZERO };
+            let reach = Reach::Nearby { cores: jobs, waited: Duration::ZERO };
             let (scheduler, _) = asker.ask(Time(0), Schedulers { pool: &pool, first: 0 }, reach).unwrap();
             asker.handle_answer(Time(0), jobs, jobs.min(16), false);
             scheduler
@@ -188,8 +195,8 @@ mod tests {
 
     #[test]
     fn a_long_queue_a_long_wait_and_an_actor_each_reach_every_node() {
-        let long_queue = Reach::Nearby { jobs: 10_000, waited: Duration::ZERO };
-        let long_wait = Reach::Nearby { jobs: 1, waited: Duration::from_secs(3) };
+        let long_queue = Reach::Nearby { cores: 10_000, waited: Duration::ZERO };
+        let long_wait = Reach::Nearby { cores: 1, waited: Duration::from_secs(3) };
         for reach in [long_queue, long_wait, Reach::Everywhere] {
             assert_eq!([4, 250].map(|pool_size| asked(pool_size, reach)), [(2, 32), (125, 2000)]);
         }

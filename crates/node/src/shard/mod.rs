@@ -141,6 +141,8 @@ impl Shard {
                 self.pairing.handle_sealed(ledger, object);
                 ledger.wake(object)
             }
+            Effect::Returned(task) => executor.staffing.local.handle_result(cx.now, task),
+            Effect::PassedOn(task) => executor.staffing.local.handle_passed_on(task),
             Effect::Ready(job) if executor.adopted.remove(&job) => {}
             Effect::Ready(job) => {
                 if self.intake.admit(cx.now, job) {
@@ -290,7 +292,7 @@ impl Shard {
             self.lookout.deadline(),
             self.mailer.deadline(),
             self.pairing.deadline(),
-            self.placer.deadline(&self.executor),
+            self.placer.deadline(self.ledger.shard, &self.executor),
             self.planner.deadline(),
             self.reads.deadline(),
             self.surveys.deadline(),

@@ -1,5 +1,8 @@
 //! One node's resources, and the jobs that wait for them.
 
+mod flow;
+mod helpers;
+mod overflow;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -8,7 +11,9 @@ use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Time, UNIT, Want};
 
-use self::queue::{BRIEF, End, PATIENCE, Queue};
+use self::helpers::Helpers;
+use self::overflow::OverflowMeter;
+use self::queue::{Arrival, BRIEF, End, PATIENCE, Queue};
 use crate::gpus::Gpus;
 
 /// A job that moves gets its result home about this many saves later than one that starts at once.
@@ -44,13 +49,16 @@ pub struct Local {
     queues: BTreeMap<(Shape, Mobility), Queue>,
     next_starved_turn: Time,
     move_time: Duration,
+    overflow: OverflowMeter,
+    helpers: Helpers,
 }
 
 impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
-        Local { load, gpus, queues: BTreeMap::new(), next_starved_turn: Time(0), move_time: PATIENCE }
+        let (queues, next_starved_turn, overflow, helpers) = Default::default();
+        Local { load, gpus, queues, next_starved_turn, move_time: PATIENCE, overflow, helpers }
     }
 
     pub fn load(&self) -> &Load {
@@ -71,12 +79,18 @@ impl Local {
     /// have only one core, one that is submitted can start no sooner than its parent would reach it, except by a move.
     pub fn allowance(&self, takes: Duration) -> Option<Duration> {
         let allowance = if self.task_cores() == 1 { self.move_time } else { MOST_KEPT_WORK };
-        (takes <= allowance.min(BRIEF)).then_some(allowance)
+        // Kept children take CPU that the node cannot pass on, and that its producers need to keep their pace.
+        (takes <= allowance.min(BRIEF)).then_some(if self.overflow.is_heavy() { Duration::ZERO } else { allowance })
     }
 
     /// Whether jobs are waiting that take less time than a letter does.
     pub fn has_brief_queue(&self) -> bool {
         self.queues.values().any(|queue| queue.is_dear_to_move(self.move_time))
+    }
+
+    /// Whether all that waits here will have run before a task from elsewhere could arrive.
+    pub fn is_calm(&self) -> bool {
+        self.queues.values().all(|queue| queue.is_short(self.move_time, self.task_cores()))
     }
 
     /// The devices of a job that has started.
@@ -85,14 +99,17 @@ impl Local {
     }
 
     pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility, run_time: Duration) {
-        let queue = self.queues.entry((shape, mobility)).or_insert_with(|| Queue::new(run_time));
-        queue.push(now, job, depth, run_time);
-        self.load.queued += 1;
+        self.enqueue(now, (shape, mobility), Arrival { job, depth, run_time, is_visitor: false });
     }
 
-    /// Says that the job just pushed was passed on by another node.
-    pub fn note_visitor(&mut self, shape: Shape) {
-        self.queues.entry((shape, Mobility::Free)).and_modify(|queue| queue.has_visitors = true);
+    /// For a job that another node has passed on, and that is still [`Mobility::Free`].
+    pub fn push_visitor(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, run_time: Duration) {
+        self.enqueue(now, (shape, Mobility::Free), Arrival { job, depth, run_time, is_visitor: true });
+    }
+
+    fn enqueue(&mut self, now: Time, key: (Shape, Mobility), arrival: Arrival) {
+        self.queues.entry(key).or_insert_with(|| Queue::new(arrival.run_time)).push(now, arrival, self.move_time);
+        self.load.queued += 1;
     }
 
     /// The next job that can start, and what has been taken for it.
@@ -116,6 +133,7 @@ impl Local {
         }
         self.queues.get_mut(&key)?.served_at = now;
         let job = self.pop(&key, end)?;
+        self.overflow.note_started();
         let (mut taken, _) = key;
         if taken.class == Class::DisplacedActor {
             // Tasks keep a core, or a run that filled its cluster would stop for good on losing a machine.
@@ -135,6 +153,7 @@ impl Local {
     pub fn take_next(&mut self, shape: &Shape, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
         let mut alike = self.queues.iter().filter(|((queued, _), _)| queued == shape);
         let key = alike.find(|(_, queue)| wanted(queue.deepest()))?.0.clone();
+        self.overflow.note_started();
         self.pop(&key, End::Deepest)
     }
 
@@ -225,7 +244,9 @@ impl Local {
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since.max(queue.served_at) + RELUCTANCE)),
-                Mobility::Free => Some((key, queue, queue.overflows_at(self.move_time, self.task_cores()))),
+                Mobility::Free => {
+                    Some((key, queue, self.asks_at(key, queue, queue.overflows_at(self.move_time, self.task_cores()))))
+                }
             }
         })
     }
@@ -237,16 +258,18 @@ impl Local {
 
     pub fn surplus(&self, now: Time) -> impl Iterator<Item = Want> {
         let due = self.movable().filter(move |(_, _, at)| *at <= now);
-        due.map(|(key, queue, _)| Want {
-            shape: key.0.clone(),
-            count: queue.len,
-            may_queue: self.may_queue(key, queue),
-            parcel: queue.parcel(self.move_time),
-        })
+        due.map(|(key, queue, _)| self.want(key, queue))
+    }
+
+    fn want(&self, key: &(Shape, Mobility), queue: &Queue) -> Want {
+        let (parcel, beyond_helpers) =
+            (queue.parcel(self.move_time), queue.len.saturating_sub(self.left_to_helpers(key, queue).unwrap_or(0)));
+        let count = beyond_helpers.max(parcel.map_or(0, |parcel| parcel.jobs)).min(queue.len);
+        Want { shape: key.0.clone(), count, may_queue: self.may_queue(key, queue), parcel }
     }
 
     fn may_queue(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
-        (*mobility != Mobility::Reluctant && !queue.has_visitors) || !self.load.capacity.covers(&shape.resources)
+        (*mobility != Mobility::Reluctant && !queue.has_visitors()) || !self.load.capacity.covers(&shape.resources)
     }
 
     /// Gives up a job of the kind that credit was asked for, if one is still waiting.
@@ -259,6 +282,7 @@ impl Local {
             .filter(|(key, queue, _)| key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue)));
         let key = alike.find(|((_, mobility), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
         drop(alike);
+        self.overflow.note_passed(self.queues[&key].run_time);
         self.pop(&key, End::Shallowest)
     }
 

@@ -19,13 +19,26 @@ pub(super) const STALL: Duration = Duration::from_millis(3);
 /// the shallowest gives another node the most work for one move.
 #[derive(Default)]
 pub(super) struct Queue {
-    levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
+    levels: BTreeMap<(u16, Rank), VecDeque<(TaskId, Time)>>,
     pub len: u32,
     /// About how long each of the latest jobs will run.
-    run_time: Duration,
+    pub run_time: Duration,
     pub served_at: Time,
-    /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
-    pub has_visitors: bool,
+    last_was_visitor: bool,
+}
+
+/// Among jobs of one depth. Were a node's own brief tasks to wait behind a parcel, they would soon overflow in their turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    BriefVisitor,
+    Usual,
+}
+
+pub(super) struct Arrival {
+    pub job: TaskId,
+    pub depth: u16,
+    pub run_time: Duration,
+    pub is_visitor: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -39,15 +52,16 @@ impl Queue {
         Queue { run_time, ..Queue::default() }
     }
 
-    pub fn push(&mut self, now: Time, job: TaskId, depth: u16, run_time: Duration) {
-        self.has_visitors = false;
+    pub fn push(&mut self, now: Time, Arrival { job, depth, run_time, is_visitor }: Arrival, move_time: Duration) {
+        self.last_was_visitor = is_visitor;
         self.run_time = (self.run_time * 15 + run_time) / 16;
-        self.levels.entry(depth).or_default().push_back((job, now));
+        let rank = if is_visitor && self.is_dear_to_move(move_time) { Rank::BriefVisitor } else { Rank::Usual };
+        self.levels.entry((depth, rank)).or_default().push_back((job, now));
         self.len += 1;
     }
 
     pub fn put_back(&mut self, now: Time, job: TaskId, depth: u16) {
-        let level = self.levels.entry(depth).or_default();
+        let level = self.levels.entry((depth, Rank::Usual)).or_default();
         level.push_front((job, level.front().map_or(now, |(_, since)| *since)));
         self.len += 1;
     }
@@ -66,7 +80,7 @@ impl Queue {
         let stalls_after = |time| (since.max(self.served_at) + time).min(since + LONG_PATIENCE);
         match self.run_time {
             run_time if run_time < TRIFLE => stalls_after(STALL.max(move_time)),
-            _ if self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time => stalls_after(move_time),
+            _ if self.is_short(move_time, cores) => stalls_after(move_time),
             _ => since + PATIENCE,
         }
     }
@@ -86,8 +100,22 @@ impl Queue {
         (TRIFLE..BRIEF).contains(&self.run_time) && move_time > PATIENCE
     }
 
+    /// Whether it is of brief jobs that will run here sooner than they would elsewhere. A second move costs visitors more.
+    pub fn is_short(&self, move_time: Duration, cores: u32) -> bool {
+        self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time * (1 + u32::from(self.has_visitors()))
+    }
+
+    /// Whether it holds other nodes' overflow. Nodes that evened out such queues would all pick the same short one.
+    pub fn has_visitors(&self) -> bool {
+        self.last_was_visitor || self.levels.keys().next().is_some_and(|(_, rank)| *rank == Rank::BriefVisitor)
+    }
+
     fn drains_in(&self, cores: u32) -> Duration {
         self.run_time * self.len / cores
+    }
+
+    pub fn shallowest(&self) -> TaskId {
+        self.levels.values().next().expect("an empty queue is removed")[0].0
     }
 
     pub fn deepest(&self) -> TaskId {

@@ -1,4 +1,4 @@
-use upwell_protocol::{CallerId, Epoch, ShardId};
+use upwell_protocol::{CallerId, Epoch, NodeId, Parcel, ShardId};
 
 use super::queue::{STALL, TRIFLE};
 use super::*;
@@ -58,8 +58,7 @@ fn a_reluctant_job_leaves_only_after_a_long_wait() {
 #[test]
 fn another_nodes_overflow_goes_on_only_to_an_idle_core() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push(Time(0), job(0), shape.clone(), 0, Mobility::Free, PATIENCE);
-    local.note_visitor(shape.clone());
+    local.push_visitor(Time(0), job(0), shape.clone(), 0, PATIENCE);
     assert!(!local.surplus(Time(0) + PATIENCE).next().unwrap().may_queue);
     assert_eq!(local.surrender(Time(0) + PATIENCE, &want(&shape, true)), None);
 }
@@ -89,4 +88,108 @@ fn a_settled_job_leaves_only_if_actors_hold_its_cores() {
     local.push(Time(0), job(1), one_cpu(Class::Actor), 0, Mobility::Settled, PATIENCE);
     assert_eq!(local.start(Time(0)).unwrap().0, job(1));
     assert_eq!(local.surplus_at(), Some(Time(0)));
+}
+
+const HERE: ShardId = ShardId(1);
+const HELPER: NodeId = NodeId(2);
+const BRIEF_TASK: Duration = Duration::from_micros(500);
+
+/// A node of one core, which is taken, where a move takes 6 ms and so a parcel is six tasks.
+struct Hot {
+    local: Local,
+    now: Time,
+    made: u64,
+}
+
+impl Hot {
+    /// It has spent credit for a parcel at [`HELPER`] every 10 ms for so long, and has had every result.
+    fn after_overflowing_for(length: Duration) -> Self {
+        let mut hot = Hot { local: Local::new(Resources::cpus(1)), now: Time(0), made: 0 };
+        hot.local.set_save_time(Duration::from_millis(2));
+        hot.make(1);
+        hot.local.start(hot.now);
+        let parcel = Some(Parcel { jobs: 6, takes: Duration::from_millis(6) });
+        let want = Want { parcel, ..want(&one_cpu(Class::Task), true) };
+        while hot.now < Time(0) + length {
+            hot.make(6);
+            hot.wait(Duration::from_millis(10));
+            while let Some(task) = hot.local.surrender(hot.now + RELUCTANCE, &want) {
+                hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want);
+                hot.local.handle_result(hot.now, task);
+            }
+        }
+        hot
+    }
+
+    fn flowing() -> Self {
+        Hot::after_overflowing_for(Duration::from_millis(500))
+    }
+
+    fn make(&mut self, count: u64) {
+        for position in self.made..self.made + count {
+            self.local.push(self.now, job(position), one_cpu(Class::Task), 0, Mobility::Free, BRIEF_TASK);
+        }
+        self.made += count;
+    }
+
+    fn wait(&mut self, length: Duration) {
+        self.now = self.now + length;
+        self.local.poll_flow(self.now, |_| true);
+    }
+
+    /// Makes more tasks than the helper can take, and returns those that leave unasked.
+    fn overflow(&mut self) -> Vec<TaskId> {
+        self.make(12);
+        self.wait(Duration::from_millis(3));
+        std::iter::from_fn(|| self.local.surrender_to_helper(self.now, HERE)).flat_map(|(_, tasks)| tasks).collect()
+    }
+}
+
+#[test]
+fn credit_stands_only_while_overflow_lasts() {
+    assert_eq!(Hot::after_overflowing_for(Duration::from_millis(150)).overflow(), []);
+    let mut hot = Hot::flowing();
+    hot.wait(Duration::from_secs(1));
+    assert_eq!(hot.overflow(), []);
+    assert_ne!(Hot::flowing().overflow(), []);
+}
+
+#[test]
+fn a_helper_is_sent_no_more_until_results_come_back() {
+    let mut hot = Hot::flowing();
+    let sent = hot.overflow();
+    assert!((6..12).contains(&sent.len()), "{sent:?}");
+    assert_eq!(hot.overflow(), []);
+    sent.into_iter().for_each(|task| hot.local.handle_result(hot.now, task));
+    assert_ne!(hot.overflow(), []);
+}
+
+#[test]
+fn a_helper_that_passes_tasks_on_or_is_out_of_reach_loses_its_credit() {
+    let mut hot = Hot::flowing();
+    hot.overflow().into_iter().for_each(|task| hot.local.handle_passed_on(task));
+    assert_eq!(hot.overflow(), []);
+    let mut hot = Hot::flowing();
+    hot.local.poll_flow(hot.now, |_| false);
+    assert_eq!(hot.overflow(), []);
+}
+
+#[test]
+fn a_node_that_has_helpers_asks_for_one_more_at_a_time_unless_it_is_flooded() {
+    let asked_for = |tasks| {
+        let mut hot = Hot::flowing();
+        hot.make(tasks);
+        hot.local.surplus(hot.now + Duration::from_millis(20)).map(|want| want.count).sum::<u32>()
+    };
+    assert_eq!(asked_for(40), 6);
+    assert!(asked_for(10_000) >= 9_900);
+}
+
+#[test]
+fn a_nodes_own_brief_tasks_go_ahead_of_a_parcel() {
+    let mut local = Local::new(Resources::cpus(1));
+    local.set_save_time(Duration::from_millis(2));
+    local.push_visitor(Time(0), job(0), one_cpu(Class::Task), 0, BRIEF_TASK);
+    local.push(Time(0), job(1), one_cpu(Class::Task), 0, Mobility::Free, BRIEF_TASK);
+    assert_eq!(local.start(Time(0)).unwrap().0, job(1));
 }

@@ -105,7 +105,10 @@ impl Delivery<'_> {
             Letter::Cancel(it) => cancel::seek(self, it),
             Letter::Chase { cancel, to } if to == tables.shard => cancel::arrive(self, cancel.task, cancel),
             Letter::Chase { cancel, to } => self.send(to, Letter::Chase { cancel, to }),
-            Letter::Moved { task, to, hops } => loss::follow(self, task, Leg { from, to, hops }),
+            Letter::Moved { task, to, hops } => {
+                self.effects.push(Effect::PassedOn(task));
+                loss::follow(self, task, Leg { from, to, hops })
+            }
             Letter::GiveUp(task) => loss::give_up(self, task),
             Letter::ActorLost(actor) => loss::mourn(self, actor),
             Letter::ToActor { actor, errand } => errands::run(self, actor, errand),
@@ -159,6 +162,7 @@ impl Delivery<'_> {
 
     /// Ends a submission of this shard's, giving up the holds that it had on its results and on its actor.
     pub fn seal_results(&mut self, task: TaskId, results: impl IntoIterator<Item = (Marks, Value)>, from: ShardId) {
+        self.effects.extend(self.tables.expectations.leg(task).map(|_| Effect::Returned(task)));
         if !loss::accept_results(self.tables, task) {
             return;
         }

@@ -90,6 +90,10 @@ pub enum Effect {
     Sealed(ObjectId),
     /// The job has its arguments, and needs a place to run.
     Ready(TaskId),
+    /// A task of this shard's that had gone to another has ended.
+    Returned(TaskId),
+    /// Such a task has been sent further.
+    PassedOn(TaskId),
     /// The actor may have new steps.
     Called(TaskId),
     /// The actor's worker must go: for good if the job is dead or gone, and otherwise to be replaced.

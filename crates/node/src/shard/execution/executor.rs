@@ -69,9 +69,10 @@ impl Executor {
         let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&shape);
         let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
         let mobility = if is_guest { Mobility::Guest } else { mobility };
-        self.staffing.local.push(now, job.spec().id, shape, job.depth, mobility, self.run_times.usual(code));
-        if job.last_move == Some(MoveReason::Overflow) {
-            self.staffing.local.note_visitor(shape_of(job));
+        let (local, id, run_time) = (&mut self.staffing.local, job.spec().id, self.run_times.usual(code));
+        match (mobility, job.last_move) {
+            (Mobility::Free, Some(MoveReason::Overflow)) => local.push_visitor(now, id, shape, job.depth, run_time),
+            _ => local.push(now, id, shape, job.depth, mobility, run_time),
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, NodeId, NodeInfo, Peer, Placement, PlacementMessage,
-    Resources, Shape, TaskId, Time, Want, WhenBusy, earliest,
+    Resources, Shape, ShardId, TaskId, Time, Want, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
@@ -71,6 +71,18 @@ fn grace(cx: &Context, job: &Job) -> Duration {
     match job.demand().placement {
         Placement::Node { node, .. } if !cx.view.members.contains_key(&node) => STRANGER_GRACE,
         _ => AFFINITY_GRACE,
+    }
+}
+
+fn pass_to_helpers(cx: &mut Context, ledger: &mut Ledger, local: &mut Local) {
+    local.poll_flow(cx.now, |node| cx.view.working(node).is_some_and(|info| !cx.outbox.bypasses.is_broken(info.peer)));
+    while let Some((helper, tasks)) = local.surrender_to_helper(cx.now, ledger.shard) {
+        for job in tasks {
+            match ledger.tables().job(job) {
+                Some(_) => ledger.commit(cx, Record::Move { job, to: helper.shard(), reason: MoveReason::Overflow }),
+                None => local.handle_passed_on(job),
+            }
+        }
     }
 }
 
@@ -264,6 +276,7 @@ impl Placer {
         let is_shunned = cx.outbox.bypasses.is_broken(taker.peer)
             && local.surplus_at().is_none_or(|since| cx.now < since + BYPASS_RELUCTANCE);
         let outbound = self.outbound.get_mut(shape).and_then(VecDeque::pop_front);
+        let was_queued = outbound.is_none();
         let Some(id) = outbound.or_else(|| (!stays && !is_shunned).then(|| local.surrender(cx.now, want))?) else {
             return false;
         };
@@ -272,6 +285,9 @@ impl Placer {
             Some(job) => {
                 if let Some(code) = job.spec().code().filter(|_| executor.staffing.local.shuts_out(shape)) {
                     executor.run_times.note_shut_out(code);
+                }
+                if was_queued && id.owner() == ledger.shard {
+                    executor.staffing.local.note_credit_spent(cx.now, id, to, taker.resources.cpu, want);
                 }
                 ledger.commit(cx, Record::Move { job: id, to: to.shard(), reason: MoveReason::Overflow });
             }
@@ -286,11 +302,12 @@ impl Placer {
             self.place_since(cx, ledger, executor, job, since);
         }
         executor.staffing.local.set_save_time(ledger.stopwatch.mean());
-        let load = executor.staffing.local.load();
-        if self.reporter.deadline(load) <= cx.now {
-            for scheduler in self.reporter.report(cx.now, load, Schedulers::of(cx.view, cx.me())) {
+        pass_to_helpers(cx, ledger, &mut executor.staffing.local);
+        let local = &executor.staffing.local;
+        if self.reporter.deadline(local) <= cx.now {
+            for scheduler in self.reporter.report(cx.now, local, Schedulers::of(cx.view, cx.me())) {
                 if ledger.shard.home() == cx.me() {
-                    cx.send(scheduler, PlacementMessage::Report(load.clone()));
+                    cx.send(scheduler, PlacementMessage::Report(local.load().clone()));
                 }
             }
         }
@@ -308,9 +325,7 @@ impl Placer {
             let wants: Vec<_> = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
             self.asked.clone_from(&wants);
             let reach = match executor.staffing.local.surplus_at().filter(|_| self.outbound.is_empty()) {
-                Some(since) => {
-                    Reach::Nearby { jobs: wants.iter().map(|want| want.count).sum(), waited: cx.now - since }
-                }
+                Some(since) => Reach::Nearby { cores: wants.iter().map(Want::cores).sum(), waited: cx.now - since },
                 None => Reach::Everywhere,
             };
             if let Some((scheduler, number)) = self.asker.ask(cx.now, Schedulers::of(cx.view, cx.me()), reach) {
@@ -329,8 +344,9 @@ impl Placer {
         Some(wanted_at.max(self.asker.next_at()))
     }
 
-    pub fn deadline(&self, executor: &Executor) -> Option<Time> {
+    pub fn deadline(&self, shard: ShardId, executor: &Executor) -> Option<Time> {
         let stranded = self.stranded.first().map(|(until, ..)| *until);
-        earliest([stranded, self.ask_at(executor), Some(self.reporter.deadline(executor.staffing.local.load()))])
+        let local = &executor.staffing.local;
+        earliest([stranded, local.flow_at(shard), self.ask_at(executor), Some(self.reporter.deadline(local))])
     }
 }

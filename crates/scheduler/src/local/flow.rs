@@ -1,0 +1,103 @@
+//! How a node with lasting overflow passes it on: to its helpers, and through a global scheduler only to find more.
+
+use upwell_protocol::{Class, Duration, NodeId, Shape, ShardId, TaskId, Time, Want};
+
+use super::queue::{End, PATIENCE, Queue, TRIFLE};
+use super::{Local, Mobility};
+
+/// Brief tasks wait for a move's time divided by this, so that several leave together.
+const GATHERING: u32 = 2;
+/// A queue that would take the helpers more round trips than this is a flood, and is offered to all.
+const FLOOD_ROUND_TRIPS: u32 = 8;
+/// Otherwise one more helper is sought once the queue has overflowed for a move's time for every so many that it has.
+const HELPERS_PER_MOVE: u32 = 4;
+
+/// Whether a result says all that matters about a node's room for such a task.
+fn can_flow(shape: &Shape) -> bool {
+    shape.class == Class::Task && shape.resources.cpu > 0 && shape.resources.other.is_empty()
+}
+
+impl Local {
+    /// Call in every turn. A node is `usable` if it works, and can be reached.
+    pub fn poll_flow(&mut self, now: Time, usable: impl FnMut(NodeId) -> bool) {
+        self.overflow.poll(now);
+        self.helpers.prune(now, usable);
+    }
+
+    /// One of this shard's own tasks has been surrendered for credit at `node`, which has `cpu` in all.
+    pub fn note_credit_spent(&mut self, now: Time, task: TaskId, node: NodeId, cpu: i64, want: &Want) {
+        if self.overflow.has_begun() && can_flow(&want.shape) && want.may_queue {
+            self.helpers.widen(now, node, cpu, want, self.move_time);
+            self.helpers.note_departure(now, task, node, want);
+        }
+    }
+
+    pub fn handle_result(&mut self, now: Time, task: TaskId) {
+        self.helpers.handle_result(now, task);
+    }
+
+    /// The node that the task was sent to has sent it further.
+    pub fn handle_passed_on(&mut self, task: TaskId) {
+        self.helpers.handle_passed_on(task);
+    }
+
+    fn flows(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
+        self.overflow.is_lasting() && *mobility == Mobility::Free && queue.run_time >= TRIFLE && can_flow(shape)
+    }
+
+    /// The queues that a helper has room for, and when each should make use of it. The results of another shard's tasks
+    /// would not come back `here`.
+    fn flowing(&self, here: ShardId) -> impl Iterator<Item = (&(Shape, Mobility), &Queue, Time)> {
+        let open = self.queues.iter().filter(move |(key, queue)| {
+            self.flows(key, queue) && queue.shallowest().owner() == here && self.helpers.have_room_for(&key.0)
+        });
+        open.map(|(key, queue)| {
+            let gathering = queue.parcel(self.move_time).map_or(Duration::ZERO, |parcel| parcel.takes / GATHERING);
+            (key, queue, queue.shallowest_since() + gathering.max(PATIENCE))
+        })
+    }
+
+    pub fn flow_at(&self, here: ShardId) -> Option<Time> {
+        self.flowing(here).map(|(_, _, at)| at).min()
+    }
+
+    /// Gives up tasks that should leave now, and says for which helper.
+    pub fn surrender_to_helper(&mut self, now: Time, here: ShardId) -> Option<(NodeId, Vec<TaskId>)> {
+        let (key, queue, _) = self.flowing(here).find(|(_, _, at)| *at <= now)?;
+        let (key, want, cores) = (key.clone(), self.want(key, queue), self.task_cores());
+        let (helper, mut tasks) = (self.helpers.best(&key.0)?, Vec::new());
+        // Younger tasks share the trip, unless they are next for a core here.
+        let should_leave = |queue: &Queue| {
+            let is_due = queue.shallowest_since() + PATIENCE <= now || queue.len > cores;
+            is_due && queue.shallowest().owner() == here
+        };
+        // A parcel leaves whole, even if that overfills the window, or trips would become ever smaller.
+        let parcel = want.parcel.map_or(0, |parcel| parcel.jobs as usize);
+        while self.queues.get(&key).is_some_and(should_leave)
+            && (tasks.len() < parcel || self.helpers.has_room(helper, &key.0))
+        {
+            self.overflow.note_passed(self.queues[&key].run_time);
+            let task = self.pop(&key, End::Shallowest)?;
+            self.helpers.note_departure(now, task, helper, &want);
+            tasks.push(task);
+        }
+        Some((helper, tasks))
+    }
+
+    /// For a queue of brief tasks that flows: how many of them its helpers can be left to deal with.
+    pub(super) fn left_to_helpers(&self, key: &(Shape, Mobility), queue: &Queue) -> Option<u32> {
+        let parcel = queue.parcel(self.move_time).filter(|_| self.flows(key, queue))?;
+        Some(FLOOD_ROUND_TRIPS * self.helpers.windows() * parcel.jobs)
+    }
+
+    /// When to ask a global scheduler about a queue that `overflows_at`. Were that done whenever the helpers were held up
+    /// for a moment, the node would soon have tried every other.
+    pub(super) fn asks_at(&self, key: &(Shape, Mobility), queue: &Queue, overflows_at: Time) -> Time {
+        match self.left_to_helpers(key, queue) {
+            Some(left) if queue.len <= left => {
+                overflows_at.max(self.helpers.granted_at) + self.move_time * self.helpers.count() / HELPERS_PER_MOVE
+            }
+            _ => overflows_at,
+        }
+    }
+}

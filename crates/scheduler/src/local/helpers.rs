@@ -1,0 +1,130 @@
+//! Standing credit. While a node's overflow lasts, what a global scheduler has granted it at another node is renewed by
+//! each result that comes back from there. That node is its *helper*, and tasks leave for it without anyone being asked.
+//!
+//! A helper promises nothing and keeps no account. If it has no room after all, it passes tasks on or answers late, and
+//! those tasks renew no credit.
+
+use std::collections::BTreeMap;
+
+use upwell_protocol::{Duration, Map, NodeId, Shape, TaskId, Time, UNIT, Want};
+
+/// Credit that has not been used for this long lapses.
+const IDLE_LIFE: Duration = Duration::from_secs(5);
+/// A brief task that takes this many times as long as a move should has met a queue.
+const LATE_MOVES: u32 = 8;
+/// A helper's delay is the mean over about this many results.
+const DELAY_MEMORY: u32 = 16;
+
+#[derive(Default)]
+pub(super) struct Helpers {
+    helpers: BTreeMap<NodeId, Helper>,
+    away: Map<TaskId, Visit>,
+    pub granted_at: Time,
+}
+
+/// Amounts are of CPU. A task counts as its [`share_of`] a core.
+struct Helper {
+    /// Those that a global scheduler has found it fit for.
+    shapes: Vec<Shape>,
+    window: i64,
+    /// All the CPU that it has.
+    limit: i64,
+    in_use: i64,
+    /// From a task's leaving until its result is here.
+    delay: Duration,
+    used_at: Time,
+}
+
+struct Visit {
+    helper: NodeId,
+    share: i64,
+    left_at: Time,
+    /// Known only for brief tasks.
+    late_at: Option<Time>,
+}
+
+/// The tasks of one parcel share a core.
+fn share_of(want: &Want) -> i64 {
+    (want.shape.resources.cpu / want.parcel.map_or(1, |parcel| parcel.jobs.max(1).into())).max(1)
+}
+
+impl Helper {
+    fn has_room_for(&self, shape: &Shape) -> bool {
+        self.in_use < self.window && self.shapes.contains(shape)
+    }
+}
+
+impl Helpers {
+    pub fn count(&self) -> u32 {
+        self.helpers.len() as u32
+    }
+
+    /// In whole cores.
+    pub fn windows(&self) -> u32 {
+        (self.helpers.values().map(|helper| helper.window).sum::<i64>() / UNIT) as u32
+    }
+
+    pub fn have_room_for(&self, shape: &Shape) -> bool {
+        self.helpers.values().any(|helper| helper.has_room_for(shape))
+    }
+
+    /// A global scheduler's credit for one task has been spent at `node`, which has `cpu` in all.
+    pub fn widen(&mut self, now: Time, node: NodeId, cpu: i64, want: &Want, move_time: Duration) {
+        let new = || Helper { shapes: Vec::new(), window: 0, limit: cpu, in_use: 0, delay: move_time, used_at: now };
+        let helper = self.helpers.entry(node).or_insert_with(new);
+        if !helper.shapes.contains(&want.shape) {
+            helper.shapes.push(want.shape.clone());
+        }
+        helper.window = (helper.window + share_of(want)).min(helper.limit);
+        self.granted_at = now;
+    }
+
+    /// The quickest of those that have room.
+    pub fn best(&self, shape: &Shape) -> Option<NodeId> {
+        let roomy = self.helpers.iter().filter(|(_, helper)| helper.has_room_for(shape));
+        let wait = |it: &Helper| it.delay.as_micros() as i64 * (it.window + it.in_use) / it.window;
+        roomy.min_by_key(|(_, helper)| wait(helper)).map(|(node, _)| *node)
+    }
+
+    pub fn has_room(&self, node: NodeId, shape: &Shape) -> bool {
+        self.helpers.get(&node).is_some_and(|helper| helper.has_room_for(shape))
+    }
+
+    pub fn note_departure(&mut self, now: Time, task: TaskId, node: NodeId, want: &Want) {
+        self.end_visit(task);
+        let Some(helper) = self.helpers.get_mut(&node) else { return };
+        let (share, late_at) = (share_of(want), want.parcel.map(|parcel| now + parcel.takes * LATE_MOVES));
+        (helper.in_use, helper.used_at) = (helper.in_use + share, now);
+        self.away.insert(task, Visit { helper: node, share, left_at: now, late_at });
+    }
+
+    pub fn handle_result(&mut self, now: Time, task: TaskId) {
+        let Some((visit, helper)) = self.end_visit(task) else { return };
+        helper.delay = (helper.delay * (DELAY_MEMORY - 1) + (now - visit.left_at)) / DELAY_MEMORY;
+        if visit.late_at.is_some_and(|at| at < now) {
+            // Only half, since it may be this node that was held up.
+            helper.window -= visit.share / 2;
+        } else if helper.in_use + visit.share >= helper.window && helper.window > 0 {
+            // As in TCP, a window that is full grows by one for each round trip.
+            helper.window = (helper.window + (visit.share.pow(2) / helper.window).max(1)).min(helper.limit);
+        }
+    }
+
+    pub fn handle_passed_on(&mut self, task: TaskId) {
+        if let Some((visit, helper)) = self.end_visit(task) {
+            helper.window -= visit.share;
+        }
+    }
+
+    fn end_visit(&mut self, task: TaskId) -> Option<(Visit, &mut Helper)> {
+        let visit = self.away.remove(&task)?;
+        let helper = self.helpers.get_mut(&visit.helper)?;
+        helper.in_use = (helper.in_use - visit.share).max(0);
+        Some((visit, helper))
+    }
+
+    /// Forgets those that are not `usable`, those that are idle, and those with too little credit to be worth a trip.
+    pub fn prune(&mut self, now: Time, mut usable: impl FnMut(NodeId) -> bool) {
+        self.helpers.retain(|node, it| usable(*node) && now - it.used_at < IDLE_LIFE && it.window > UNIT / 4);
+    }
+}
