@@ -10,6 +10,8 @@ from ..training import clock
 from . import histogram
 
 ECHO_PORT = 7599
+# Connections are counted this long before the end, at which every node reports to the driver's.
+CONNECTIONS_LEAD_S = 1.0
 PING_GAP_S = 0.01
 PING_TIMEOUT_S = 1.0
 
@@ -40,6 +42,8 @@ def costs(host: str, start_s: float, end_s: float) -> dict[str, float]:
 
     _sleep_until(start_s)
     before = counters()
+    _sleep_until(end_s - CONNECTIONS_LEAD_S)
+    connections = len(node.net_connections("tcp"))
     _sleep_until(end_s)
     took_s, *used = counters() - before
     rates = zip(("cores", "machine_busy", "packets_per_s", "bytes_per_s"), used, strict=True)
@@ -47,7 +51,7 @@ def costs(host: str, start_s: float, end_s: float) -> dict[str, float]:
     return {name: float(amount / took_s) for name, amount in rates} | {
         "memory_mb": (memory.rss - memory.shared) / 1e6,
         "machine_memory_mb": (psutil.virtual_memory().total - psutil.virtual_memory().available) / 1e6,
-        "connections": len(node.net_connections("tcp")),
+        "connections": connections,
     }
 
 
