@@ -313,7 +313,7 @@ def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tm
     racer = Racer.remote()
     get([racer.race.remote(), racer.race.remote()])
     kill_process_of(racer, tmp_path)
-    with pytest.raises(ActorDiedError, match="race did something different"):
+    with pytest.raises(ActorDiedError, match=r"Racer\.race was run again.*reply was different.*overlapped"):
         until(lambda: get(racer.__ray_ready__.remote()) is None)
 
 

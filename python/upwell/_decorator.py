@@ -42,6 +42,8 @@ def remote(*targets: Any, **options: Any) -> Any:
             CPU and an actor none. With GPUs, it gets a process of its own, and CUDA_VISIBLE_DEVICES names them.
         scheduling_strategy: "DEFAULT", "SPREAD" or a `NodeAffinitySchedulingStrategy`.
         deterministic: promises that running it again does the same, which saves waits and copies. It is checked.
+        on_divergence: what happens if it is run again after a failure, and does something else: "fail", or "warn" and
+            go on. By default an actor fails, unless it has a GPU, and a task goes on.
 
     For tasks:
         num_returns: how many refs a call gives. A generator gives an `ObjectRefGenerator` unless this is a number, or

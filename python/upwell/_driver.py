@@ -141,6 +141,7 @@ def init(
     ignore_reinit_error: bool = False,
     log_to_driver: bool | None = True,
     local_mode: bool | None = False,
+    on_divergence: str | None = None,
     **others: Any,
 ) -> Any:
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
@@ -155,6 +156,8 @@ def init(
         log_to_driver: show what tasks and actors print.
         local_mode: for debugging, run every task and actor in this process, whatever the address. So does setting
             UPWELL_LOCAL_MODE. See docs/libraries.md.
+        on_divergence: that option of `remote`, for every function and class that lacks it. The default is the one in
+            UPWELL_ON_DIVERGENCE.
     """
     global _driver
     address = address or others.pop("redis_address", None)
@@ -169,9 +172,10 @@ def init(
     if job_config:
         namespace, runtime_env = namespace or job_config.ray_namespace, runtime_env or job_config.runtime_env
     runtime_env = {} if runtime_env is None else runtime_env
-    _options.ACTOR.merge({}, {"namespace": namespace, "runtime_env": runtime_env})
+    on_divergence = on_divergence or os.environ.get("UPWELL_ON_DIVERGENCE") or None
+    _options.ACTOR.merge({}, {"namespace": namespace, "runtime_env": runtime_env, "on_divergence": on_divergence})
     if process.is_script:
-        return _connect_script(namespace, runtime_env)
+        return _connect_script(namespace, runtime_env, on_divergence)
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
@@ -187,7 +191,8 @@ def init(
         except BaseException:
             driver._close()
             raise
-        _driver, process.attachment = driver, Attachment(session, program.changed(environment=environment))
+        program = program.changed(environment=environment, on_divergence=on_divergence)
+        _driver, process.attachment = driver, Attachment(session, program)
         return _driver
 
 
@@ -218,11 +223,15 @@ def is_initialized() -> bool:
     return process.attachment is not None
 
 
-def _connect_script(namespace: str | None, runtime_env: dict[str, Any]) -> ScriptConnection:
-    """Only the namespace and the runtime environment count. The cluster is the one that the script was sent to."""
+def _connect_script(namespace: str | None, runtime_env: dict[str, Any], on_divergence: str | None) -> ScriptConnection:
+    """Only these options of `init()` count. The cluster is the one that the script was sent to."""
     session, program = attachment = attached()
     environment = _environments.extend(program.environment, runtime_env, attachment)
-    program = program.changed(namespace=namespace or program.namespace, environment=environment)
+    program = program.changed(
+        namespace=namespace or program.namespace,
+        environment=environment,
+        on_divergence=on_divergence or program.on_divergence,
+    )
     process.attachment = Attachment(session, program)
     return ScriptConnection(process.attachment)
 

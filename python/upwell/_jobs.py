@@ -29,7 +29,9 @@ def submit(argv: list[str]) -> str:
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
     sys.path[:1] = os.path.dirname(path), _as_ray.FOLDER
     # With a checkpoint beside its result, a script that has ended is never replayed.
-    host: Any = upwell.remote(num_cpus=0, checkpoint="every_call")(SubmittedScript)
+    # One that differs when it is run again goes on, as a task would.
+    on_divergence = attached().program.on_divergence or "warn"
+    host: Any = upwell.remote(num_cpus=0, checkpoint="every_call", on_divergence=on_divergence)(SubmittedScript)
     job: str = host.remote().run.remote(path, source, argv).hex()
     return job
 

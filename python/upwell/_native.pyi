@@ -151,6 +151,7 @@ class Recipe:
         resources: dict[str, float],
         placement: Wishes | None,
         max_retries: int,
+        on_divergence: str | None,
         deterministic: bool,
         returns: int,
     ) -> Recipe: ...
@@ -162,7 +163,9 @@ class Recipe:
         resources: dict[str, float],
         placement: Wishes | None,
         max_retries: int,
+        on_divergence: str | None,
         deterministic: bool,
+        is_shared: bool,
         name: tuple[str, bytes] | None,
         detached: bool,
     ) -> Recipe:

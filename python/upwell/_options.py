@@ -135,6 +135,7 @@ _PLACED: dict[str, _Check] = _EVERYWHERE | {
     "memory": check_amount,
     "num_cpus": check_amount,
     "num_gpus": _check_gpus,
+    "on_divergence": _one_of("fail", "warn"),
     "resources": check_resources,
     "scheduling_strategy": _placement.check_strategy,
     "accelerator_type": _instance(str),

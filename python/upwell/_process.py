@@ -62,13 +62,15 @@ class Program(NamedTuple):
     group: Membership | None = None
     cores: int = 1
     """How many threads a numerical library should start."""
+    on_divergence: str | None = None
+    """For the functions and classes that do not say."""
     token: str = ""
     """Tells this from any other, and is the same on a replay."""
 
     def changed(self, **fields: Any) -> Program:
-        job, namespace, _, environment, group, cores, _ = program = self._replace(**fields)
+        job, namespace, _, environment, group, cores, on_divergence, _ = program = self._replace(**fields)
         return program._replace(
-            token=repr((job, namespace, environment.key, cores, group and (group.id, group.captures)))
+            token=repr((job, namespace, environment.key, cores, on_divergence, group and (group.id, group.captures)))
         )
 
 

@@ -90,7 +90,9 @@ class ActorClass(Remote, Generic[_Instance]):
             placed.resources,
             placed.wishes,
             _extras.crashes_in_a_row(options),
+            options.get("on_divergence", attachment.program.on_divergence),
             deterministic,
+            options.get("get_if_exists", False),
             (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
             options.get("lifetime") == "detached",
         )

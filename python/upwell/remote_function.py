@@ -74,6 +74,7 @@ class RemoteFunction(Remote):
             placed.resources,
             placed.wishes,
             options.get("max_retries", _options.DEFAULT_RETRIES),
+            options.get("on_divergence", attachment.program.on_divergence),
             options.get("deterministic", False),
             self._returns,
         )

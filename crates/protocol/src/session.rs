@@ -126,7 +126,7 @@ pub enum Op {
     Withdraw,
     /// How a concurrent actor's calls have taken turns since it last said. It says so before anything else.
     Turns(Bytes),
-    /// This concurrent actor cannot repeat the order in which its calls took effect, so a reply that differs ends it.
+    /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that differs.
     Unsure,
     /// This worker wants no more tasks, and is to be ended once it has finished those that it has.
     Retire,

@@ -55,6 +55,15 @@ pub struct Demand {
     /// How often its worker may crash before it fails. Losing a machine never counts.
     pub max_retries: u32,
     pub terms: Terms,
+    /// `None` for the default: a task goes on, and so does an actor that has a GPU. Any other actor fails.
+    pub on_divergence: Option<OnDivergence>,
+}
+
+/// What becomes of a job whose replay differs from what it did before. Its driver is warned either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnDivergence {
+    Fail,
+    GoOn,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +83,8 @@ pub struct ActorOptions {
     pub name: Option<Name>,
     /// Lives until it is killed, with or without handles.
     pub detached: bool,
+    /// Its maker only wanted it to exist, and others may use it, so it outlives a run that is abandoned.
+    pub is_shared: bool,
     /// Makes this a placement group, which has no code and never runs.
     pub group: Option<GroupSpec>,
 }

@@ -70,6 +70,8 @@ pub enum Failure {
     StreamDiverged { function: String },
     #[error("the actor {class} lost its process, and starts again from its constructor; {function} may have run")]
     ActorRestarted { class: String, function: String },
+    #[error("{function} was run again after a failure, and {difference}")]
+    ReplayDiffered { function: String, difference: String },
 }
 
 impl Value {

@@ -118,7 +118,7 @@ impl Failure {
         match self.0 {
             WorkerCrashed { .. } => "WorkerCrashed",
             ActorDied { .. } => "ActorDied",
-            Diverged { .. } => "Diverged",
+            Diverged { .. } | ReplayDiffered { .. } => "Diverged",
             Expired => "Expired",
             Unschedulable { is_actor: false, .. } => "Unschedulable",
             Unschedulable { is_actor: true, .. } => "ActorUnschedulable",

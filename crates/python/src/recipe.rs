@@ -3,7 +3,7 @@
 #![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
 
 use pyo3::prelude::*;
-use upwell_protocol::{ActorOptions, Demand, Extras, Flow, Kind, Name};
+use upwell_protocol::{ActorOptions, Demand, Extras, Flow, Kind, Name, OnDivergence};
 
 use crate::placement::{BundleParts, Wishes, group_spec};
 use crate::refs::ObjectRef;
@@ -22,10 +22,11 @@ impl Recipe {
         resources: Amounts,
         placement: Option<Wishes>,
         max_retries: i64,
+        on_divergence: Option<&str>,
         deterministic: bool,
         returns: u32,
     ) -> PyResult<Self> {
-        let kind = Kind::Task(demand(resources, placement, max_retries)?);
+        let kind = Kind::Task(demand(resources, placement, max_retries, on_divergence)?);
         Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
     }
 
@@ -37,15 +38,17 @@ impl Recipe {
         resources: Amounts,
         placement: Option<Wishes>,
         max_retries: i64,
+        on_divergence: Option<&str>,
         deterministic: bool,
+        is_shared: bool,
         name: Option<(String, Vec<u8>)>,
         detached: bool,
     ) -> PyResult<Self> {
         let returns = u32::from(name.is_some());
         let name = name.map(|(key, handle)| Name { key, handle: handle.into() });
         let kind = Kind::Actor(
-            demand(resources, placement, max_retries)?,
-            Box::new(ActorOptions { name, detached, group: None }),
+            demand(resources, placement, max_retries, on_divergence)?,
+            Box::new(ActorOptions { name, detached, is_shared, group: None }),
         );
         Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
     }
@@ -61,6 +64,7 @@ impl Recipe {
         Ok(Recipe(upwell_client::Recipe::group(ActorOptions {
             name,
             detached,
+            is_shared: false,
             group: Some(group_spec(strategy, bundles)?),
         })))
     }
@@ -101,7 +105,18 @@ impl Recipe {
     }
 }
 
-fn demand(resources: Amounts, wishes: Option<Wishes>, max_retries: i64) -> PyResult<Demand> {
+fn demand(
+    resources: Amounts,
+    wishes: Option<Wishes>,
+    max_retries: i64,
+    on_divergence: Option<&str>,
+) -> PyResult<Demand> {
+    let on_divergence = on_divergence.map(|it| if it == "fail" { OnDivergence::Fail } else { OnDivergence::GoOn });
     let max_retries = u32::try_from(max_retries).unwrap_or(u32::MAX);
-    Ok(Demand { resources: resources_from(resources), max_retries, ..wishes.unwrap_or_default().into_demand()? })
+    Ok(Demand {
+        resources: resources_from(resources),
+        max_retries,
+        on_divergence,
+        ..wishes.unwrap_or_default().into_demand()?
+    })
 }

@@ -79,9 +79,9 @@ impl Shard {
         }
         Shard {
             census: Census::recover(cx.now, &ledger),
+            executor: Executor::new(resources.unwrap_or_default(), callers.next_id()),
             ledger,
             callers,
-            executor: Executor::new(resources.unwrap_or_default()),
             intake: Intake::new(ready, cx.copies.limits().open_jobs),
             interruptions: Interruptions::default(),
             keeper: Keeper::new(first),

@@ -108,8 +108,10 @@ impl Thread {
             }
             Instruction::Actor(invocation, placement, name) => {
                 let name = name.clone().map(|key| Name { key, handle: Bytes::new() });
-                let (returns, options) =
-                    (u32::from(name.is_some()), ActorOptions { detached: name.is_some(), name, group: None });
+                let (returns, options) = (
+                    u32::from(name.is_some()),
+                    ActorOptions { detached: name.is_some(), name, ..ActorOptions::default() },
+                );
                 let kind = Kind::Actor(
                     demand(self.wish, memory, ACTOR_CPU, *placement, invocation.function, cx),
                     Box::new(options),

@@ -4,7 +4,7 @@
 //! Its submissions and its result depend on that number, so a difference anywhere shows in everything downstream.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Duration, Extras, GroupSpec, ObjectId, Placement};
+use upwell_protocol::{Duration, Extras, GroupSpec, ObjectId, OnDivergence, Placement};
 
 use super::groups::Wish;
 
@@ -36,6 +36,7 @@ pub struct Function {
     pub may_be_cancelled: bool,
     /// Its worker takes no more tasks.
     pub retires: bool,
+    pub on_divergence: Option<OnDivergence>,
 }
 
 /// When an actor can be saved.

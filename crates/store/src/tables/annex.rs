@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Cancel, Digest};
+use upwell_protocol::{Cancel, Digest, ObjectId};
 
 /// Each map goes by the index of a step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub struct Annex {
     pub(super) cancelled: BTreeMap<u64, Cancel>,
     /// How often the worker has died in each open call.
     pub(super) crashes: BTreeMap<u64, u32>,
+    /// The results of the kills that each open step's forks have caused. The step holds them.
+    pub(super) kills: BTreeMap<u64, Vec<ObjectId>>,
     pub(super) restarts: u32,
     /// A run of this task that was lost with its node may have read results of its children that were not saved.
     pub(super) has_unsure_children: bool,
@@ -36,11 +38,17 @@ impl Annex {
         self.turns.iter().map(|(_, piece)| piece)
     }
 
+    /// Once these are sealed, the names that the step's abandoned runs took are free.
+    pub fn kills_of(&self, step: u64) -> &[ObjectId] {
+        self.kills.get(&step).map_or(&[], Vec::as_slice)
+    }
+
     /// The step is no longer open.
     pub(super) fn close(&mut self, step: u64) {
         self.yielded.remove(&step);
         self.cancelled.remove(&step);
         self.crashes.remove(&step);
+        self.kills.remove(&step);
     }
 
     /// The steps with these indices, which are in order, become those from 1 on.

@@ -3,7 +3,7 @@
 use upwell_protocol::{ActorId, Failure, TaskId, Value};
 
 use super::delivery::Delivery;
-use super::record::{Errand, Letter};
+use super::record::{Errand, Kill, Letter};
 use super::{Effect, booking, cancel, crashes, groups};
 
 pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
@@ -62,12 +62,16 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             let death = state.died("the driver that made it has gone");
             bury(d, actor.task, death, None);
         }
-        (Errand::Kill { task, restart: true }, None) => {
+        (Errand::Kill { task, manner: Kill::Restart }, None) => {
             d.effects.push(Effect::Stopped(actor.task));
             crashes::kill(d, actor.task);
             d.answer(task, Value::done());
         }
-        (Errand::Kill { task, restart: false }, None) => {
+        (Errand::Kill { task, manner: Kill::Abandoned }, None) => {
+            let death = state.died("what made it was run again after a failure, and did not make it that time");
+            bury(d, actor.task, death, Some(task));
+        }
+        (Errand::Kill { task, manner: Kill::ForGood }, None) => {
             let death = state.died("it was killed by kill()");
             bury(d, actor.task, death, Some(task));
         }

@@ -13,6 +13,9 @@ use super::annex::Annex;
 use super::booking::Partner;
 use super::record::{MoveReason, Place, Slot};
 
+/// A program may give each of its tasks a label of its own. Those beyond this go unnamed.
+const MAX_LABELS_PER_STEP: usize = 32;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     /// A task has one step. An actor has its constructor and then its calls, less those that a checkpoint covers.
@@ -57,6 +60,9 @@ pub struct Step {
     pub inputs: Vec<u8>,
     /// How much it had recorded when its worker last died in it.
     crashed_at: Option<usize>,
+    has_redrawn: bool,
+    /// Of what it has submitted, each once, so that a replay that differs can be told what it did before.
+    labels: Vec<String>,
     /// What the step made or borrowed, on every branch of its history.
     pub(super) held: Vec<ObjectId>,
     /// The call's arguments hold its own actor no longer.
@@ -78,6 +84,18 @@ pub enum Progress {
 pub struct Event {
     pub question: Digest,
     pub answer: Answer,
+    pub act: Act,
+}
+
+/// What kind of request an event was. A number is a place among its step's labels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Act {
+    /// A wait or a lookup.
+    Inquiry,
+    Put,
+    Call(u8),
+    /// It made an actor or a placement group of the step's own.
+    Creation(u8),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -326,6 +344,8 @@ impl Step {
             branches: Vec::new(),
             inputs: Vec::new(),
             crashed_at: None,
+            has_redrawn: false,
+            labels: Vec::new(),
             held: Vec::new(),
             is_disowned: false,
             rests_on,
@@ -356,16 +376,46 @@ impl Step {
         self.history.iter().chain(self.children.values()).chain(self.branches.iter().map(|(_, event)| event))
     }
 
+    /// Whether it is open, and has been made to forget inputs that its history may depend on.
+    pub fn has_redrawn(&self) -> bool {
+        self.has_redrawn && self.progress == Progress::Open
+    }
+
     /// A step that dies twice at the same point may be dying of its inputs, so its next attempt draws them afresh.
     pub(super) fn note_crash(&mut self) {
         let recorded = self.history.len() + self.branches.len() + self.inputs.len();
         if self.crashed_at.replace(recorded) == Some(recorded) {
             self.inputs.clear();
+            self.has_redrawn = true;
         }
     }
 
-    pub(super) fn remember(&mut self, slot: Slot, answer: Answer) {
-        let event = Event { question: slot.question, answer };
+    /// What the event called, if it called anything.
+    pub fn callee_of(&self, event: &Event) -> Option<&str> {
+        let (Act::Call(label) | Act::Creation(label)) = event.act else { return None };
+        Some(self.labels.get(usize::from(label)).map_or("a function", String::as_str))
+    }
+
+    fn act_of(&mut self, submitted: &Spec) -> Act {
+        let act = match &submitted.kind {
+            Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => return Act::Inquiry,
+            Kind::Actor(_, options) if !options.is_shared => Act::Creation,
+            Kind::Actor(..) | Kind::Task(_) | Kind::Call(_) | Kind::Kill { .. } => Act::Call,
+        };
+        let place = self.labels.iter().position(|label| *label == submitted.label).unwrap_or(self.labels.len());
+        if place == self.labels.len() && place < MAX_LABELS_PER_STEP {
+            self.labels.push(submitted.label.clone());
+        }
+        act(place as u8)
+    }
+
+    pub(super) fn remember(&mut self, slot: Slot, answer: Answer, submitted: Option<&Spec>) {
+        let act = match (submitted, &answer) {
+            (Some(spec), _) => self.act_of(spec),
+            (None, Answer::Made(_)) => Act::Put,
+            (None, Answer::Ready(_)) => Act::Inquiry,
+        };
+        let event = Event { question: slot.question, answer, act };
         match slot.place {
             Place::Main(position) => {
                 self.history.truncate(position);

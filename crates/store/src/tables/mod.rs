@@ -18,6 +18,7 @@ mod delivery;
 mod dependencies;
 mod errands;
 pub mod estates;
+mod forks;
 mod groups;
 mod job;
 mod jobs;
@@ -44,8 +45,9 @@ use std::collections::BTreeMap;
 pub use actor::Actor;
 pub use annex::Annex;
 pub use booking::Queue;
+pub use forks::Unrepeated;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
-pub use job::{Answer, Event, Job, Progress, Step, StepId};
+pub use job::{Act, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};
@@ -96,7 +98,7 @@ pub enum Effect {
     PassedOn(TaskId),
     /// The actor may have new steps.
     Called(TaskId),
-    /// The actor's worker must go: for good if the job is dead or gone, and otherwise to be replaced.
+    /// The job's worker must go: for good if the job is dead or gone, and otherwise to be replaced.
     Stopped(TaskId),
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),

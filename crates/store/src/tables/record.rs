@@ -12,6 +12,7 @@ use upwell_protocol::{
 
 use super::actor::Call;
 use super::estates::{Ruling, Word};
+use super::forks::Unrepeated;
 use super::groups::{Decision, Note};
 use super::job::{Job, StepId};
 use super::luggage::Bag;
@@ -88,6 +89,12 @@ pub enum Record {
     Yield {
         step: StepId,
         yielded: Yield,
+    },
+    /// An open step's re-run has left its history. The actors made in the `rest` are killed, under IDs from `kills` on.
+    Fork {
+        step: StepId,
+        rest: Unrepeated,
+        kills: TaskId,
     },
     /// An open step fails without being run, or any further.
     Skip {
@@ -319,7 +326,7 @@ pub(super) enum Errand {
     Cancel(Cancel),
     Kill {
         task: TaskId,
-        restart: bool,
+        manner: Kill,
     },
     /// The booking ends once the actor has taken this many of the task's calls.
     Unbook {
@@ -335,6 +342,14 @@ pub(super) enum Errand {
         asker: ShardId,
         lost: ShardId,
     },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Kill {
+    Restart,
+    ForGood,
+    /// The run that made the actor has been abandoned.
+    Abandoned,
 }
 
 impl Letter {

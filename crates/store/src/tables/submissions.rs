@@ -10,13 +10,13 @@ use super::lanes::Unsent;
 use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Custody, Marks, Waiter};
-use super::record::{By, Errand, Letter};
+use super::record::{By, Errand, Kill, Letter};
 use super::streams::Stream;
 use super::{Tables, booking, errands, estates, names};
 
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
-    create(tables, by, id, spec.creates());
+    create(tables, by, id, spec.creates(), Some(&spec));
     tables.streams.extend(spec.stream().map(|flow| (id, Stream::new(flow))));
     // Nothing answers the making of an actor that has no name.
     tables.unfinished += u64::from(spec.returns > 0 || !matches!(spec.kind, Kind::Actor(..)));
@@ -57,7 +57,11 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         }
         &Kind::Kill { actor, restart } => {
             tables.expectations.expect_kill(id, actor);
-            errands::send(d, actor, Errand::Kill { task: id, restart });
+            errands::send(
+                d,
+                actor,
+                Errand::Kill { task: id, manner: if restart { Kill::Restart } else { Kill::ForGood } },
+            );
         }
         Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
         &Kind::ListWarnings(driver) => {
@@ -70,7 +74,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
 
 /// The submission must not run, so its results are the failure from the start, and its stream is empty.
 pub(super) fn refuse(d: &mut Delivery, by: By, spec: &Spec, failure: &Failure) {
-    create(d.tables, by, spec.id, spec.creates());
+    create(d.tables, by, spec.id, spec.creates(), Some(spec));
     let (objects, marks) = (&mut d.tables.objects, Marks::at(d.lsn));
     spec.results().for_each(|id| objects.seal(id, failure.clone().into(), marks));
     objects.seal(spec.id.link(0), Value::done(), marks);
@@ -79,7 +83,7 @@ pub(super) fn refuse(d: &mut Delivery, by: By, spec: &Spec, failure: &Failure) {
 
 pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value) {
     let blob = admit_copied(d.tables, &value);
-    create(d.tables, by, id, [id.result(0)]);
+    create(d.tables, by, id, [id.result(0)], None);
     d.tables.objects.seal(id.result(0), value, Marks::at(d.lsn));
     d.tables.objects.release_all(blob.into_iter().chain([id.result(0)]));
 }
@@ -126,7 +130,12 @@ fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = Ob
 }
 
 /// Has the asker hold `objects`, and remember `answer` if it keeps a history.
-pub(super) fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item = ObjectId>, answer: Option<Answer>) {
+pub(super) fn hold(
+    tables: &mut Tables,
+    by: By,
+    objects: impl IntoIterator<Item = ObjectId>,
+    answer: Option<(Answer, Option<&Spec>)>,
+) {
     match by {
         By::Lease { caller, number, driver } => {
             tables.leases.renew(caller, number, driver).hold(objects, &mut tables.objects)
@@ -134,17 +143,23 @@ pub(super) fn hold(tables: &mut Tables, by: By, objects: impl IntoIterator<Item 
         By::Step { step, slot } => {
             let step = tables.jobs.named(step.job).step_mut(step.index);
             tables.objects.hold_all(objects.into_iter().inspect(|id| step.held.push(*id)));
-            if let Some((slot, answer)) = slot.zip(answer) {
-                step.remember(slot, answer);
+            if let Some((slot, (answer, submitted))) = slot.zip(answer) {
+                step.remember(slot, answer, submitted);
             }
         }
     }
 }
 
 /// Creates objects for the asker. Each has one hold more, which belongs to the work that will seal it.
-fn create(tables: &mut Tables, by: By, id: TaskId, objects: impl IntoIterator<Item = ObjectId> + Clone) {
+pub(super) fn create(
+    tables: &mut Tables,
+    by: By,
+    id: TaskId,
+    objects: impl IntoIterator<Item = ObjectId> + Clone,
+    submitted: Option<&Spec>,
+) {
     objects.clone().into_iter().for_each(|id| tables.objects.create(id));
-    hold(tables, by, objects, Some(Answer::Made(id)));
+    hold(tables, by, objects, Some((Answer::Made(id), submitted)));
 }
 
 /// Takes a hold on the value's blob, which the caller gives up once the value is stored.

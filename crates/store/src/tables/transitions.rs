@@ -7,7 +7,8 @@ use super::job::Answer;
 use super::objects::Custody;
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, booking, cancel, crashes, estates, groups, loss, progress, restarts, streams, submissions, succession,
+    Effect, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, streams, submissions,
+    succession,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -35,7 +36,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             submissions::note_request(tables, by);
             d.send(task.owner(), Letter::Consumed { task, count });
         }
-        Record::Choose { by, ready } => submissions::hold(tables, by, [], Some(Answer::Ready(ready))),
+        Record::Choose { by, ready } => submissions::hold(tables, by, [], Some((Answer::Ready(ready), None))),
         Record::Inputs { step, piece } => tables.jobs.named(step.job).step_mut(step.index).inputs.extend(piece),
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,
@@ -51,6 +52,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
 
         Record::Finish { step, finish } => progress::finish_step(d, step, finish),
         Record::Yield { step, yielded } => streams::produce(d, step, yielded),
+        Record::Fork { step, rest, kills } => forks::fork(d, step, &rest, kills),
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
         Record::Turns { step, piece } => {
             tables.jobs.named(step.job).annex.get_or_insert_default().turns.push((step.index, piece))
@@ -62,7 +64,10 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Crash { job, during } => crashes::crash(d, job, during),
         Record::Suspect(job) => tables.jobs.named(job).is_suspect = true,
-        Record::Fail { job, failure } => progress::fail_job(d, job, failure),
+        Record::Fail { job, failure } => {
+            d.effects.extend(tables.jobs.named(job).actor.is_none().then_some(Effect::Stopped(job)));
+            progress::fail_job(d, job, failure)
+        }
         Record::Move { job, to, reason } => progress::move_job(d, job, to, reason),
 
         Record::Estate(driver, ruling) => estates::rule(d, driver, ruling),

@@ -46,6 +46,7 @@ pub(crate) struct Host {
     interrupted: Option<u64>,
     pub schedule: Schedule,
     is_known_to_lag: bool,
+    /// A finished call has differed in this replay, and the actor goes on all the same.
     pub warned: bool,
     /// The worker has said that its replay may not take effect in the first run's order.
     pub is_unsure: bool,

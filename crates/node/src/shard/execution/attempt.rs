@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
-use upwell_store::tables::{Answer, By, Place, Progress, Slot, Step, StepId};
+use upwell_store::tables::{Act, Answer, By, Event, Place, Progress, Slot, Step, StepId, Unrepeated};
 
 use super::branches::Unclaimed;
+use super::divergence::{Asks, Question};
 use super::streak::Streak;
 use crate::shard::log::Ledger;
 
@@ -80,7 +81,7 @@ impl Attempt {
     /// The recorded answer, if `question` is what was asked next last time.
     pub fn recall(&mut self, step: &Step, branch: Branch, question: Digest) -> Option<Answer> {
         if branch != Branch::MAIN {
-            let index = self.unclaimed.claim(branch, question).filter(|_| !self.has_forked)?;
+            let index = self.unclaimed.claim(branch, question)?;
             return Some(step.branches[index].1.answer.clone());
         }
         let event = step.history.get(self.position).filter(|event| event.question == question)?;
@@ -95,13 +96,40 @@ impl Attempt {
         // A finished call's effects are final, and declared code promised to have only one history.
         let may_fork = !step.spec.deterministic || self.is_past(step);
         let place = if branch == Branch::MAIN { Place::Main(self.position) } else { Place::Branch(branch) };
-        if let Place::Main(position) = place {
-            self.has_forked |= position < step.history.len();
-            self.position += 1;
-        }
+        self.position += usize::from(branch == Branch::MAIN);
         let slot = Slot { place, question };
         self.diverged |= step.progress != Progress::Open || !may_fork;
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
+    }
+
+    /// Whether this is not what an open, undeclared step asked next last time, though it asked something.
+    pub fn would_fork(&self, step: &Step, Question { branch, digest, .. }: Question) -> bool {
+        let may_fork = step.progress == Progress::Open && !step.spec.deterministic && branch == Branch::MAIN;
+        may_fork && step.history.get(self.position).is_some_and(|event| event.question != digest)
+    }
+
+    pub fn unrepeated(&self) -> Unrepeated {
+        Unrepeated { position: self.position, branches: self.unclaimed.places() }
+    }
+
+    /// All that is [unrepeated](Attempt::unrepeated) is about to be dropped from the history.
+    pub fn fork(&mut self) {
+        (self.has_forked, self.unclaimed) = (true, Unclaimed::default());
+    }
+
+    /// For a finished call that goes on though it differs. A request that only has other arguments is taken for the one
+    /// that took effect in its place, which keeps the actor closest to what its callers have seen.
+    pub fn stand_in(&mut self, step: &Step, Question { branch, asks, .. }: Question) -> Verdict {
+        let earlier = step.history.get(self.position).filter(|_| branch == Branch::MAIN);
+        let is_alike = |event: &&Event| match asks {
+            Asks::Wait => false,
+            Asks::Put => event.act == Act::Put,
+            Asks::Submission(spec) => step.callee_of(event) == Some(&spec.label),
+        };
+        self.position += usize::from(branch == Branch::MAIN);
+        let answer = earlier.filter(is_alike).map(|event| event.answer.clone());
+        self.diverged |= answer.is_none();
+        answer.map_or(Verdict::Diverged, Verdict::Known)
     }
 
     /// An earlier attempt may have kept the child at this place, so a gap is no sign of anything.
@@ -121,7 +149,7 @@ impl Attempt {
 
     /// Whether all of the history has been replayed.
     pub fn is_past(&self, step: &Step) -> bool {
-        self.position >= step.history.len() && (self.has_forked || self.unclaimed.is_empty())
+        self.position >= step.history.len() && self.unclaimed.is_empty()
     }
 
     /// Tells the worker, once, that there is no more history to follow. It then draws its inputs afresh.
@@ -137,11 +165,9 @@ impl Attempt {
         self.diverged || step.progress != Progress::Open || !self.is_past(step) || !self.is_past_children(step)
     }
 
-    /// Whether the attempt, now that it is over, did all that the history says and nothing that it forbids.
+    /// Whether an attempt at declared code, now that it is over, did all that the history says and nothing that it forbids.
     pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
-        match step.progress {
-            Progress::Finished(sealed) => !self.diverged && digest == sealed,
-            _ => !self.diverged && (!step.spec.deterministic || (self.is_past(step) && self.is_past_children(step))),
-        }
+        let is_same_reply = !matches!(step.progress, Progress::Finished(sealed) if sealed != digest);
+        is_same_reply && !self.diverged && self.is_past(step) && self.is_past_children(step)
     }
 }

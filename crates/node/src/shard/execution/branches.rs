@@ -32,6 +32,12 @@ impl Unclaimed {
         self.places.is_empty()
     }
 
+    pub fn places(&self) -> Vec<usize> {
+        let mut places: Vec<_> = self.places.values().flatten().copied().collect();
+        places.sort_unstable();
+        places
+    }
+
     /// The first time that this branch asked the same. Failing that, threads that share their work stand in for each
     /// other, since they may have divided it differently this time.
     pub fn claim(&mut self, branch: Branch, Digest(question): Digest) -> Option<usize> {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply, Warning};
-use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
+use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
+use upwell_protocol::{CallerId, Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 
@@ -12,6 +12,7 @@ use super::attempt::Attempt;
 use super::blame::Blame;
 use super::booking::{self, BOOKING_PATIENCE};
 use super::checkpoints::{Effort, Pacer};
+use super::divergence::Replay;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
 use super::{bundle, hotline, outcome};
@@ -43,10 +44,12 @@ pub(crate) struct Executor {
     pub started_where_made: u64,
     pub started_for_others: u64,
     pub most_moves: u8,
+    /// The next ID for the kill of an actor that an abandoned run made.
+    kills: TaskId,
 }
 
 impl Executor {
-    pub fn new(resources: Resources) -> Self {
+    pub fn new(resources: Resources, caller: CallerId) -> Self {
         Executor {
             staffing: Staffing::new(resources),
             run_times: RunTimes::default(),
@@ -61,6 +64,7 @@ impl Executor {
             started_where_made: 0,
             started_for_others: 0,
             most_moves: 0,
+            kills: TaskId { caller, position: 0 },
         }
     }
 
@@ -79,6 +83,13 @@ impl Executor {
     /// The attempt that a worker means, unless that is over.
     pub fn attempt(&mut self, session: SessionId, task: Option<TaskId>) -> Option<&mut Attempt> {
         self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)
+    }
+
+    /// The same, for a request that may differ from the attempt's history.
+    pub fn replay(&mut self, session: SessionId, task: Option<TaskId>) -> Option<Replay<'_>> {
+        let attempt = self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)?;
+        let host = attempt.replaying.then(|| self.hosts.get_mut(&attempt.step.job)).flatten();
+        Some(Replay { attempt, host, kills: &mut self.kills })
     }
 
     /// For the threads that a worker's steps have started: they are declared code if all those steps are.
@@ -316,7 +327,7 @@ impl Executor {
     }
 
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, task: TaskId, finish: Finish) {
-        let attempt = self.end_attempt(cx.now, ledger, task);
+        let mut attempt = self.end_attempt(cx.now, ledger, task);
         let id = attempt.step;
         let Some(step) = ledger.tables().step(id) else { return };
         if let Some(code) = step.spec.code() {
@@ -328,17 +339,9 @@ impl Executor {
         {
             ledger.pool_letters_to(task.caller.shard);
         }
-        outcome::record(cx, ledger, &attempt, self.hosts.get_mut(&id.job), finish);
+        let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job), kills: &mut self.kills };
+        outcome::record(cx, ledger, replay, finish);
         self.pump(cx, ledger, keeper, id.job);
-    }
-
-    /// The worker has found that its replay of this step is not faithful.
-    pub fn handle_divergence(&mut self, cx: &mut Context, ledger: &mut Ledger, task: TaskId, reason: &str) {
-        let step = self.attempts[&task].step;
-        let Some((job, step)) = ledger.tables().job(step.job).zip(ledger.tables().step(step)) else { return };
-        let text = format!("{} did not repeat itself when it was run again: {reason}.", step.spec.label);
-        let warning = Warning { key: format!("diverged:{}", job.spec().label), text };
-        ledger.commit(cx, Record::Warn(step.spec.driver, warning));
     }
 
     /// The worker will not begin this step, because it is cancelled.

@@ -7,6 +7,7 @@ mod booking;
 mod branches;
 mod bundle;
 mod checkpoints;
+mod divergence;
 mod executor;
 mod hang;
 pub(crate) mod hotline;
@@ -18,6 +19,7 @@ mod vitals;
 
 pub(crate) use self::actor::end_if_replay_is_lost;
 pub(crate) use self::attempt::Verdict;
+pub(crate) use self::divergence::{Asks, Question};
 pub(crate) use self::executor::Executor;
 pub(crate) use self::hotline::Standing;
 pub(crate) use self::interruptions::Interruptions;

@@ -47,7 +47,7 @@ impl Callers {
         self.add(session, Caller { driver: true, ..Caller::new(id) })
     }
 
-    fn next_id(&mut self) -> CallerId {
+    pub fn next_id(&mut self) -> CallerId {
         self.last.serial += 1;
         self.last
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::{Branch, Reply, VALUES_PER_REPLY, is_race};
+use upwell_protocol::session::{Reply, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec, earliest};
 use upwell_store::tables::{Answer, Objects, Record};
 use xxhash_rust::xxh3::xxh3_128;
@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::errors::ErrorWatch;
 use super::long_history::warn_if_long;
 use crate::context::Context;
-use crate::shard::execution::{Executor, Verdict, end_if_replay_is_lost};
+use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost};
 use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
@@ -59,18 +59,11 @@ enum Kind {
     Room { below: u64, timeout_at: Time },
 }
 
-/// A wait whose answer might have been otherwise, as a step's history knows it.
-#[derive(Clone, Copy)]
-struct Question {
-    branch: Branch,
-    digest: Digest,
-}
-
 enum Outcome {
     /// The first `count` that are ready. If that might have been otherwise, the step's history records the question.
-    First { count: usize, question: Option<Question> },
+    First { count: usize, question: Option<Question<'static>> },
     /// All, or else one that is an error, or else none.
-    AllOrError { question: Option<Question> },
+    AllOrError { question: Option<Question<'static>> },
     /// As an earlier attempt chose. The read's objects are just the chosen ones.
     Replayed(Vec<u32>),
 }
@@ -115,9 +108,9 @@ impl Reads {
         let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
         let question = attempt.as_ref().map(|attempt| {
             let digest = Digest(xxh3_128(&codec::encode(&(&objects, count, until_error))).to_le_bytes());
-            Question { branch: attempt.branch, digest }
+            Question { branch: attempt.branch, digest, asks: Asks::Wait }
         });
-        let recalled = attempt.zip(question).and_then(|(attempt, Question { branch, digest })| {
+        let recalled = attempt.zip(question).and_then(|(attempt, Question { branch, digest, .. })| {
             attempt.recall(ledger.tables().step(attempt.step)?, branch, digest)
         });
         let mut outcome =
@@ -355,9 +348,8 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
             (indices, *question)
         }
     };
-    let verdict = attempt.zip(question).and_then(|(attempt, Question { branch, digest })| {
-        Some(attempt.consult(ledger.tables().step(attempt.step)?, branch, digest))
-    });
+    let replay = executor.replay(id.session, read.reader.task);
+    let verdict = replay.zip(question).and_then(|(mut replay, question)| replay.consult(cx, ledger, question));
     if let Some(Verdict::New(by)) = verdict {
         warn_if_long(cx, ledger.tables(), by);
         ledger.commit(cx, Record::Choose { by, ready: indices.clone() });

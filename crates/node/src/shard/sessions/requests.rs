@@ -13,8 +13,8 @@ use super::pairing::{Haste, Pairing};
 use super::reads::{ReadId, Reader, Reads, Wait};
 use crate::Output;
 use crate::context::Context;
-use crate::shard::execution::{Executor, Interruptions, Verdict, hotline};
-use crate::shard::log::{Deferred, Ledger, Sight, name_route};
+use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline};
+use crate::shard::log::{Deferred, Ledger, Sight, Waiter, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 
@@ -52,6 +52,10 @@ impl Desk<'_> {
         let lease = By::Lease { caller, number, driver };
         let step =
             self.executor.attempt(session, within).and_then(|attempt| Some((attempt.step, tables.step(attempt.step)?)));
+        // The job has just ended, say for what its replay did. Made on the lease, these could be made a second time.
+        if step.is_none() && matches!(op, Op::Submit { .. }) && self.executor.attempt(session, within).is_some() {
+            return;
+        }
         let asker = match step {
             Some((step, state)) => {
                 let reader = Reader { task: within, sight: Sight::of(&state.spec) };
@@ -90,7 +94,7 @@ impl Desk<'_> {
                 }
             }
             Op::Put { id, value, digest } => {
-                _ = self.make(cx, asker, id, digest, None, |by, _| Record::Put { by, id, value })
+                _ = self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value })
             }
             Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
             Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
@@ -204,12 +208,28 @@ impl Desk<'_> {
             Op::Notify { driver, notice } => cx.notify(driver, notice),
             Op::Warn { driver, warning } => self.ledger.commit(cx, Record::Warn(driver, warning)),
             Op::Diverge { reason } => {
-                if let Some(task) = reader.task {
-                    self.executor.handle_divergence(cx, self.ledger, task, &reason);
+                if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
+                    replay.report(cx, self.ledger, reason);
                 }
             }
             Op::Remark(remark) => cx.chronicle.note_remark(cx.now, *remark),
         }
+    }
+
+    /// Whether the request is about names, and must wait for those that its step's abandoned runs took to be freed.
+    pub fn awaits_names(&mut self, cx: &mut Context, session: SessionId, request: &Request) -> bool {
+        let Op::Submit { spec, digest, .. } = &request.op else { return false };
+        let is_claim = matches!(&spec.kind, Kind::Actor(_, options) if options.name.is_some());
+        if !is_claim && !matches!(spec.kind, Kind::Lookup(_) | Kind::ListNames(_)) {
+            return false;
+        }
+        let Some(mut replay) = self.executor.replay(session, request.within) else { return false };
+        let (step, branch) = (replay.attempt.step, replay.attempt.branch);
+        replay.fork_if_new(cx, self.ledger, Question { branch, digest: *digest, asks: Asks::Submission(spec) });
+        let annex = self.ledger.tables().job(step.job).and_then(|job| job.annex.as_ref());
+        let kills = annex.map(|annex| annex.kills_of(step.index).to_vec()).unwrap_or_default();
+        self.ledger.ask_for(cx, kills.iter().copied());
+        self.ledger.await_seals(Waiter::Session(session), &kills, 0).is_err()
     }
 
     /// A step may read a ref that an earlier one left in a global variable, and that nothing here holds any more.
@@ -232,7 +252,9 @@ impl Desk<'_> {
         if matches!(spec.kind, Kind::Lookup(_)) {
             name_route::review(cx, self.ledger);
         }
-        let id = self.make(cx, asker, proposed, digest, child.map(|child| child.place as usize), |by, divergence| {
+        let asked = spec.clone();
+        let question = (digest, Asks::Submission(&asked));
+        let id = self.make(cx, asker, proposed, question, child.map(|child| child.place as usize), |by, divergence| {
             match divergence {
                 Some(failure) => Record::Refuse { by, spec, failure },
                 None => Record::Submit { by, spec },
@@ -296,20 +318,22 @@ impl Desk<'_> {
         cx: &mut Context,
         asker: Asker,
         proposed: TaskId,
-        question: Digest,
+        (digest, asks): (Digest, Asks),
         place: Option<usize>,
         record: impl FnOnce(By, Option<Failure>) -> Record,
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
-        let Some(attempt) = self.executor.attempt(session, asker.reader.task) else {
+        let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
             self.ledger.commit(cx, record(asker.by, None));
             return proposed;
         };
-        let step = self.ledger.tables().step(attempt.step).expect("a reader's step exists");
+        let step = replay.attempt.step;
         let verdict = match place {
-            Some(place) => attempt.consult_children(step, place, question),
-            None => attempt.consult(step, attempt.branch, question),
+            Some(place) => self.ledger.tables().step(step).map(|it| replay.attempt.consult_children(it, place, digest)),
+            None => replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, asks }),
         };
+        let Some((verdict, step)) = verdict.zip(self.ledger.tables().step(step)) else { return proposed };
+        let attempt = replay.attempt;
         if let Verdict::New(by) = verdict {
             warn_if_long(cx, self.ledger.tables(), by);
         }

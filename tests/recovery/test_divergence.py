@@ -1,0 +1,198 @@
+"""What cannot be replayed is never silently different."""
+
+import ctypes
+import subprocess
+
+import pytest
+
+import upwell
+from recovery.programs import noise
+from support import crash, until
+from upwell.exceptions import ActorDiedError, NondeterminismError
+
+
+@upwell.remote
+class Sink:
+    def __init__(self):
+        self.items = []
+
+    def add(self, item):
+        self.items.append(item)
+        return len(self.items)
+
+    def all(self):
+        return self.items
+
+
+@upwell.remote
+class Fickle:
+    def __init__(self, sink):
+        self.sink, self.places = sink, []
+        self.never_saved = (_ for _ in ())
+
+    def reply(self, _path):
+        return noise()
+
+    def forward(self, _path):
+        self.places.append(upwell.get(self.sink.add.remote(noise())))
+
+    def forward_large(self, _path):
+        self.places.append(upwell.get(self.sink.add.remote([noise(), bytes(100_000)])))
+
+    def omit(self, path):
+        if is_first_run(path):
+            self.sink.add.remote(0)
+
+    def add_a_call(self, path):
+        if not is_first_run(path):
+            self.sink.add.remote(0)
+
+    def die_after_a_call(self, path):
+        self.sink.add.remote(noise())
+        if is_first_run(path):
+            crash()
+
+    def die_after_a_put(self, path):
+        kept = upwell.put(noise())
+        if is_first_run(path):
+            crash()
+        return upwell.get(kept)
+
+    def all_places(self):
+        return self.places
+
+
+def is_first_run(path):
+    """It goes round the engine, which would otherwise notice that the file has changed."""
+    return ctypes.CDLL(None).mkdir(bytes(path), 0o700) == 0
+
+
+def divergences(testbed):
+    return [text for text in testbed.warnings() if "was run again" in text]
+
+
+@pytest.mark.parametrize(
+    ("method", "difference"),
+    [
+        ("reply", "its reply was different"),
+        ("forward", "its call number 1, to add, was different"),
+        ("forward_large", "a large argument of its call number 1, to add, was different"),
+        ("omit", r"it left out 1 call\(s\), the first of them to add"),
+        ("add_a_call", "it made a call to add that it had not made before"),
+    ],
+)
+def test_an_actor_whose_replay_differs_fails_naming_the_call_and_the_cure(testbed, tmp_path, method, difference):
+    sink = Sink.remote()
+    fickle = Fickle.remote(sink)
+    upwell.get(getattr(fickle, method).remote(tmp_path / "ran"))
+    before = upwell.get(sink.all.remote())
+    upwell.kill(fickle, no_restart=False)
+    with pytest.raises(ActorDiedError, match=rf'Fickle\.{method} was run again.*{difference}.*checkpoint="every_call"'):
+        upwell.get(fickle.all_places.remote())
+    assert upwell.get(sink.all.remote()) == before
+    assert len(divergences(testbed)) == 1
+
+
+def test_so_does_one_whose_open_call_differs(testbed, tmp_path):
+    sink = Sink.remote()
+    with pytest.raises(ActorDiedError, match=r"Fickle\.die_after_a_call was run again.*call number 1, to add"):
+        upwell.get(Fickle.remote(sink).die_after_a_call.remote(tmp_path / "ran"))
+    assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
+
+
+def test_an_open_call_that_had_called_nobody_may_go_another_way(testbed, tmp_path):
+    upwell.get(Fickle.remote(None).die_after_a_put.remote(tmp_path / "ran"))
+    assert divergences(testbed) == []
+
+
+@pytest.mark.parametrize(
+    ("own", "programs"), [({"on_divergence": "warn"}, {}), ({}, {"on_divergence": "warn"}), ({"num_gpus": 1}, {})]
+)
+def test_an_actor_may_go_on_with_a_warning_and_repeats_no_call(idle_testbed, capfd, own, programs):
+    idle_testbed.start(flags=["--gpus", 1], **programs)
+    sink = Sink.remote()
+    fickle = Fickle.options(**own).remote(sink)
+    upwell.get([fickle.forward.remote(None), fickle.forward_large.remote(None), fickle.reply.remote(None)])
+    idle_testbed.kill_node_of("Fickle")
+    assert upwell.get(fickle.all_places.remote()) == [1, 2]
+    assert capfd.readouterr().err.count("Fickle.forward was run again") == 1
+    assert len(upwell.get(sink.all.remote())) == 2
+    assert len(divergences(idle_testbed)) == 1
+
+
+@upwell.remote
+def feed(sink, path, after_crash=3):
+    is_first = is_first_run(path)
+    upwell.get([sink.add.remote(item) for item in ["steady", noise(), noise()][: 3 if is_first else after_crash]])
+    return crash() if is_first else "done"
+
+
+@pytest.mark.parametrize(
+    ("after_crash", "difference", "applied"), [(3, "its call number 2, to add, was different", 5), (1, "left out 2", 3)]
+)
+def test_a_task_goes_on_and_its_driver_is_told_how_much_may_be_repeated(
+    testbed, tmp_path, capfd, after_crash, difference, applied
+):
+    sink = Sink.remote()
+    assert upwell.get(feed.remote(sink, tmp_path / "ran", after_crash)) == "done"
+    shown = capfd.readouterr().err
+    (warning,) = divergences(testbed)
+    assert warning in shown and difference in warning and "2 call(s) that it had made may be repeated" in warning
+    assert len(upwell.get(sink.all.remote())) == applied
+
+
+def test_an_option_makes_that_an_error_before_anything_is_repeated(testbed, tmp_path):
+    sink = Sink.remote()
+    with pytest.raises(NondeterminismError, match=r"feed was run again.*call number 2, to add"):
+        upwell.get(feed.options(on_divergence="fail").remote(sink, tmp_path / "ran"))
+    assert len(upwell.get(sink.all.remote())) == 3
+    assert len(divergences(testbed)) == 1
+
+
+@upwell.remote(num_cpus=0)
+class Learner:
+    def __init__(self, run):
+        self.run = run
+
+    def which_run(self):
+        return self.run
+
+
+@pytest.mark.parametrize("kill", ["kill_node_of", "kill_worker_of"])
+def test_a_rerun_can_have_the_names_and_resources_that_the_abandoned_run_had(idle_testbed, tmp_path, kill):
+    @upwell.remote
+    def experiment(path):
+        run = noise()
+        named = Learner.options(name="learner", lifetime="detached").remote(run)
+        shared = Learner.options(name="shared", get_if_exists=True).remote(run)
+        group = upwell.util.placement_group([{"seat": 1}])
+        seated = [Learner.options(resources={"seat": 1}, num_cpus=0).remote(run) for _ in range(2)]
+        runs = upwell.get([it.which_run.remote() for it in [shared, named, *seated]])
+        upwell.get(group.ready())
+        if is_first_run(path):
+            until(lambda: False)
+        return [each == run for each in runs]
+
+    idle_testbed.start(4, flags=["--resources", '{"seat": 1}'])
+    result = experiment.remote(tmp_path / "ran")
+    until((tmp_path / "ran").exists)
+    getattr(idle_testbed, kill)("experiment")
+    assert upwell.get(result) == [False, True, True, True]
+    assert len(divergences(idle_testbed)) == 1
+
+
+def test_a_submitted_script_goes_on_and_its_warning_reaches_whoever_waits(testbed, tmp_path):
+    script = tmp_path / "script.py"
+    script.write_text(f"""
+import ctypes, os, ray
+libc, word = ctypes.CDLL(None), ctypes.c_uint64()
+libc.getrandom(ctypes.byref(word), 8, 0)
+ray.get(ray.remote(abs).remote(word.value))
+if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
+    os._exit(1)
+print("done")
+""")
+    job = testbed.cluster.command("submit", script).strip()
+    waited = subprocess.run(testbed.cluster.command_line("wait", job), capture_output=True, text=True, check=True)
+    assert waited.stdout == "done\n"
+    assert waited.stderr.count("upwell: warning: ") == 1 and "to abs, was different" in waited.stderr
