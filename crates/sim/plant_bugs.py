@@ -20,6 +20,14 @@ ROUND_LIMIT_S = 60
 
 # Each bug is a file, a piece of it, and what takes that piece's place.
 BUGS = {
+    "overlook-a-reply-that-differs": ("node/src/shard/execution/divergence.rs", "if sealed != digest =>", "if false =>"),
+    "fork-in-silence": ("node/src/shard/execution/divergence.rs", "if calls > 0 {", "if false {"),
+    "claim-a-name-before-the-abandoned-run-frees-it": (
+        "node/src/shard/sessions/requests.rs",
+        "&kills, 0).is_err()",
+        "&[], 0).is_err()",
+    ),
+    "run-an-unsaved-call-with-no-history": ("node/src/shard/execution/actor.rs", "!ledger.is_saved(basis)", "false"),
     "splice-two-runs-of-a-stream": ("store/src/tables/streams.rs", "=> yielded.digest != so_far.digest", "=> false"),
     "cut-turns-that-follow-a-checkpoint": ("store/src/tables/annex.rs", "*outlasts >= step", "*outlasts > step"),
     "replay-overlapping-calls-in-any-order": (

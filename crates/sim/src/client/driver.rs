@@ -156,6 +156,17 @@ impl Driver {
         if let Reply::Notice(Notice::Warning(text)) = &delivery.reply {
             cx.tell(Detail::Faults, format_args!("d{} is warned: {text}", self.id));
         }
+        match &delivery.reply {
+            Reply::Notice(Notice::Saved(warning)) => {
+                cx.tell(Detail::Faults, format_args!("d{} is warned: {}", self.id, warning.text));
+                cx.oracle.warned(caller.id, &warning.key);
+            }
+            Reply::Values { number, values } if thread.is_asking(*number) => {
+                let results = thread.reader.getting.iter().zip(values).filter(|(_, value)| !value.is_error);
+                results.for_each(|((object, _), _)| cx.oracle.handed(caller.id, object.task));
+            }
+            _ => {}
+        }
         if thread.hear(delivery, caller, cx) {
             self.advance(cx);
         }

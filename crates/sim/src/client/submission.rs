@@ -13,6 +13,7 @@ use crate::workload::{Arguments, Invocation, digest_of};
 pub struct Submitter {
     pub driver: CallerId,
     pub step: Option<TaskId>,
+    pub instruction: usize,
     /// Follows from all that the thread has learnt so far.
     pub token: u64,
 }
@@ -35,7 +36,7 @@ impl Submitter {
         caller: &mut Caller,
         cx: &mut Context,
     ) -> Option<Submission> {
-        let Submitter { driver, step, token } = self;
+        let Submitter { driver, step, instruction, token } = self;
         let function = call.function;
         let extras = cx.library[function].extras.clone();
         let refs = memory.all_objects(&call.refs)?;
@@ -56,15 +57,16 @@ impl Submitter {
         let args = padded(&arguments, cx);
         let deterministic = cx.library[function].declared;
         let extras = (extras != Extras::default()).then(|| extras.into());
-        let origin = Origin { step, digest: submission_digest(seed, &args), token, function: Some(function) };
+        let origin =
+            Origin { step, instruction, digest: submission_digest(seed, &args), token, function: Some(function) };
         let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, extras };
         Some(Submission { spec, origin, seed })
     }
 
     /// Something that the engine carries out by itself.
     pub fn order(self, kind: Kind, id: TaskId) -> (Spec, Origin) {
-        let Submitter { driver, step, token } = self;
-        let origin = Origin { step, digest: digest_of(&(&kind, token)), token, function: None };
+        let Submitter { driver, step, instruction, token } = self;
+        let origin = Origin { step, instruction, digest: digest_of(&(&kind, token)), token, function: None };
         let spec = Spec {
             id,
             driver,

@@ -220,7 +220,7 @@ impl Thread {
     }
 
     fn submitter(&self) -> Submitter {
-        Submitter { driver: self.driver, step: self.step, token: self.token() }
+        Submitter { driver: self.driver, step: self.step, instruction: self.next - 1, token: self.token() }
     }
 
     fn must_confirm(&self) -> bool {
@@ -230,7 +230,7 @@ impl Thread {
     fn put(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
         let (id, datum) = (caller.name(), Datum { number: self.token(), inner });
         let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
-        cx.oracle.put(id, self.step, digest, datum);
+        cx.oracle.put(id, self.step, self.next - 1, digest, datum);
         self.propose(Op::Put { id, value, digest }, id, vec![id.result(0)], caller, cx);
     }
 

@@ -37,13 +37,18 @@ pub struct Actors {
     /// An actor ends with its placement group.
     groups: Map<ActorId, GroupId>,
     claims: BTreeMap<ActorId, String>,
+    /// The step and the instruction that proposed each, unless a driver did.
+    makers: Map<ActorId, (TaskId, usize)>,
     winners: Map<String, Vec<ActorId>>,
     /// The actors that were known to have won the name when each lookup was made.
     lookups: Map<TaskId, Vec<ActorId>>,
 }
 
 impl Actors {
-    pub fn submitted(&mut self, spec: &Spec, step: Option<TaskId>) {
+    pub fn submitted(&mut self, spec: &Spec, &Origin { step, instruction, .. }: &Origin) {
+        if let (Kind::Actor(..), Some(step)) = (&spec.kind, step) {
+            self.makers.insert(spec.id.actor(), (step, instruction));
+        }
         self.groups.extend(spec.group().map(|group| (spec.id.actor(), group)));
         match &spec.kind {
             Kind::Call(actor) => {
@@ -159,8 +164,10 @@ impl Actors {
         self.has_rival(actor, name) && !self.winners.get(name).is_some_and(|winners| winners.contains(&actor))
     }
 
+    /// What an abandoned run made in its place is no rival, since that must give the name up first.
     pub fn has_rival(&self, actor: ActorId, name: &str) -> bool {
-        self.claims.iter().any(|(rival, claimed)| *rival != actor && claimed == name)
+        let is_twin = |rival| self.makers.get(&actor).is_some_and(|maker| self.makers.get(rival) == Some(maker));
+        self.claims.iter().any(|(rival, claimed)| *rival != actor && claimed == name && !is_twin(rival))
     }
 
     pub fn won_name(&mut self, actor: ActorId) -> Result<(), Violation> {

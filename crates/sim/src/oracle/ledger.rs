@@ -9,6 +9,8 @@ use crate::workload::{FunctionId, Outcome};
 pub struct Origin {
     /// The step that proposed it, or `None` for a driver.
     pub step: Option<TaskId>,
+    /// Where in its function's body it was proposed.
+    pub instruction: usize,
     pub digest: Digest,
     pub token: u64,
     pub function: Option<FunctionId>,

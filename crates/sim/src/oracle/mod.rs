@@ -9,6 +9,7 @@ mod actors;
 mod glimpses;
 mod ledger;
 mod notebook;
+mod reruns;
 mod seats;
 mod shown;
 mod streams;
@@ -18,6 +19,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
+use upwell_protocol::OnDivergence::{Fail, GoOn};
 use upwell_protocol::session::Run;
 use upwell_protocol::{
     ActorId, CallerId, Cancel, Digest, Failure, Flow, Kind, Map, ObjectId, Placement, Set, Spec, Strategy, StreamPart,
@@ -34,6 +36,7 @@ use actors::Actors;
 use glimpses::Glimpses;
 use ledger::{Entry, Ledger};
 use notebook::Notebook;
+use reruns::Reruns;
 use seats::{Seats, Stay};
 use shown::{Showing, Shown};
 use streams::Streams;
@@ -42,6 +45,7 @@ pub struct Oracle {
     library: Rc<Library>,
     ledger: Ledger,
     actors: Actors,
+    reruns: Reruns,
     seats: Seats,
     streams: Streams,
     cancels: Map<TaskId, Cancel>,
@@ -69,6 +73,7 @@ impl Oracle {
             library,
             ledger: Ledger::default(),
             actors: Actors::default(),
+            reruns: Reruns::default(),
             seats: Seats::default(),
             streams: Streams::default(),
             cancels: Map::default(),
@@ -129,14 +134,15 @@ impl Oracle {
         }
     }
 
-    pub(crate) fn put(&mut self, id: TaskId, step: Option<TaskId>, digest: Digest, datum: Datum) {
-        let mut entry = Entry::new(None, Origin { step, digest, token: datum.number, function: None });
+    pub(crate) fn put(&mut self, id: TaskId, step: Option<TaskId>, instruction: usize, digest: Digest, datum: Datum) {
+        let mut entry = Entry::new(None, Origin { step, instruction, digest, token: datum.number, function: None });
         entry.products.push(Product { outcomes: vec![Ok(datum)], readings: Vec::new(), applied: Vec::new() });
         self.ledger.enter(id, entry);
     }
 
     pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
-        self.actors.submitted(&spec, origin.step);
+        self.actors.submitted(&spec, &origin);
+        self.reruns.submitted(&spec, &origin);
         if spec.extras.as_ref().is_some_and(|extras| extras.max_restarts.is_some()) {
             self.actors.doom(spec.id.actor());
         }
@@ -151,6 +157,7 @@ impl Oracle {
         self.judge(verdict);
         if let Some(Entry { spec: Some(spec), origin, .. }) = self.ledger.get(id) {
             self.actors.saved(spec, origin);
+            self.reruns.saved(spec, origin);
         }
     }
 
@@ -180,11 +187,48 @@ impl Oracle {
         if run.implied && !spec.deterministic {
             self.flag(Promise::Contract, format!("{:?} is undeclared, but was run as implied", spec.id));
         }
+        self.count_start(run);
+    }
+
+    fn count_start(&mut self, Run { spec, replaying, .. }: &Run) {
+        let starts = self.reruns.started(spec.id);
+        let actor = self.restarting_callee(spec.id);
+        if actor.and_then(|it| it.extras.as_ref()?.max_call_retries).is_some_and(|retries| starts - 1 > retries) {
+            self.flag(Promise::ActorCalls, format!("{:?} was begun more often than its retries allow", spec.id));
+        }
+        // A replay of unseeded code may end what it made since, and its own actor unless that is to go on.
+        let unseeded = self.function_of(spec.id).and_then(Function::first_unseeded);
+        let Some(instruction) = unseeded.filter(|_| *replaying && !spec.deterministic) else { return };
+        let own = spec.callee().or(matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor()));
+        let own = own.filter(|actor| self.function_of(actor.task).is_some_and(|it| it.on_divergence != Some(GoOn)));
+        self.reruns.made_after(spec.id, instruction).chain(own).for_each(|actor| self.actors.doom(actor));
+    }
+
+    /// The spec of the call's actor, if that keeps no history, and so promises nothing about its state.
+    fn restarting_callee(&self, call: TaskId) -> Option<&Spec> {
+        let actor = self.ledger.get(call)?.spec.as_ref()?.callee()?;
+        self.ledger.get(actor.task)?.spec.as_ref().filter(|spec| spec.keeps_no_history())
+    }
+
+    /// Whether the task is to fail rather than differ from an earlier run, and may well differ.
+    fn may_fail_for_differing(&self, task: TaskId) -> bool {
+        self.function_of(task).is_some_and(|it| it.is_unseeded() && it.on_divergence == Some(Fail))
+    }
+
+    pub(crate) fn warned(&mut self, driver: CallerId, key: &str) {
+        self.reruns.warned(driver, key);
+    }
+
+    /// A driver is given a result of this submission, and it is no error.
+    pub(crate) fn handed(&mut self, driver: CallerId, task: TaskId) {
+        let spec = self.ledger.get(task).and_then(|entry| entry.spec.as_ref());
+        let own = spec.filter(|it| task.caller == driver && matches!(it.kind, Kind::Task(_)) && !it.deterministic);
+        self.judge(own.map_or(Ok(()), |spec| self.reruns.handed(spec)));
     }
 
     /// An actor whose state has `applied` in it is about to apply `call`.
     pub(crate) fn applying(&mut self, call: TaskId, follows: Option<u64>, applied: &[Applied]) {
-        if let Some(entry) = self.ledger.get(call) {
+        if let Some(entry) = self.ledger.get(call).filter(|_| self.restarting_callee(call).is_none()) {
             let verdict = self.actors.applying(call, entry.origin.token, follows, applied);
             self.judge(verdict);
         }
@@ -309,6 +353,8 @@ impl Oracle {
             // Declared code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || self.has_loss,
             (Failure::WorkerCrashed { .. } | Failure::CallCrashed { .. }, _) => self.crashes(object.task),
+            (Failure::ReplayDiffered { .. }, _) => self.may_fail_for_differing(object.task),
+            (Failure::ActorRestarted { .. }, _) => self.restarting_callee(object.task).is_some(),
             (Failure::StreamDiverged { .. }, _) => self.may_diverge(object.task),
             // The engine itself cancels a generator whose stream it has had to end.
             (Failure::Cancelled { .. }, _) if self.may_diverge(object.task) => true,
@@ -350,6 +396,7 @@ impl Oracle {
             let verdict = match (self.ledger.kind(object.task), &pasts[..], outcome) {
                 // The engine may have said so itself, whatever an attempt that was never saved said.
                 (_, _, Err(Failure::Cancelled { .. })) if self.is_cancelled(object.task) => Ok(()),
+                _ if self.restarting_callee(object.task).is_some() => Ok(()),
                 (Some(Kind::Call(actor)), [_, ..], _) => self.actors.acknowledge_any(*actor, &pasts),
                 (Some(Kind::Actor(..)), _, Ok(_)) => self.actors.won_name(object.task.actor()),
                 (Some(Kind::Lookup(name)), _, Ok(datum)) => {
@@ -393,7 +440,8 @@ impl Oracle {
     pub(crate) fn outstanding(&self) -> impl Iterator<Item = &Spec> {
         // A paced generator waits for a driver that has vanished until the driver's lease ends.
         let must_end = |spec: &&Spec| {
-            !self.is_cancelled(spec.id) && !self.may_diverge(spec.id) && spec.stream() != Some(Flow::Paced)
+            let may_fail = self.may_fail_for_differing(spec.id) || self.restarting_callee(spec.id).is_some();
+            !may_fail && !self.is_cancelled(spec.id) && !self.may_diverge(spec.id) && spec.stream() != Some(Flow::Paced)
         };
         self.ledger.saved_but_unfinished().filter(must_end).filter(|spec| match &spec.kind {
             Kind::Task(_) => {

@@ -10,6 +10,8 @@ pub enum Promise {
     ActorCalls,
     #[error("P4, no submission is silently dropped")]
     NeverDropped,
+    #[error("a replay is exact, or its driver is told")]
+    Loudness,
     #[error("a name has one living actor")]
     Names,
     #[error("what is reserved has one holder")]

@@ -2,11 +2,11 @@
 //!
 //! A method may wait only for actors older than its own, and for what it submits itself. So waiting never goes round.
 
-use upwell_protocol::{Duration, NodeId, Placement};
+use upwell_protocol::{Duration, NodeId, OnDivergence, Placement};
 
 use super::scenes::{self, Rollout};
 use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood, stepping};
-use super::{extras, groups, overtaking};
+use super::{divergence, extras, groups, overtaking};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
@@ -133,6 +133,11 @@ impl Workload {
         for _ in 0..rng.pick(&[0, 0, 1, 3]) {
             let placement = generator.soft_placement();
             scripts.push(overtaking::draw(&mut generator.library, &mut rng, placement).script);
+        }
+        let mut rng = Rng::new(seed, "divergence");
+        for _ in 0..rng.pick(&[0, 0, 1, 2]) {
+            let placement = generator.soft_placement();
+            scripts.push(divergence::draw(&mut generator.library, &mut rng, placement).script);
         }
         Workload { library: generator.library, scripts }
     }
@@ -321,10 +326,11 @@ impl Generator {
 
     fn actor(&mut self, draft: &mut Draft) {
         let (declared, checkpoints) = (self.rng.percent(self.declared_percent), self.checkpoints());
-        let traits = Function { declared, checkpoints, ..Function::default() };
         let elders = self.some(&draft.actors(), 2);
         // Only a checkpoint can bring back a state that a replay would not reach.
         let may_be_unseeded = !declared && checkpoints == Checkpoints::WithEveryReply;
+        let on_divergence = may_be_unseeded.then_some(OnDivergence::GoOn);
+        let traits = Function { declared, checkpoints, on_divergence, ..Function::default() };
         let constructor = Draft::new(Role::Constructor, MAX_DEPTH - 1, may_be_unseeded, draft.contents(&elders));
         let (function, _) = self.finish(constructor, traits.clone());
         let methods = (0..self.rng.within(1..=3))

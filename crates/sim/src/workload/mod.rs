@@ -2,6 +2,7 @@
 
 pub mod brood;
 mod datum;
+pub mod divergence;
 pub mod extras;
 mod generator;
 pub mod groups;

@@ -154,7 +154,11 @@ impl Function {
     }
 
     pub fn is_unseeded(&self) -> bool {
-        self.body.iter().any(|instruction| matches!(instruction, Instruction::Unseeded))
+        self.first_unseeded().is_some()
+    }
+
+    pub fn first_unseeded(&self) -> Option<usize> {
+        self.body.iter().position(|instruction| matches!(instruction, Instruction::Unseeded))
     }
 
     pub fn yields(&self) -> u32 {

@@ -384,7 +384,7 @@ impl Step {
     /// A step that dies twice at the same point may be dying of its inputs, so its next attempt draws them afresh.
     pub(super) fn note_crash(&mut self) {
         let recorded = self.history.len() + self.branches.len() + self.inputs.len();
-        if self.crashed_at.replace(recorded) == Some(recorded) {
+        if self.crashed_at.replace(recorded) == Some(recorded) && !self.inputs.is_empty() {
             self.inputs.clear();
             self.has_redrawn = true;
         }

@@ -1,0 +1,61 @@
+//! Replays that differ, and actors that are restarted in place of being replayed.
+
+use upwell_protocol::{Duration, Failure, OnDivergence};
+use upwell_sim::workload::{Checkpoints, FunctionId, divergence};
+use upwell_sim::{Simulation, finish_work};
+
+use crate::{AWAY, GO_AWAY, Outcome, destroy, run_until_started, stage};
+
+const STEP: Duration = Duration::from_millis(200);
+
+fn kill_once_under_way(sim: &mut Simulation, star: FunctionId) -> Outcome {
+    run_until_started(sim, star, 1)?;
+    sim.run_for(5 * STEP)?;
+    sim.strike(destroy(AWAY));
+    finish_work(sim)
+}
+
+#[test]
+fn a_task_that_forks_gets_its_name_back_or_fails_and_its_driver_is_warned() {
+    for on_divergence in [None, Some(OnDivergence::Fail)] {
+        stage(
+            |library| divergence::experiment(library, on_divergence, STEP, GO_AWAY),
+            |sim, task| {
+                kill_once_under_way(sim, task)?;
+                let has_failed = matches!(sim.oracle().failures_shown(), [Failure::ReplayDiffered { .. }]);
+                assert!(if on_divergence.is_some() { has_failed } else { sim.oracle().failures_shown().is_empty() });
+                assert!(sim.trace().story().contains("its call number 1"));
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn an_actor_whose_replay_differs_dies() {
+    stage(
+        |library| divergence::fickle_actor(library, Checkpoints::Never, STEP, GO_AWAY),
+        |sim, method| {
+            kill_once_under_way(sim, method)?;
+            let first = sim.oracle().failures_shown().first();
+            assert!(first.is_some_and(|it| it.to_string().contains("its reply was different")), "{first:?}");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn an_actor_with_no_history_fails_only_the_calls_that_were_in_flight() {
+    stage(
+        |library| divergence::restarting_actor(library, Some(1), 0, STEP, GO_AWAY),
+        |sim, method| {
+            run_until_started(sim, method, 5)?;
+            sim.strike(destroy(AWAY));
+            finish_work(sim)?;
+            let failures = sim.oracle().failures_shown();
+            assert!((1..=2).contains(&failures.len()), "{failures:?}");
+            assert!(failures.iter().all(|it| matches!(it, Failure::ActorRestarted { .. })), "{failures:?}");
+            Ok(())
+        },
+    );
+}
