@@ -20,7 +20,11 @@ ROUND_LIMIT_S = 60
 
 # Each bug is a file, a piece of it, and what takes that piece's place.
 BUGS = {
-    "overlook-a-reply-that-differs": ("node/src/shard/execution/divergence.rs", "if sealed != digest =>", "if false =>"),
+    "overlook-a-reply-that-differs": (
+        "node/src/shard/execution/divergence.rs",
+        "if sealed != digest =>",
+        "if false =>",
+    ),
     "fork-in-silence": ("node/src/shard/execution/divergence.rs", "if calls > 0 {", "if false {"),
     "claim-a-name-before-the-abandoned-run-frees-it": (
         "node/src/shard/sessions/requests.rs",

@@ -53,8 +53,11 @@ class Testbed:
 
     def kill_worker_of(self, name):
         """Kills every worker of that node, since nothing outside can tell them apart."""
-        templates = self._nodes[self.node_of(name)].children()
-        _kill([worker for template in templates for worker in template.children()])
+        node = self._nodes[self.node_of(name)]
+        # Left running, it could move the work to an idle worker in time for that to be killed too.
+        node.suspend()
+        _kill([worker for template in node.children() for worker in template.children()])
+        node.resume()
 
     def warnings(self):
         """The text of each saved warning that the program has had. Call it after getting the results in question."""
