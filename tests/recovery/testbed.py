@@ -56,7 +56,8 @@ class Testbed:
         node = self._nodes[self.node_of(name)]
         # Left running, it could move the work to an idle worker in time for that to be killed too.
         node.suspend()
-        _kill([worker for template in node.children() for worker in template.children()])
+        _kill(workers := [worker for template in node.children() for worker in template.children()])
+        until(lambda: not any(worker.is_running() for worker in workers))  # A zombie's threads may keep its socket.
         node.resume()
 
     def warnings(self):
