@@ -98,8 +98,8 @@ BUGS = {
     ),
     "name-a-blob-before-copying-it": (
         "node/src/shard/upkeep/keeper.rs",
-        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id))",
-        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id) | true)",
+        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose))",
+        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose) | true)",
     ),
     "trust-a-rebuilt-blob": ("node/src/shard/upkeep/keeper.rs", " if digest == blob.digest =>", " =>"),
     "forget-the-history": ("node/src/shard/execution/attempt.rs", "|event| event.question == question", "|_| false"),
@@ -119,7 +119,11 @@ BUGS = {
     ),
     "hide-a-read-from-a-streak": ("scheduler/src/nursery/mod.rs", " && !self.parents[&reader].has_called", ""),
     "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
-    "forget-revealed-children": ("store/src/tables/job.rs", "self.children.insert(slot.position, event);", ""),
+    "forget-revealed-children": (
+        "store/src/tables/job.rs",
+        "_ = self.children.insert(position, event)",
+        "drop(position)",
+    ),
     "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),
     "let-others-past-a-hotline": (
         "store/src/tables/booking.rs",
