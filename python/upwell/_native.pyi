@@ -507,8 +507,11 @@ class Session:
     def kill(self, actor: ObjectRef[Any], restart: bool) -> ObjectRef[Any]:
         """Submits a kill, and returns its result."""
 
-    def lookup(self, key: str) -> tuple[ObjectRef[Any], bytes] | Failure:
-        """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle."""
+    def lookup(self, key: str, will_claim: bool) -> tuple[ObjectRef[Any], bytes] | Failure:
+        """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle.
+
+        If the caller `will_claim` a name that is unknown, one that it may take from an absent driver counts as unknown.
+        """
 
     def list_names(self, prefix: str) -> list[str] | Failure: ...
     def group_layout(self, group: ObjectRef[Any]) -> list[str | None] | Failure:

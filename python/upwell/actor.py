@@ -67,7 +67,7 @@ class ActorClass(Remote, Generic[_Instance]):
         if "name" not in options:
             raise ValueError("The actor name must be specified to use `get_if_exists`.")
         while True:  # Others may create it, or kill it, between our two steps.
-            if existing := _look_up(options["name"], options.get("namespace")):
+            if existing := _look_up(options["name"], options.get("namespace"), will_claim=True):
                 return existing
             with contextlib.suppress(ActorAlreadyExistsError):
                 return self._create(args, kwargs)
@@ -258,6 +258,6 @@ def exit_actor() -> NoReturn:
     raise ActorExit
 
 
-def _look_up(name: str, namespace: str | None) -> ActorHandle | None:
-    found = _names.look_up(_names.key(_names.ACTOR, name, namespace))
+def _look_up(name: str, namespace: str | None, will_claim: bool = False) -> ActorHandle | None:
+    found = _names.look_up(_names.key(_names.ACTOR, name, namespace), will_claim)
     return ActorHandle(found[0], *found[1]) if found else None

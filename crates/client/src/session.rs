@@ -273,8 +273,13 @@ impl Session {
     }
 
     /// A named actor, and its name's handle.
-    pub fn lookup(&self, host: &impl Host, key: String) -> Result<Result<(Ref, Bytes), Failure>, Error> {
-        let bytes = match self.inquire(host, &Recipe::lookup(key))? {
+    pub fn lookup(
+        &self,
+        host: &impl Host,
+        key: String,
+        will_claim: bool,
+    ) -> Result<Result<(Ref, Bytes), Failure>, Error> {
+        let bytes = match self.inquire(host, &Recipe::lookup(key, will_claim))? {
             Ok(bytes) => bytes,
             Err(failure) => return Ok(Err(failure)),
         };

@@ -184,8 +184,8 @@ impl Session {
         Ok(ObjectRef(self.client.submit(&self.host(py), &recipe, &Outgoing::default(), &[]).or_raise()?.remove(0)))
     }
 
-    fn lookup<'py>(&self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyAny>> {
-        match self.client.lookup(&self.host(py), key).or_raise()? {
+    fn lookup<'py>(&self, py: Python<'py>, key: String, will_claim: bool) -> PyResult<Bound<'py, PyAny>> {
+        match self.client.lookup(&self.host(py), key, will_claim).or_raise()? {
             Ok((actor, handle)) => (ObjectRef(actor), PyBytes::new(py, &handle)).into_bound_py_any(py),
             Err(failure) => Failure(failure).into_bound_py_any(py),
         }

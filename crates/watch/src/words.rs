@@ -29,6 +29,7 @@ pub fn state(state: &State) -> &'static str {
         State::Blocked { .. } => "blocked",
         State::Replaying { .. } => "replaying",
         State::Idle => "idle",
+        State::Suspended => "suspended",
         State::Dead(_) => "dead",
     }
 }
@@ -47,6 +48,7 @@ pub fn why(job: &JobReport, view: &View) -> String {
         State::Serving(_) => "is busy with a call".into(),
         State::Replaying { left } => format!("is recovering, with {left} step(s) left to replay"),
         State::Idle => "is idle".into(),
+        State::Suspended => "is suspended, until it is called or its driver is in touch again".into(),
         State::Dead(reason) => format!("has ended: {reason}"),
     }
 }

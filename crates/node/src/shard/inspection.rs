@@ -6,6 +6,7 @@ use upwell_store::tables::{Job, Progress, Step};
 
 use super::execution::Executor;
 use super::log::Ledger;
+use super::placement::suspension::Suspension;
 use super::sessions::Reads;
 use crate::blobs::Blobs;
 
@@ -20,6 +21,7 @@ pub(super) struct Inspection<'a> {
     pub executor: &'a Executor,
     pub reads: &'a Reads,
     pub blobs: &'a Blobs,
+    pub suspension: &'a Suspension,
 }
 
 impl Inspection<'_> {
@@ -121,6 +123,8 @@ impl Inspection<'_> {
             Vitals { name, restarts: actor.restarts, replay_steps: steps.end - steps.start, ..Vitals::default() };
         if let Some(death) = &actor.death {
             report.state = State::Dead(death.to_string());
+        } else if self.suspension.is_suspended(id) {
+            report.state = State::Suspended;
         } else if let Some(host) = self.executor.hosts.get(&id) {
             host.vitals.describe(self.now, &mut vitals);
             report.state = match host.in_flight.front().and_then(|step| tables.step(*step)) {

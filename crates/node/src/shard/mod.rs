@@ -24,6 +24,7 @@ use self::execution::{Executor, Interruptions};
 use self::inspection::Inspection;
 use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, retention};
 pub(crate) use self::placement::Ticket;
+use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
 use self::sessions::{Callers, Census, Desk, Pairing, Reads, Reception};
 use self::upkeep::Keeper;
@@ -47,6 +48,7 @@ pub(crate) struct Shard {
     reads: Reads,
     seats: Seats,
     surveys: Surveys,
+    suspension: Suspension,
     sweeper: Sweeper,
     drain: Option<Drain>,
 }
@@ -72,7 +74,7 @@ impl Shard {
         ledger.commit(cx, Record::Resume);
         for (caller, driver) in leases {
             if driver {
-                callers.expect_back(caller, cx.now + retention(cx))
+                callers.expect_back(caller, cx.now..cx.now + retention(cx))
             } else {
                 ledger.commit(cx, Record::Leave(caller))
             }
@@ -93,6 +95,7 @@ impl Shard {
             reads: Reads::default(),
             seats: Seats::default(),
             surveys: Surveys::default(),
+            suspension: Suspension::default(),
             sweeper: Sweeper::default(),
             drain: None,
         }
@@ -149,6 +152,7 @@ impl Shard {
                     self.place(cx, job);
                 }
             }
+            Effect::Called(actor) if self.suspension.is_suspended(actor) => self.place(cx, actor),
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => {
                 if let Some(worker) = executor.worker_of(actor)
@@ -167,6 +171,12 @@ impl Shard {
             Effect::Posted(to, count) => ledger.post(to, count),
             Effect::PostedAtLeisure(to, count) => ledger.eventually_after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
+            Effect::GroupNeeded(group) => {
+                if self.suspension.handle_needed(cx.now, group) {
+                    self.place(cx, group.task);
+                }
+            }
+            Effect::AbsencesChanged => self.suspension.hurry(cx.now),
             Effect::Departed(driver) => self.census.begin(cx.now, driver),
             Effect::Polled(driver, poll) => Census::answer(cx, ledger, driver, poll),
             Effect::Answered(answer) => self.census.handle_answer(cx, ledger, answer),
@@ -177,6 +187,9 @@ impl Shard {
     }
 
     fn place(&mut self, cx: &mut Context, id: TaskId) {
+        if self.suspension.withholds(&self.ledger, id) {
+            return;
+        }
         let Some(job) = self.ledger.tables().job(id) else { return };
         if job.group().is_some() {
             return self.planner.consider(cx.now, &self.ledger, id.group());
@@ -218,6 +231,7 @@ impl Shard {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.collect(cx);
+        self.poll_suspension(cx);
         self.mailer.take_early_mail(cx, &mut self.ledger);
         self.follow_up(cx);
         if self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads) {
@@ -255,10 +269,25 @@ impl Shard {
         self.sweeper.arm(cx, &self.ledger);
     }
 
+    fn poll_suspension(&mut self, cx: &mut Context) {
+        for step in self.suspension.poll(cx, &mut self.ledger, &self.callers, &mut self.executor) {
+            match step {
+                suspension::Step::Evict(actor, worker) => {
+                    self.reception().close(cx, worker);
+                    self.executor.staffing.withdraw(actor);
+                    self.place(cx, actor);
+                }
+                suspension::Step::Pump(actor) => self.executor.pump(cx, &mut self.ledger, &mut self.keeper, actor),
+                suspension::Step::Place(job) => self.place(cx, job),
+            }
+        }
+    }
+
     fn poll_surveys(&mut self, cx: &mut Context) {
         self.planner.poll(cx, &self.ledger, &mut self.surveys);
         let at_home = self.ledger.shard.home() == cx.me();
         if let Some(free) = self.surveys.poll(cx, at_home.then(|| &self.executor.staffing.local.load().free)) {
+            self.planner.forget(|group| self.suspension.is_suspended(group.task));
             self.planner.handle_survey(cx, &mut self.ledger, &free);
         }
     }
@@ -297,6 +326,7 @@ impl Shard {
             self.reads.deadline(),
             self.surveys.deadline(),
             self.drain.as_ref().and_then(Drain::deadline),
+            self.suspension.deadline(),
             self.sweeper.deadline(),
         ])
     }
@@ -385,9 +415,9 @@ impl Shard {
     }
 
     pub fn inspect(&self, now: Time, blobs: &Blobs, query: &Query, account: &mut Account) {
-        let Shard { ledger, executor, reads, .. } = self;
+        let Shard { ledger, executor, reads, suspension, .. } = self;
         account.drivers.extend(self.callers.iter().filter(|(_, caller)| caller.driver).map(|(_, caller)| caller.id));
-        Inspection { now, ledger, executor, reads, blobs }.answer(query, account);
+        Inspection { now, ledger, executor, reads, blobs, suspension }.answer(query, account);
     }
 
     pub fn count(&self, counts: &mut Counts) {

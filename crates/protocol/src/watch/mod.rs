@@ -242,6 +242,8 @@ pub enum State {
         left: u64,
     },
     Idle,
+    /// An idle actor that has no worker or resources, since its driver is out of touch.
+    Suspended,
     Dead(String),
 }
 

@@ -1,7 +1,11 @@
 //! Drivers that are cut off, or gone.
 
-use upwell_protocol::Duration;
-use upwell_sim::workload::{Checkpoints, Instruction::*};
+use std::cell::Cell;
+
+use upwell_protocol::{Bundle, Duration, GroupSpec, Placement, Strategy};
+use upwell_sim::workload::groups::{DESKS_PER_NODE, Wish, desks};
+use upwell_sim::workload::scenes::Scene;
+use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Fault, Simulation, finish_work};
 
 use crate::{
@@ -64,4 +68,61 @@ fn a_driver_carries_on_after_power_is_lost_everywhere() {
             Ok(())
         });
     }
+}
+
+/// The driver fills every node with a placement group, and calls an actor in it before and after a pause. The star is the call.
+fn hoarder(library: &mut Library, pause: Duration) -> Scene {
+    let [class, star] = [(); 2].map(|()| library.add(Function::default()));
+    let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE), ..Bundle::default() }; MACHINES];
+    let body = [
+        Group(GroupSpec { strategy: Strategy::StrictSpread, bundles }),
+        Ask(Wish { seat: Some((0, Some(0))), ..Wish::default() }),
+        Actor(class.with(&[], &[]), Placement::Anywhere, None),
+        Call(1, star.with(&[], &[])),
+        Get(vec![2]),
+        Compute(pause),
+        Call(1, star.with(&[], &[])),
+        Get(vec![3]),
+    ];
+    Scene { script: library.add(Function::of(body)), star }
+}
+
+/// Runs a second such script beside the first, whose driver `strike` takes out of touch, and waits for it to end.
+fn run_again_after(strike: impl Fn(&mut Simulation), then: impl Fn(&mut Simulation) -> Outcome) {
+    let again = Cell::new(FunctionId(0));
+    let write = |library: &mut Library| {
+        again.set(hoarder(library, Duration::ZERO).script);
+        hoarder(library, PAUSE)
+    };
+    stage(write, |sim, call| {
+        run_until_started(sim, call, 1)?;
+        sim.run_for(PAUSE / 8)?;
+        strike(sim);
+        let second = sim.start_driver(again.get(), AWAY);
+        let has_ended = sim.run_until(PATIENCE / 2, |sim| !sim.living_drivers().contains(&second))?;
+        assert!(has_ended, "the second run found no room:\n{}", sim.describe());
+        then(sim)
+    });
+}
+
+#[test]
+fn a_driver_that_dies_with_its_node_soon_gives_way_to_the_next() {
+    let strike = |sim: &mut Simulation| {
+        sim.strike(Fault::KillDriver { driver: 0, noticed: false });
+        sim.strike(Fault::Stop { hosts: vec![HOME], how: Death::PowerLost, damage: None, downtime: PAUSE / 2 });
+    };
+    run_again_after(strike, finish_work);
+}
+
+#[test]
+fn a_driver_that_was_only_cut_off_gets_its_group_back_and_its_actor_as_it_was() {
+    let strike = |sim: &mut Simulation| {
+        sim.strike(Fault::CutOffDriver(0, (0..MACHINES).collect(), PATIENCE));
+        sim.strike(Fault::Stop { hosts: vec![HOME], how: Death::Killed, damage: None, downtime: PAUSE / 2 });
+    };
+    run_again_after(strike, |sim| {
+        finish_work(sim)?;
+        assert_eq!((sim.oracle().failures_shown(), sim.oracle().acknowledged_calls()), (&[][..], 4));
+        Ok(())
+    });
 }

@@ -8,7 +8,7 @@ use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Waiter};
 use super::record::{Envelope, Errand, Letter};
-use super::{Effect, Tables, cancel, errands, estates, groups, loss, names, streams, succession, warnings};
+use super::{Effect, Tables, absences, cancel, errands, estates, groups, loss, names, streams, succession, warnings};
 
 /// The tables, while the record at `lsn` is being applied.
 pub(super) struct Delivery<'a> {
@@ -123,6 +123,7 @@ impl Delivery<'_> {
                 }
             }
             Letter::Value(_) => {}
+            Letter::Absence(driver, absence) => absences::hear(self, driver, absence),
             Letter::Estate(driver, word) => estates::read(self, from, driver, word),
             Letter::Warn(driver, warning) => warnings::receive(self, driver, warning),
             Letter::ListWarnings { task, driver } => warnings::list(self, task, driver),

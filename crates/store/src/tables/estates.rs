@@ -99,6 +99,16 @@ pub fn open(tables: &Tables) -> impl Iterator<Item = CallerId> {
     tables.estates.made.keys().copied().filter(|driver| tables.leases.get(*driver).is_none())
 }
 
+/// What ends with the driver, placement groups included.
+pub(super) fn actors(tables: &Tables, driver: CallerId) -> impl Iterator<Item = ActorId> {
+    tables.estates.made.get(&driver).into_iter().flatten().copied()
+}
+
+pub(super) fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
+    let own = actors(tables, driver).filter(|actor| tables.job(actor.task).is_some_and(|job| job.group().is_some()));
+    own.map(|actor| actor.task.group()).chain(tables.estates.kept.get(&driver).into_iter().flatten().copied())
+}
+
 pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
     tables.estates.made.get(&driver).into_iter().flatten().any(|actor| tables.objects.contains(actor.object()))
 }

@@ -57,12 +57,14 @@ pub enum Stage {
 pub enum Decision {
     /// The owner begins a round, with a node for each vacant bundle.
     Try(Vec<(u32, NodeId)>),
-    /// The owner gives up the bundles that are left, for the sake of another group.
+    /// The owner gives up the bundles that are left, for the sake of another group or another program.
     Yield,
     Grant(Round),
     Refuse(Round),
     /// There are jobs in the group here, so this shard must hear of its end.
     Watch,
+    /// There is work in the group here, so it must not be suspended.
+    Need,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ pub(super) enum Note {
     Open(Round),
     Release(Round),
     Watch,
+    Needed,
     Ended,
 }
 
@@ -128,6 +131,7 @@ pub(super) fn decide(d: &mut Delivery, group: GroupId, decision: Decision) {
             Note::Vacated(round)
         }
         Decision::Watch => Note::Watch,
+        Decision::Need => Note::Needed,
     };
     tell(d, [group.owner()], group, note);
 }
@@ -162,6 +166,7 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, group: GroupId, note: Note) 
         Note::Vacated(round) => return vacate(d, group, from, round),
         Note::Watch if is_alive => return plans.entry(group).or_default().watchers.extend([from]),
         Note::Watch => return tell(d, [from], group, Note::Ended),
+        Note::Needed => return d.effects.push(Effect::GroupNeeded(group)),
         Note::Ended => return ended(d, group),
         Note::Reserve(round, bundles) => {
             _ = reservations.insert((group, round), Reservation { bundles, stage: Stage::Asked })

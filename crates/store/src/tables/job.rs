@@ -398,7 +398,9 @@ impl Step {
 
     fn act_of(&mut self, submitted: &Spec) -> Act {
         let act = match &submitted.kind {
-            Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => return Act::Inquiry,
+            Kind::Lookup(_) | Kind::LookupOrClaim(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => {
+                return Act::Inquiry;
+            }
             Kind::Actor(_, options) if !options.is_shared => Act::Creation,
             Kind::Actor(..) | Kind::Task(_) | Kind::Call(_) | Kind::Kill { .. } => Act::Call,
         };

@@ -156,6 +156,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Hearsay(..)
         | Letter::Group(..)
         | Letter::Estate(..)
+        | Letter::Absence(..)
         | Letter::Lent(_)
         | Letter::Release(_)
         | Letter::Warn(..)

@@ -7,6 +7,7 @@
 //! Begin with `record`, which lists all that a log or a letter can say. `transitions` passes each record, and `delivery`
 //! each letter, to the module that it concerns.
 
+mod absences;
 mod actor;
 mod annex;
 mod booking;
@@ -42,6 +43,7 @@ use std::hash::Hash;
 
 use std::collections::BTreeMap;
 
+pub use absences::Absences;
 pub use actor::Actor;
 pub use annex::Annex;
 pub use booking::Queue;
@@ -79,6 +81,7 @@ pub struct Tables {
     succession: succession::Succession,
     groups: Groups,
     estates: estates::Estates,
+    absences: Absences,
     post: Post,
     luggage: luggage::Luggage,
     expectations: loss::Expectations,
@@ -114,6 +117,9 @@ pub enum Effect {
     Reserved(GroupId),
     /// The group has ended, and its jobs here must too.
     Disbanded(GroupId),
+    /// Some shard has work for this group of an absent driver's.
+    GroupNeeded(GroupId),
+    AbsencesChanged,
     /// A driver that made actors has gone.
     Departed(CallerId),
     /// The driver's shard asks whether any of its program's work is here.
@@ -148,6 +154,7 @@ impl Tables {
             succession: succession::Succession::default(),
             groups: Groups::default(),
             estates: estates::Estates::default(),
+            absences: Absences::default(),
             post: Post::default(),
             luggage: luggage::Luggage::default(),
             expectations: loss::Expectations::default(),
@@ -196,6 +203,10 @@ impl Tables {
 
     pub fn warnings(&self) -> &Warnings {
         &self.warnings
+    }
+
+    pub fn absences(&self) -> &Absences {
+        &self.absences
     }
 
     pub fn groups(&self) -> &Groups {

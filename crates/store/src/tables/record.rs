@@ -10,6 +10,7 @@ use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
 };
 
+use super::absences::Absence;
 use super::actor::Call;
 use super::estates::{Ruling, Word};
 use super::forks::Unrepeated;
@@ -135,6 +136,12 @@ pub enum Record {
 
     Group(GroupId, Decision),
     Estate(CallerId, Ruling),
+    /// Tells these shards that a driver of this one has been out of touch for a while, or is so no longer.
+    Absence {
+        driver: CallerId,
+        is_absent: bool,
+        shards: Vec<ShardId>,
+    },
     Warn(CallerId, Warning),
 
     /// A blob that had only lineage now has copies.
@@ -282,6 +289,7 @@ pub(super) enum Letter {
 
     Group(GroupId, Note),
     Estate(CallerId, Word),
+    Absence(CallerId, Option<Absence>),
     /// These two go to the driver's shard.
     Warn(CallerId, Warning),
     ListWarnings {

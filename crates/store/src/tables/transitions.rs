@@ -7,7 +7,7 @@ use super::job::Answer;
 use super::objects::Custody;
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, streams, submissions,
+    Effect, absences, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, streams, submissions,
     succession,
 };
 
@@ -70,6 +70,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Move { job, to, reason } => progress::move_job(d, job, to, reason),
 
+        Record::Absence { driver, is_absent, shards } => absences::announce(d, driver, is_absent, shards),
         Record::Estate(driver, ruling) => estates::rule(d, driver, ruling),
         Record::Warn(driver, warning) => d.send(driver.shard, Letter::Warn(driver, warning)),
         Record::Group(group, decision) => groups::decide(d, group, decision),
@@ -83,6 +84,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             booking::end_all(d);
             loss::record(d, shard);
             groups::mourn(d, shard);
+            absences::mourn(d, shard);
         }
         Record::Resume => {
             d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());

@@ -54,6 +54,8 @@ pub(crate) struct Host {
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
+    /// It is to leave because it is idle and its driver is absent.
+    pub is_suspending: bool,
     pub keeps_no_history: bool,
     /// While it has one, it is sent nothing else.
     pub hotline: Option<Hotline>,
@@ -112,6 +114,7 @@ impl Host {
             is_unsure: false,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             is_leaving: false,
+            is_suspending: false,
             keeps_no_history: false,
             hotline: None,
             rests_until: now,

@@ -269,7 +269,7 @@ impl Executor {
         self.checkpoints.review(cx, self.hosts.values().map(|host| host.schedule.work()));
         let Some(host) = self.hosts.get_mut(&actor) else { return };
         host.schedule.set_crowding(self.checkpoints.crowding);
-        host.is_leaving = self.is_draining && !is_pinned(ledger, actor);
+        host.is_leaving = host.is_suspending || (self.is_draining && !is_pinned(ledger, actor));
         host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
         host.warn_if_far_behind(cx, ledger);
         let session = host.session;

@@ -67,6 +67,12 @@ impl Staffing {
         self.unstaffed.push(job);
     }
 
+    /// The job no longer waits for a worker, and gives back its resources.
+    pub fn withdraw(&mut self, job: TaskId) {
+        self.unstaffed.retain(|waiting| *waiting != job);
+        self.release(job);
+    }
+
     pub fn take_unstaffed(&mut self) -> Vec<TaskId> {
         std::mem::take(&mut self.unstaffed)
     }

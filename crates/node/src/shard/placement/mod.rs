@@ -7,6 +7,7 @@ mod placer;
 mod planner;
 pub(crate) mod seats;
 mod surveys;
+pub(crate) mod suspension;
 mod ticket;
 
 pub(crate) use self::demand::{is_pinned, mobility_of, shape_of};

@@ -49,6 +49,11 @@ impl Planner {
         }
     }
 
+    /// These need no room until they are considered again.
+    pub fn forget(&mut self, is_forgotten: impl Fn(GroupId) -> bool) {
+        self.waiting.retain(|group| !is_forgotten(*group));
+    }
+
     /// Something has happened that may make room.
     pub fn hurry(&mut self, now: Time) {
         (self.survey_at, self.pause) = ((!self.waiting.is_empty()).then_some(now), Duration::ZERO);

@@ -1,6 +1,7 @@
 //! The drivers and workers attached to a shard.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use upwell_protocol::session::Request;
 use upwell_protocol::{CallerId, Lsn, Map, SessionId, Time};
@@ -10,8 +11,8 @@ pub(crate) struct Callers {
     last: CallerId,
     sessions: Map<SessionId, Caller>,
     session_of: Map<CallerId, SessionId>,
-    /// Drivers that may come back, and when their leases end if they do not.
-    absent: BTreeMap<CallerId, Time>,
+    /// Drivers that may come back, since when they have been away, and when their leases end if they do not.
+    absent: BTreeMap<CallerId, Range<Time>>,
 }
 
 pub(crate) struct Caller {
@@ -81,16 +82,21 @@ impl Callers {
         self.sessions.iter().map(|(session, caller)| (*session, caller))
     }
 
-    pub fn expect_back(&mut self, driver: CallerId, by: Time) {
-        self.absent.insert(driver, by);
+    pub fn expect_back(&mut self, driver: CallerId, during: Range<Time>) {
+        self.absent.insert(driver, during);
+    }
+
+    /// Each driver that may come back, and since when it has been away.
+    pub fn away(&self) -> impl Iterator<Item = (CallerId, Time)> {
+        self.absent.iter().map(|(driver, during)| (*driver, during.start))
     }
 
     /// A driver that has been away too long.
     pub fn poll_departed(&mut self, now: Time) -> Option<CallerId> {
-        self.absent.extract_if(.., |_, by| *by <= now).next().map(|(driver, _)| driver)
+        self.absent.extract_if(.., |_, during| during.end <= now).next().map(|(driver, _)| driver)
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.absent.values().min().copied()
+        self.absent.values().map(|during| during.end).min()
     }
 }

@@ -202,7 +202,7 @@ impl Reception<'_> {
         }
         reads.of_session(session).into_iter().for_each(|read| reads.close(cx.now, ledger, executor, read));
         if caller.driver && !died {
-            self.callers.expect_back(caller.id, cx.now + retention(cx));
+            self.callers.expect_back(caller.id, cx.now..cx.now + retention(cx));
         } else if ledger.tables().leases().get(caller.id).is_some() {
             ledger.commit(cx, Record::Leave(caller.id));
         }

@@ -220,7 +220,7 @@ impl Desk<'_> {
     pub fn awaits_names(&mut self, cx: &mut Context, session: SessionId, request: &Request) -> bool {
         let Op::Submit { spec, digest, .. } = &request.op else { return false };
         let is_claim = matches!(&spec.kind, Kind::Actor(_, options) if options.name.is_some());
-        if !is_claim && !matches!(spec.kind, Kind::Lookup(_) | Kind::ListNames(_)) {
+        if !is_claim && !matches!(spec.kind, Kind::Lookup(_) | Kind::LookupOrClaim(_) | Kind::ListNames(_)) {
             return false;
         }
         let Some(mut replay) = self.executor.replay(session, request.within) else { return false };
@@ -249,7 +249,7 @@ impl Desk<'_> {
         if callee.is_none() {
             self.prepare_for(cx, asker, &spec);
         }
-        if matches!(spec.kind, Kind::Lookup(_)) {
+        if matches!(spec.kind, Kind::Lookup(_) | Kind::LookupOrClaim(_)) {
             name_route::review(cx, self.ledger);
         }
         let asked = spec.clone();

@@ -1,0 +1,159 @@
+//! Takes back the resources that absent drivers' idle actors and placement groups hold, and returns them on demand.
+//!
+//! The store's `absences` says which drivers those are. That something is suspended is not saved: a new primary finds
+//! its idle actors so when it comes to place them, and its groups after a while.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::{Duration, GroupId, SessionId, TaskId, Time, earliest};
+use upwell_store::tables::{Decision, Record};
+
+use crate::context::Context;
+use crate::shard::execution::Executor;
+use crate::shard::log::Ledger;
+use crate::shard::sessions::Callers;
+
+/// Longer than a driver takes to find its shard again after a failover.
+const ABSENT_AFTER: Duration = Duration::from_secs(10);
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// An actor that has had no call for this long takes a checkpoint and is suspended...
+const ACTOR_IDLE: Duration = Duration::from_secs(3);
+/// ...or, after this long, is suspended with its log alone.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
+/// A group gives up its bundles once no shard has said for this long that it has work in it.
+const GROUP_IDLE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Suspension {
+    /// `None` while there are no absences.
+    look_at: Option<Time>,
+    announce_at: Option<Time>,
+    shards_told: usize,
+    /// The idle actors that have workers: where each one's log ends, and since when.
+    idle: BTreeMap<TaskId, (u64, Time)>,
+    /// When each group that this shard owns was last needed.
+    needed_at: BTreeMap<GroupId, Time>,
+    /// Actors and groups.
+    suspended: BTreeSet<TaskId>,
+}
+
+/// What the shard is to do.
+pub(crate) enum Step {
+    /// End this worker, take back its actor's resources, and place the actor again.
+    Evict(TaskId, SessionId),
+    /// The actor's `is_suspending` has changed.
+    Pump(TaskId),
+    Place(TaskId),
+}
+
+impl Suspension {
+    pub fn is_suspended(&self, job: TaskId) -> bool {
+        self.suspended.contains(&job)
+    }
+
+    /// Returns whether the job, which is ready, is to stay suspended instead of being placed.
+    pub fn withholds(&mut self, ledger: &Ledger, id: TaskId) -> bool {
+        let Some(job) = ledger.tables().job(id).filter(|job| job.actor.is_some()) else { return false };
+        let is_suspended =
+            ledger.tables().absences().may_suspend(job) || (job.group().is_some() && self.is_suspended(id));
+        _ = if is_suspended { self.suspended.insert(id) } else { self.suspended.remove(&id) };
+        is_suspended
+    }
+
+    /// Returns whether the group must be placed again.
+    pub fn handle_needed(&mut self, now: Time, group: GroupId) -> bool {
+        self.needed_at.entry(group).and_modify(|at| *at = now);
+        self.suspended.remove(&group.task)
+    }
+
+    pub fn hurry(&mut self, now: Time) {
+        self.look_at = Some(now);
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        callers: &Callers,
+        executor: &mut Executor,
+    ) -> Vec<Step> {
+        self.announce(cx, ledger, callers);
+        if self.look_at.map_or(ledger.tables().absences().is_empty(), |at| cx.now < at) {
+            return Vec::new();
+        }
+        self.look_at = (!ledger.tables().absences().is_empty()).then_some(cx.now + LOOK_GAP);
+        let mut steps = self.look_at_actors(cx.now, ledger, executor);
+        self.look_at_groups(cx, ledger, executor);
+        let (tables, needed_at) = (ledger.tables(), &self.needed_at);
+        let stays = |id: &TaskId| {
+            let may_stay = |job| tables.absences().may_suspend(job) || needed_at.contains_key(&id.group());
+            tables.job(*id).is_some_and(may_stay)
+        };
+        steps.extend(self.suspended.extract_if(.., |id| !stays(id)).map(Step::Place));
+        steps
+    }
+
+    /// Tells every shard when one of this shard's drivers has come to be absent, and when it has returned or gone.
+    fn announce(&mut self, cx: &mut Context, ledger: &mut Ledger, callers: &Callers) {
+        let (tables, now) = (ledger.tables(), cx.now);
+        let announced = || tables.absences().drivers().filter(|driver| driver.shard == ledger.shard);
+        let unannounced = || callers.away().filter(|(driver, _)| announced().all(|it| it != *driver));
+        let over = announced().filter(|driver| callers.away().all(|(it, _)| it != *driver)).map(|it| (it, false));
+        let new = unannounced().filter(|(_, since)| now - *since >= ABSENT_AFTER).map(|(it, _)| (it, true));
+        // A shard that has joined since must hear of them too.
+        let has_grown = std::mem::replace(&mut self.shards_told, cx.view.shards.len()) != cx.view.shards.len();
+        let repeated = announced().filter(|_| has_grown).map(|it| (it, true));
+        let changes: Vec<_> = repeated.chain(over).chain(new).collect();
+        self.announce_at = unannounced().map(|(_, since)| since + ABSENT_AFTER).filter(|at| *at > now).min();
+        for (driver, is_absent) in changes {
+            let shards = cx.view.shards.keys().copied().collect();
+            ledger.commit(cx, Record::Absence { driver, is_absent, shards });
+        }
+    }
+
+    fn look_at_actors(&mut self, now: Time, ledger: &Ledger, executor: &mut Executor) -> Vec<Step> {
+        let (tables, before, mut steps) = (ledger.tables(), std::mem::take(&mut self.idle), Vec::new());
+        let hosted: BTreeSet<_> = executor.hosts.keys().copied().collect();
+        for actor in hosted {
+            let host = executor.hosts.get_mut(&actor).expect("it was just listed");
+            let job = tables.job(actor).filter(|job| tables.absences().may_suspend(job));
+            let idle_for = job.map(|job| job.indices().end).map_or(Duration::ZERO, |end| {
+                let since = before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
+                self.idle.insert(actor, (end, since));
+                now - since
+            });
+            let is_due = idle_for >= ACTOR_IDLE;
+            if std::mem::replace(&mut host.is_suspending, is_due) != is_due {
+                steps.push(Step::Pump(actor));
+            } else if is_due && (host.is_packed() || idle_for >= CHECKPOINT_PATIENCE) {
+                steps.push(Step::Evict(actor, host.session));
+            }
+        }
+        steps
+    }
+
+    fn look_at_groups(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) {
+        let (tables, before) = (ledger.tables(), std::mem::take(&mut self.needed_at));
+        let groups: BTreeSet<_> = tables.absences().groups().collect();
+        if groups.is_empty() {
+            return;
+        }
+        let owned = groups.iter().copied().filter(|group| tables.job(group.task).is_some());
+        self.needed_at = owned.map(|group| (group, before.get(&group).copied().unwrap_or(cx.now))).collect();
+        let active = tables.open_jobs().filter(|job| {
+            !job.is_dead() && (executor.hosts.contains_key(&job.spec().id) || !tables.absences().may_suspend(job))
+        });
+        let needed: BTreeSet<_> =
+            active.filter_map(|job| job.spec().group()).filter(|it| groups.contains(it)).collect();
+        for (group, at) in &self.needed_at {
+            if cx.now - *at >= GROUP_IDLE && !needed.contains(group) && self.suspended.insert(group.task) {
+                ledger.commit(cx, Record::Group(*group, Decision::Yield));
+            }
+        }
+        needed.into_iter().for_each(|group| ledger.commit(cx, Record::Group(group, Decision::Need)));
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.look_at, self.announce_at])
+    }
+}
