@@ -25,6 +25,7 @@ nav:
       - docs/kubernetes.md
   - Trusting it:
       - Guarantees: docs/guarantees.md
+      - Inputs in a replay: docs/inputs.md
       - Audit: docs/audit.md
       - docs/fuzzing.md
       - docs/performance.md
