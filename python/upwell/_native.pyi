@@ -350,6 +350,10 @@ class Recorder:
         """Where a new seed would be recorded, if this is a moment at which the generator may be given one."""
 
     @staticmethod
+    def is_worth_a_look() -> bool:
+        """Whether the call that is ending has read any input, or may have by way of C since this was last true."""
+
+    @staticmethod
     def usage() -> tuple[int, bool] | None:
         """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""
 

@@ -17,6 +17,7 @@ from upwell._native import (
     ObjectRef,
     PastTurns,
     Performer,
+    Recorder,
     Restore,
     Run,
     Session,
@@ -198,7 +199,7 @@ class Worker:
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.
             is_unrepeatable = kind == "constructor" and not run.deterministic
             is_due = is_unrepeatable or actor.settings.checkpoint_every_call
-            if not run.deterministic:
+            if Recorder.is_worth_a_look():
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
                 checkpoint = actor.save()

@@ -9,6 +9,8 @@ mod tape;
 mod timeline;
 mod track;
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Map, TaskId};
@@ -27,6 +29,7 @@ pub struct Inputs {
     changed: Vec<TaskId>,
     /// An actor's, which all its calls share.
     timeline: Timeline,
+    looked_at: Option<Instant>,
     is_actor: bool,
     is_concurrent: bool,
 }

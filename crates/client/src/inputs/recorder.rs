@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,6 +17,9 @@ use super::track::Track;
 use super::{StepInputs, stint};
 use crate::Session;
 use crate::threads::context::Context;
+
+/// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
+const LOOK_GAP: Duration = Duration::from_micros(200);
 
 thread_local! {
     static IS_PAUSED: Cell<bool> = const { Cell::new(false) };
@@ -188,6 +192,16 @@ impl Recorder<'_> {
 
     pub fn record(self, site: Site, entry: &[u8]) {
         self.with_tape(site, |tape, key, _| tape.record(key, |track| track.record_bytes(entry)));
+    }
+
+    /// Whether the call that is ending has read any input, or it is time to ask the kernel what it has read unseen.
+    pub fn is_worth_a_look(self) -> bool {
+        let Ok(mut state) = self.0.author.exchange.lock() else { return false };
+        let Some((step, _)) = state.work.reader(self.0.author.contexts.get()) else { return false };
+        let (inputs, now) = (&mut state.work.inputs, Instant::now());
+        let is_due = inputs.steps.contains_key(&step.id) || inputs.looked_at.is_none_or(|at| now - at >= LOOK_GAP);
+        inputs.looked_at = if is_due { Some(now) } else { inputs.looked_at };
+        is_due
     }
 
     pub fn usage(self) -> Option<Usage> {

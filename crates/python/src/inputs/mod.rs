@@ -126,6 +126,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn is_worth_a_look() -> bool {
+        recorder().is_some_and(|it| it.is_worth_a_look())
+    }
+
+    #[staticmethod]
     fn usage() -> Option<(usize, bool)> {
         recorder()?.usage().map(|usage| (usage.unlogged_bytes, usage.has_gap))
     }

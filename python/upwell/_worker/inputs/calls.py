@@ -40,6 +40,7 @@ class CallInputs:
         self._state_bytes = sum(memoryview(part).nbytes for part in (*pieces, *buffers))
 
     def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
+        """Call it if `Recorder.is_worth_a_look()`."""
         peers.end_call()
         native_bytes = self._native_reads.take_bytes()
         usage = Recorder.usage()

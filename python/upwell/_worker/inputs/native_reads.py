@@ -7,10 +7,7 @@ from __future__ import annotations
 
 import os
 import sys
-import time
 
-_LOOK_GAP_S = 0.0002
-"""A look costs a few microseconds, so calls that follow each other more quickly than this share one."""
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
 
@@ -23,14 +20,12 @@ class NativeReads:
             self._counters: int | None = os.open("/proc/thread-self/io", os.O_RDONLY)
         except OSError:  # This kernel keeps none.
             self._counters = None
-        self._next_look_s = 0.0
         self._counted_bytes = self._modules = 0
 
     def take_bytes(self) -> int:
         """Since last time. What is read while a module is being imported is taken to be that module."""
-        if self._counters is None or (now_s := time.monotonic()) < self._next_look_s:
+        if self._counters is None:
             return 0
-        self._next_look_s = now_s + _LOOK_GAP_S
         try:
             text = os.pread(self._counters, 256, 0)
             _, total_bytes, _, _, _, reads, *_ = text.split()

@@ -6,14 +6,16 @@ import contextlib
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
-from upwell._native import Performer
+from upwell._native import Performer, Recorder
 from upwell._process import attached
-from upwell._recording import recall, record, unrecorded
+from upwell._recording import recall, record, site_of, unrecorded
 
 T = TypeVar("T")
 
 MAX_RECORDED_BYTES = 1 << 20
 """Of one file, or one answer. What is larger is only checked."""
+
+_TOUCHED = site_of("outside")
 
 _bytes_read: int | None = None
 _is_unrecorded = False
@@ -26,6 +28,7 @@ class _Raised(NamedTuple):
 def touch(read_bytes: int = 0) -> None:
     global _bytes_read
     _bytes_read = (_bytes_read or 0) + read_bytes
+    Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
 
 
 def touch_unrecorded() -> None:
