@@ -384,3 +384,10 @@ shadowed. The template checks its own before it forks, and starts again in place
 `ObjectRef.from_hex(ref.hex()[:-8] + "ffffffff")` named a pending task as if it were an actor. Dropping it sent that "actor" the news
 that its last handle had gone, and the node stopped at an assertion. Found by reading. Guarded by
 `test_a_handle_forged_from_a_pending_tasks_id_names_no_actor_and_harms_nothing`, and as a class by [three defences](panics.md).
+
+## A replay that left out its calls counted as faithful
+
+An actor that flushed a buffer by the clock delivered items twice after a kill, with no warning. A finished call's replay was checked for
+new calls and for its reply, but not for having got through its history. In the same way a task forked in silence, and could hang behind
+the actors of its first run, and the one warning was lost with the driver's node. Found by killing a node under ordinary programs.
+Guarded by `tests/recovery/test_divergence.py` and `test_warnings.py`: see [replays that differ](divergence.md).
