@@ -32,11 +32,12 @@ lint: .venv/dev-tools rust-tools
 test-rust: .venv/build-tools
 	cargo test --locked --workspace
 
-# The tests of recovery mostly wait for a death to be noticed, so they run side by side.
+# Most tests mostly wait, so their files run side by side. Those that fill the machine have it to themselves.
+HEAVY_TESTS := $(patsubst %,tests/test_%.py,climb crowd dashboard documents endurance examples fleet simulated training)
 TEST_PROCESSES ?= 4
 test-python: build .venv/dev-tools system-tools
-	$(BIN)/python -m pytest -ra --ignore tests/recovery
-	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) tests/recovery
+	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile $(addprefix --ignore=,$(HEAVY_TESTS))
+	$(BIN)/python -m pytest -ra $(HEAVY_TESTS)
 
 # Slurm, and Kubernetes' manifests. It needs root, and installs Slurm if that is missing.
 test-deployment: build .venv/dev-tools
