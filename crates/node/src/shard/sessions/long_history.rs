@@ -1,24 +1,26 @@
 //! Tells a driver, once, that one of its tasks has a history that is growing costly.
 
-use upwell_protocol::session::Notice;
-use upwell_store::tables::{By, Tables};
+use upwell_protocol::session::Warning;
+use upwell_store::tables::{By, Record};
 
 use crate::context::Context;
+use crate::shard::log::Ledger;
 
 /// Some tens of megabytes, and some seconds to replay.
 const LONG_HISTORY: usize = 100_000;
 
 /// Call before anything enters a history, since only the entry that passes the limit is remarked on.
-pub(super) fn warn_if_long(cx: &mut Context, tables: &Tables, by: By) {
+pub(super) fn warn_if_long(cx: &mut Context, ledger: &mut Ledger, by: By) {
     if let By::Step { step, .. } = by
-        && let Some(step) = tables.step(step)
+        && let Some(step) = ledger.tables().step(step)
         && step.history.len() + step.children.len() + step.branches.len() == LONG_HISTORY
     {
-        let warning = format!(
+        let text = format!(
             "One run of {} has made {LONG_HISTORY} calls. They and their results are kept until it returns, and would all \
              be replayed to recover it. An endless loop belongs in a driver, or in an actor that calls itself.",
             step.spec.label
         );
-        cx.notify(step.spec.driver, Notice::Warning(warning));
+        let warning = Warning { key: format!("long history:{}", step.spec.label), text };
+        ledger.commit(cx, Record::Warn(step.spec.driver, warning));
     }
 }

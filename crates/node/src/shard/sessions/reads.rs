@@ -351,7 +351,7 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
     let replay = executor.replay(id.session, read.reader.task);
     let verdict = replay.zip(question).and_then(|(mut replay, question)| replay.consult(cx, ledger, question));
     if let Some(Verdict::New(by)) = verdict {
-        warn_if_long(cx, ledger.tables(), by);
+        warn_if_long(cx, ledger, by);
         ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
         // What declared code does next is implied only if this choice is saved.
         lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };

@@ -332,16 +332,17 @@ impl Desk<'_> {
             Some(place) => self.ledger.tables().step(step).map(|it| replay.attempt.consult_children(it, place, digest)),
             None => replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, asks }),
         };
-        let Some((verdict, step)) = verdict.zip(self.ledger.tables().step(step)) else { return proposed };
+        let Some(verdict) = verdict else { return proposed };
         let attempt = replay.attempt;
         if let Verdict::New(by) = verdict {
-            warn_if_long(cx, self.ledger.tables(), by);
+            warn_if_long(cx, self.ledger, by);
         }
         let (id, record) = match verdict {
             Verdict::Known(Answer::Made(id)) => (id, None),
             Verdict::New(by) => (proposed, Some(record(by, None))),
             Verdict::Known(Answer::Ready(_)) | Verdict::Diverged => {
-                (proposed, Some(record(asker.by, Some(Failure::Diverged { function: step.spec.label.clone() }))))
+                let function = self.ledger.tables().step(step).expect("it gave the verdict").spec.label.clone();
+                (proposed, Some(record(asker.by, Some(Failure::Diverged { function }))))
             }
         };
         // A child follows from its parent. Were its save awaited, replaying a run of kept ones would take a save each.
