@@ -1,5 +1,6 @@
 """What cannot be replayed is never silently different."""
 
+import concurrent.futures
 import ctypes
 import subprocess
 
@@ -147,6 +148,21 @@ def test_an_option_makes_that_an_error_before_anything_is_repeated(testbed, tmp_
         upwell.get(feed.options(on_divergence="fail").remote(sink, tmp_path / "ran"))
     assert len(upwell.get(sink.all.remote())) == 3
     assert len(divergences(testbed)) == 1
+
+
+def test_a_piece_of_a_pools_work_that_differs_forks_alone(testbed, tmp_path):
+    @upwell.remote
+    def feed_from_pool(sink, path):
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            list(pool.map(lambda item: upwell.get(sink.add.remote(item or noise())), [1, None, 2]))
+        return crash() if is_first_run(path) else "done"
+
+    for on_divergence, applied in ("warn", 4), ("fail", 3):
+        sink = Sink.remote()
+        upwell.wait([feed_from_pool.options(on_divergence=on_divergence).remote(sink, tmp_path / on_divergence)])
+        assert len(upwell.get(sink.all.remote())) == applied
+    (warning,) = divergences(testbed)
+    assert "one of its threads made a different call to add" in warning and "So 1 call(s)" in warning
 
 
 @upwell.remote(num_cpus=0)

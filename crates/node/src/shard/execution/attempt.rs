@@ -102,19 +102,26 @@ impl Attempt {
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
     }
 
-    /// Whether this is not what an open, undeclared step asked next last time, though it asked something.
-    pub fn would_fork(&self, step: &Step, Question { branch, digest, .. }: Question) -> bool {
-        let may_fork = step.progress == Progress::Open && !step.spec.deterministic && branch == Branch::MAIN;
-        may_fork && step.history.get(self.position).is_some_and(|event| event.question != digest)
+    /// What an open, undeclared step leaves behind by asking this next, if it leaves anything.
+    pub fn left_by(&self, step: &Step, Question { branch, digest, .. }: Question) -> Option<Unrepeated> {
+        if step.progress != Progress::Open || step.spec.deterministic {
+            return None;
+        }
+        if branch == Branch::MAIN {
+            return step.history.get(self.position).filter(|it| it.question != digest).map(|_| self.unrepeated());
+        }
+        let branches = self.unclaimed.left_by(branch, digest);
+        (!branches.is_empty()).then_some(Unrepeated { position: step.history.len(), branches })
     }
 
     pub fn unrepeated(&self) -> Unrepeated {
         Unrepeated { position: self.position, branches: self.unclaimed.places() }
     }
 
-    /// All that is [unrepeated](Attempt::unrepeated) is about to be dropped from the history.
-    pub fn fork(&mut self) {
-        (self.has_forked, self.unclaimed) = (true, Unclaimed::default());
+    /// This is about to be dropped from the step. Its other threads go on following theirs, unless its main one has not.
+    pub fn fork(&mut self, step: &Step, rest: &Unrepeated) {
+        self.has_forked |= rest.position < step.history.len();
+        self.unclaimed.remove(&rest.branches);
     }
 
     /// For a finished call that goes on though it differs. A request that only has other arguments is taken for the one

@@ -38,6 +38,25 @@ impl Unclaimed {
         places
     }
 
+    /// What a branch leaves behind by asking this next. Others may yet ask what one that shares its work does not.
+    pub fn left_by(&self, branch: Branch, Digest(question): Digest) -> Vec<usize> {
+        if branch.shares_work || self.forked.contains(&branch) || self.places.contains_key(&(question, branch)) {
+            return Vec::new();
+        }
+        let own = self.places.iter().filter(|((_, asker), _)| *asker == branch);
+        let mut places: Vec<_> = own.flat_map(|(_, places)| places).copied().collect();
+        places.sort_unstable();
+        places
+    }
+
+    /// These places, which are in order, are taken out of the step, and those after them move up.
+    pub fn remove(&mut self, gone: &[usize]) {
+        self.places.retain(|_, places| {
+            *places = places.iter().filter_map(|place| Some(place - gone.binary_search(place).err()?)).collect();
+            !places.is_empty()
+        });
+    }
+
     /// The first time that this branch asked the same. Failing that, threads that share their work stand in for each
     /// other, since they may have divided it differently this time.
     pub fn claim(&mut self, branch: Branch, Digest(question): Digest) -> Option<usize> {

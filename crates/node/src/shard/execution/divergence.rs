@@ -7,7 +7,7 @@ use std::fmt;
 
 use upwell_protocol::session::{Branch, Warning};
 use upwell_protocol::{Digest, Failure, OnDivergence, Spec, TaskId};
-use upwell_store::tables::{Job, Progress, Record, Step};
+use upwell_store::tables::{Job, Progress, Record, Step, Unrepeated};
 
 use super::actor::Host;
 use super::attempt::{Attempt, Verdict};
@@ -84,9 +84,9 @@ impl Replay<'_> {
     pub fn fork_if_new(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) {
         if self.attempt.replaying
             && let Some(step) = ledger.tables().step(self.attempt.step)
-            && self.attempt.would_fork(step, question)
+            && let Some(rest) = self.attempt.left_by(step, question)
         {
-            self.fork(cx, ledger, &self.difference_at(step, question));
+            self.fork(cx, ledger, &self.difference_at(step, question), rest);
         }
     }
 
@@ -95,7 +95,7 @@ impl Replay<'_> {
         let Some(step) = ledger.tables().step(self.attempt.step) else { return };
         let omission = (!self.attempt.is_past(step)).then(|| self.omission(step)).flatten();
         match (step.progress, omission) {
-            (Progress::Open, Some(omission)) => self.fork(cx, ledger, &omission),
+            (Progress::Open, Some(omission)) => self.fork(cx, ledger, &omission, self.attempt.unrepeated()),
             (Progress::Finished(_), Some(omission)) => self.judge(cx, ledger, &omission, 0),
             (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply, 0),
             _ => {}
@@ -112,6 +112,11 @@ impl Replay<'_> {
     }
 
     fn difference_at(&self, step: &Step, Question { branch, asks, .. }: Question) -> Difference {
+        if branch != Branch::MAIN {
+            let what =
+                if let Asks::Submission(spec) = asks { &format!("call to {}", spec.label) } else { "put or wait" };
+            return Difference::Reported(format!("one of its threads made a different {what}"));
+        }
         let rest = self.attempt.unrepeated();
         let done = &step.history[..rest.position.min(step.history.len())];
         let number = 1 + done.iter().filter_map(|event| step.callee_of(event)).count();
@@ -119,10 +124,7 @@ impl Replay<'_> {
         let now = match asks {
             Asks::Wait => Now::Waited,
             Asks::Put => Now::Put,
-            Asks::Submission(spec) if branch == Branch::MAIN => Now::Called(spec.label.clone()),
-            Asks::Submission(spec) => {
-                return Difference::Reported(format!("one of its threads made a different call to {}", spec.label));
-            }
+            Asks::Submission(spec) => Now::Called(spec.label.clone()),
         };
         Difference::Request { number, now, before }
     }
@@ -134,13 +136,13 @@ impl Replay<'_> {
     }
 
     /// If no call is left behind, nobody can tell the re-run from a first run, and there is nothing to say.
-    fn fork(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference) {
-        let (id, rest) = (self.attempt.step, self.attempt.unrepeated());
+    fn fork(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference, rest: Unrepeated) {
+        let id = self.attempt.step;
         let Some(step) = ledger.tables().step(id) else { return };
         let calls = rest.events(step).filter_map(|event| step.callee_of(event)).count();
         let kills = *self.kills;
         self.kills.position += rest.actors(step).count() as u64;
-        self.attempt.fork();
+        self.attempt.fork(step, &rest);
         if calls > 0 {
             self.judge(cx, ledger, difference, calls);
         }
