@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import json
+import mmap
 import os
 import pickle
 from pathlib import Path
@@ -30,7 +31,7 @@ class Logbook:
         os.close(descriptor)
 
     def entries(self) -> list[Entry]:
-        lines = self._entries.read_text().split("\n")[:-1] if self._entries.exists() else []
+        lines = _contents(self._entries).split(b"\n")[:-1]
         return [Entry(*json.loads(line)) for line in lines]
 
     def claim(self, subject: str, number: int) -> bool:
@@ -48,8 +49,8 @@ class Logbook:
         draft.rename(self._note_for(job))
 
     def read(self, job: bytes) -> Any:
-        path = self._note_for(job)
-        return pickle.loads(path.read_bytes()) if path.exists() else None
+        pickled = _contents(self._note_for(job))
+        return pickle.loads(pickled) if pickled else None
 
     def discard(self, job: bytes) -> None:
         self._note_for(job).unlink(missing_ok=True)
@@ -65,3 +66,11 @@ class Logbook:
 
     def note_killed(self, node: str) -> None:
         (self._folder / f"kill-{node}").unlink()
+
+
+def _contents(path: Path) -> bytes:
+    """Mapped, since a worker takes what the kernel counts as read to be its call's, and would checkpoint for that."""
+    if not path.exists() or not path.stat().st_size:
+        return b""
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped:
+        return mapped[:]

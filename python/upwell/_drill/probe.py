@@ -17,6 +17,7 @@ from upwell._drill.logbook import Entry, Logbook
 from upwell._likeness import Likeness, difference
 from upwell._native import Run
 from upwell._process import process
+from upwell._recording import unrecorded
 
 if TYPE_CHECKING:
     from upwell._native import Session
@@ -70,6 +71,7 @@ class Probe:
             checkpoint = checkpoint or (actor.save() if is_last and not actor.overlap else None)
         self._session.finish(results, checkpoint, digest_of)
 
+    @unrecorded()
     def _write(self, what: Any, subject: str, run: Run, detail: str = "") -> None:
         self._logbook.write(Entry(what, subject, run.driver, self._session.node_id, detail))
 
@@ -85,6 +87,7 @@ class Probe:
         """The next round of an actor's class, if there is one. Another process may have taken it."""
         return _ACTOR_ROUNDS[self._next_round.get(subject, 0) :][:1]
 
+    @unrecorded()
     def _after_task(self, run: Run) -> None:
         self._note("seen", run.label, run)
         if self._logbook.read(run.id) is not None:
@@ -97,6 +100,7 @@ class Probe:
             if self._logbook.claim(run.label, number):
                 self._die(run.label, run, run.id, {}, kills_node)
 
+    @unrecorded()
     def _before_call(self, actor: HostedActor, run: Run) -> None:
         subject = actor.cls.__name__
         if actor.settings.keeps_no_history:
