@@ -164,9 +164,11 @@ impl Actors {
         self.has_rival(actor, name) && !self.winners.get(name).is_some_and(|winners| winners.contains(&actor))
     }
 
-    /// What an abandoned run made in its place is no rival, since that must give the name up first.
+    /// What an abandoned run made in its place is no rival, since that must give the name up first. But if a shard is
+    /// lost its kill may fail as lost, a moment before its name is free.
     pub fn has_rival(&self, actor: ActorId, name: &str) -> bool {
-        let is_twin = |rival| self.makers.get(&actor).is_some_and(|maker| self.makers.get(rival) == Some(maker));
+        let is_twin =
+            |rival| !self.all_doomed && self.makers.get(&actor).is_some_and(|it| self.makers.get(rival) == Some(it));
         self.claims.iter().any(|(rival, claimed)| *rival != actor && claimed == name && !is_twin(rival))
     }
 
