@@ -8,6 +8,8 @@ const OVERHEAD_BYTES: u64 = 1 << 10;
 const BACKLOG_BYTES: u64 = 1 << 30;
 /// It asks about that whenever it has submitted this much more.
 const STRIDE_BYTES: u64 = 4 << 20;
+/// A declared task may never wait for its node, so it looks for word to slow down once in this many submissions.
+const LISTENING_GAP: u64 = 32;
 
 /// A driver is told about batches once it has waited for this many saves in a row, and for this long in all.
 const HINT_AFTER_SAVES: u32 = 200;
@@ -50,13 +52,25 @@ impl Burst {
 pub struct Stride {
     count: u64,
     size_bytes: u64,
+    /// The node has asked for it to end at this count.
+    cut_at: Option<u64>,
 }
 
 impl Stride {
+    pub fn slow_down(&mut self, after: u32) {
+        self.cut_at = Some(self.count + u64::from(after));
+    }
+
+    pub fn should_listen(&self) -> bool {
+        self.count % LISTENING_GAP == LISTENING_GAP - 1
+    }
+
     /// If it is time to ask for room, returns how many unfinished submissions would be too many.
     pub fn add(&mut self, args_bytes: usize) -> Option<u64> {
         (self.count, self.size_bytes) = (self.count + 1, self.size_bytes + args_bytes as u64 + OVERHEAD_BYTES);
-        let Stride { count, size_bytes } = (self.size_bytes >= STRIDE_BYTES).then(|| std::mem::take(self))?;
+        let is_cut_short = self.cut_at.is_some_and(|at| self.count >= at);
+        let Stride { count, size_bytes, .. } =
+            (is_cut_short || self.size_bytes >= STRIDE_BYTES).then(|| std::mem::take(self))?;
         Some(BACKLOG_BYTES * count / size_bytes)
     }
 }

@@ -52,6 +52,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
             state.has_unshown_warning.fetch_or(matches!(notice, Notice::Saved(_)), Relaxed);
             state.notices.push_back(notice);
         }
+        Reply::SlowDown { after } => state.stride.slow_down(after),
         Reply::Previews(previews) => state.readiness.handle_previews(previews),
         Reply::Brief { code, value, takes, allowance } => state.nursery.handle_brief(code, value, takes, allowance),
         Reply::Run(run) => state.work.push(Order::Run(run, deliveries)),

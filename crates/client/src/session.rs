@@ -108,7 +108,7 @@ impl Session {
         let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
         let (args, refs) =
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
-        let below = self.author.exchange.open()?.stride.add(args.len());
+        let below = self.author.exchange.open()?.pace_submission(args.len());
         if let Some(below) = below {
             self.ask(host, Op::AwaitRoom { below }, None)?;
         }

@@ -342,6 +342,14 @@ impl State {
         }
     }
 
+    /// Counts a submission. If it must first ask for room, returns how many unfinished ones would be too many.
+    pub fn pace_submission(&mut self, args_bytes: usize) -> Option<u64> {
+        if self.stride.should_listen() && self.role == Role::Worker && !self.waiters.has_leader() {
+            self.read();
+        }
+        self.stride.add(args_bytes)
+    }
+
     pub fn has_room(&self) -> bool {
         self.ledger.has_room() && self.unwritten_bytes() < BACKLOG_BYTES
     }

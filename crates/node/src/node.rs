@@ -228,6 +228,9 @@ impl Node {
     fn handle_placement(&mut self, now: Time, from: Peer, message: PlacementMessage) {
         let Some(view) = &self.commons.view else { return };
         match message {
+            PlacementMessage::Late { shard, driver, function } => {
+                self.with_shard(now, shard, |shard, _| shard.handle_late(now, driver, function));
+            }
             PlacementMessage::Gauged { shard, free_percent } => {
                 self.with_shard(now, shard, |shard, cx| shard.handle_gauge(cx, free_percent));
             }

@@ -36,7 +36,10 @@ pub(crate) fn answer(
         PlacementMessage::Gauge(shard) => {
             Some(PlacementMessage::Gauged { shard, free_percent: global.free_percent(total) })
         }
-        // These are answers themselves, and are for shards.
-        PlacementMessage::Gauged { .. } | PlacementMessage::Credit { .. } | PlacementMessage::Surveyed { .. } => None,
+        // These are for shards.
+        PlacementMessage::Late { .. }
+        | PlacementMessage::Gauged { .. }
+        | PlacementMessage::Credit { .. }
+        | PlacementMessage::Surveyed { .. } => None,
     }
 }

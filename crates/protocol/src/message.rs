@@ -106,6 +106,12 @@ pub enum PlacementMessage {
         /// The first such group that anyone has named lately.
         stuck: Option<GroupId>,
     },
+    /// Tasks or calls of this function, which that shard submitted, are backing up at the sender.
+    Late {
+        shard: ShardId,
+        driver: CallerId,
+        function: String,
+    },
     /// From a shard that is recomputing lost values: how busy is the cluster?
     Gauge(ShardId),
     Gauged {

@@ -320,6 +320,10 @@ pub enum Reply {
         nodes: Vec<NodeReport>,
     },
     Notice(Notice),
+    /// What this process submits is backing up. It should send [`Op::AwaitRoom`] within so many submissions.
+    SlowDown {
+        after: u32,
+    },
     /// Tasks of this code take so little time that their parents may keep them. The value is inline.
     Brief {
         code: ObjectId,

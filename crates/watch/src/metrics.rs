@@ -70,6 +70,7 @@ pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -
     page.one("errors_total", "Exceptions, crashes, and jobs that the engine ended.", totals.errors);
     page.one("crashes_total", "Jobs whose worker died under them.", totals.crashes);
     page.one("copies_dropped_total", "Living copies that were replaced, as for being slow.", totals.copies_dropped);
+    page.one("held_back_total", "Times that a caller had to wait, as its work was backing up.", totals.held_back);
     page.one("values_rebuilt_total", "Lost values that were recomputed.", counts.blobs_rebuilt);
     page.one("worker_cpu_seconds_total", "Processor time of workers.", usage.worker_cpu_us as f64 / 1e6);
     page.one("free_cpus", "CPUs that no task, actor or group holds.", account.free.cpu as f64 / UNIT as f64);

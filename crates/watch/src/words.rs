@@ -78,7 +78,7 @@ pub fn kind(what: &What) -> &'static str {
         What::Died | What::Crashed | What::Failed(_) | What::Panicked(_) | What::CopiesShort => "failure",
         What::TakenOver { .. } | What::CopiesRestored { .. } | What::Rescued { .. } => "recovery",
         What::Restored { .. } | What::Rebuilt => "recovery",
-        What::Joined | What::Left | What::Started => "change",
+        What::Joined | What::Left | What::Started | What::HeldBack => "change",
     }
 }
 
@@ -110,6 +110,7 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
             format!("was restored on node {on}, replaying {replayed} step(s) in {}", duration(*took_us))
         }
         What::Failed(why) => format!("was ended: {}", why.lines().next().unwrap_or_default()),
+        What::HeldBack => format!("comes faster than it can be done, so its callers on node {on} are held back"),
         What::Rebuilt => format!("was recomputed for node {on}"),
     };
     format!("{subject} {what}")

@@ -26,7 +26,7 @@ use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, r
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
-use self::sessions::{Callers, Census, Desk, Pairing, Reads, Reception};
+use self::sessions::{Callers, Census, Desk, Pairing, Reads, Reception, Throttle};
 use self::upkeep::Keeper;
 use crate::blobs::Blobs;
 use crate::context::Context;
@@ -50,6 +50,7 @@ pub(crate) struct Shard {
     surveys: Surveys,
     suspension: Suspension,
     sweeper: Sweeper,
+    throttle: Throttle,
     drain: Option<Drain>,
 }
 
@@ -97,6 +98,7 @@ impl Shard {
             surveys: Surveys::default(),
             suspension: Suspension::default(),
             sweeper: Sweeper::default(),
+            throttle: Throttle::default(),
             drain: None,
         }
     }
@@ -108,8 +110,8 @@ impl Shard {
     }
 
     pub fn reception(&mut self) -> Reception<'_> {
-        let Shard { callers, ledger, executor, interruptions, keeper, pairing, reads, surveys, .. } = self;
-        Reception { callers, desk: Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys } }
+        let Shard { callers, ledger, executor, interruptions, keeper, pairing, reads, surveys, throttle, .. } = self;
+        Reception { callers, desk: Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys, throttle } }
     }
 
     fn follow_up(&mut self, cx: &mut Context) -> bool {
@@ -366,6 +368,10 @@ impl Shard {
     pub fn handle_surveyed(&mut self, number: u32, free: Vec<(NodeId, Resources)>, stuck: Option<GroupId>) {
         self.surveys.handle_answer(number, free);
         self.planner.handle_stuck(stuck);
+    }
+
+    pub fn handle_late(&mut self, now: Time, driver: CallerId, function: String) {
+        self.throttle.handle_late(now, self.ledger.tables().unfinished(), driver, function);
     }
 
     pub fn handle_gauge(&mut self, cx: &mut Context, free_percent: u8) {

@@ -75,6 +75,8 @@ pub struct Totals {
     pub crashes: u64,
     /// Living copies that the shards led here have lost: for being slow, or to make way for better placed ones.
     pub copies_dropped: u64,
+    /// How often a caller was told to wait, because what it submits is backing up.
+    pub held_back: u64,
     /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed
     /// by the node or, on a hotline, by the caller. Waiting for a core, and saves that precede a read, are not in it.
     pub overhead: Histogram,
@@ -186,6 +188,8 @@ pub enum What {
     },
     Failed(String),
     Rebuilt,
+    /// Work like this is backing up, and its callers on this node have begun to be held back.
+    HeldBack,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

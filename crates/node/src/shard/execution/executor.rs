@@ -13,6 +13,7 @@ use super::blame::Blame;
 use super::booking::{self, BOOKING_PATIENCE};
 use super::checkpoints::{Effort, Pacer};
 use super::divergence::Replay;
+use super::lateness::{self, Lateness};
 use super::staffing::Staffing;
 use super::vitals::Vitals;
 use super::{bundle, hotline, outcome};
@@ -33,6 +34,7 @@ pub(crate) struct Executor {
     pub hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
     checkpoints: Pacer,
+    pub lateness: Lateness,
     /// Workers that may be running kept children, which the node does not see.
     nurseries: Set<SessionId>,
     /// Kept children that have only just been submitted, and need no placing.
@@ -57,6 +59,7 @@ impl Executor {
             hosts: Map::default(),
             hosted_by: Map::default(),
             checkpoints: Pacer::default(),
+            lateness: Lateness::default(),
             nurseries: Set::default(),
             adopted: Set::default(),
             alarms: BTreeSet::new(),
@@ -77,6 +80,9 @@ impl Executor {
         match (mobility, job.last_move) {
             (Mobility::Free, Some(MoveReason::Overflow)) => local.push_visitor(now, id, shape, job.depth, run_time),
             _ => local.push(now, id, shape, job.depth, mobility, run_time),
+        }
+        if job.actor.is_none() {
+            self.lateness.note_queued_task(now, id);
         }
     }
 
@@ -119,6 +125,7 @@ impl Executor {
             let look_at = self.attempts.get_mut(&job).and_then(|attempt| booking::watch(cx, ledger, attempt));
             self.alarms.extend(look_at.map(|at| (at, job)));
         }
+        lateness::report(cx, ledger, self);
         while let Some(actor) = self.checkpoints.poll(cx.now) {
             match self.hosts.get_mut(&actor).is_some_and(Host::grant_checkpoint) {
                 true => self.pump(cx, ledger, keeper, actor),
@@ -140,7 +147,12 @@ impl Executor {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.alarms.first().map(|(at, _)| *at), self.checkpoints.deadline(), self.staffing.deadline()])
+        earliest([
+            self.alarms.first().map(|(at, _)| *at),
+            self.checkpoints.deadline(),
+            self.lateness.deadline(),
+            self.staffing.deadline(),
+        ])
     }
 
     pub fn drain(&mut self) {
@@ -289,6 +301,12 @@ impl Executor {
             cx.reply(session, Reply::Run(run));
         }
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
+        if (host.stalled || host.in_flight.len() > 1)
+            && !host.allows_overlap()
+            && let Some(last) = ledger.tables().job(actor).and_then(|job| job.indices().next_back())
+        {
+            self.lateness.note_queued_call(cx.now, StepId { job: actor, index: last });
+        }
         self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
         host.order_checkpoint_if_granted(cx);
     }

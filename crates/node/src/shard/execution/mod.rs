@@ -12,6 +12,7 @@ mod executor;
 mod hang;
 pub(crate) mod hotline;
 mod interruptions;
+mod lateness;
 mod outcome;
 mod staffing;
 mod streak;

@@ -10,6 +10,7 @@ mod reads;
 mod reception;
 mod requests;
 mod stalls;
+mod throttle;
 
 pub(crate) use self::callers::Callers;
 pub(crate) use self::census::Census;
@@ -17,3 +18,4 @@ pub(crate) use self::pairing::Pairing;
 pub(crate) use self::reads::{ReadId, Reads};
 pub(crate) use self::reception::Reception;
 pub(crate) use self::requests::Desk;
+pub(crate) use self::throttle::Throttle;

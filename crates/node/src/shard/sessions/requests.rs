@@ -6,17 +6,22 @@ use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::{
     CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
 };
+use upwell_protocol::watch::{Subject, What};
 use upwell_store::tables::{Answer, By, Job, Record, Tables, is_news};
 
 use super::long_history::warn_if_long;
 use super::pairing::{Haste, Pairing};
 use super::reads::{ReadId, Reader, Reads, Wait};
+use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline};
 use crate::shard::log::{Deferred, Ledger, Sight, Waiter, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
+
+/// A younger task is never held back. It is probably a branch of a recursion, and its core would only go to another.
+const YOUNG_TASK: Duration = Duration::from_millis(250);
 
 /// The parts of a shard that serve requests.
 pub(crate) struct Desk<'a> {
@@ -27,6 +32,7 @@ pub(crate) struct Desk<'a> {
     pub pairing: &'a mut Pairing,
     pub reads: &'a mut Reads,
     pub surveys: &'a mut Surveys,
+    pub throttle: &'a mut Throttle,
 }
 
 #[derive(Clone, Copy)]
@@ -130,7 +136,15 @@ impl Desk<'_> {
                 );
             }
             // This ends no streak: it has a time limit, and a re-run in another process may ask at another point.
-            Op::AwaitRoom { below } => self.reads.await_room(cx, self.ledger, self.executor, id, reader, below),
+            Op::AwaitRoom { below } => {
+                let held = self.throttle.handle_request_for_room(id.session);
+                if let Some((_, after)) = held {
+                    cx.chronicle.totals.held_back += 1;
+                    cx.reply(id.session, Reply::SlowDown { after });
+                }
+                let below = held.map_or(below, |(cap, _)| cap.min(below));
+                self.reads.await_room(cx, self.ledger, self.executor, id, reader, below)
+            }
             Op::Abandon(number) => self.reads.close(cx.now, self.ledger, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None),
             Op::IsCall(task) => {
@@ -246,6 +260,7 @@ impl Desk<'_> {
         // A group may be removed by others, and a node may not come back.
         let can_always_run = spec.group().is_none()
             && !matches!(spec.demand(), Some(Demand { placement: Placement::Node { soft: false, .. }, .. }));
+        self.push_back_if_overloaded(cx, asker, &spec);
         if callee.is_none() {
             self.prepare_for(cx, asker, &spec);
         }
@@ -283,6 +298,25 @@ impl Desk<'_> {
             if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since)) {
                 self.ledger.hasten(lsn);
             }
+        }
+    }
+
+    fn push_back_if_overloaded(&mut self, cx: &mut Context, asker: Asker, spec: &Spec) {
+        if !self.throttle.handle_submission(cx.now, self.ledger.tables().unfinished(), asker.id.session, spec) {
+            return;
+        }
+        let session = asker.id.session;
+        let is_actor = self.executor.actor_on(session).is_some();
+        let attempt = self.executor.attempt(session, asker.reader.task);
+        let is_exempt = attempt.is_some_and(|it| it.replaying || (!is_actor && cx.now - it.started_at < YOUNG_TASK));
+        if is_exempt {
+            return;
+        }
+        if !self.throttle.has_held_anyone() {
+            cx.chronicle.note(cx.now, Subject::Job(spec.id, spec.label.clone()), What::HeldBack);
+        }
+        if self.throttle.hold(cx.now, session) {
+            cx.reply(session, Reply::SlowDown { after: 1 });
         }
     }
 
