@@ -85,6 +85,7 @@ impl Node {
             Input::PieceArrived(piece) => {
                 let Commons { view, blobs, outbox, .. } = &mut self.commons;
                 blobs.handle_piece(now, &piece, view.as_deref(), outbox);
+                self.commons.copies.handle_blob_advanced(piece.of.blob);
             }
             Input::PieceBroke(partial) => self.commons.blobs.handle_piece_broke(partial, &mut self.commons.outbox),
             Input::PieceSent { ticket, has_arrived } => {

@@ -111,5 +111,7 @@ pub enum ToPrimary {
         stream: u64,
         receipt: Receipt,
         fetching: Vec<u64>,
+        /// Rises whenever a piece comes of the blob that it has been fetching for longest.
+        progress: u64,
     },
 }

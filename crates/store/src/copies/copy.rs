@@ -123,6 +123,12 @@ impl ShardCopy {
         }
     }
 
+    pub fn handle_blob_advanced(&mut self, blob: BlobId) {
+        if let Role::Follower(follower) = &mut self.role {
+            follower.handle_blob_advanced(blob);
+        }
+    }
+
     pub fn handle_blob_damaged(&mut self, blob: BlobId) {
         self.holdings.handle_damaged(blob);
         if let Role::Primary(primary) = &mut self.role {

@@ -44,6 +44,7 @@ struct Orders {
     stream: u64,
     received: u64,
     fetching: BTreeMap<BlobId, Vec<u64>>,
+    progress: u64,
     /// What the stream has named, until its sweep.
     named: Option<Set<BlobId>>,
     answer: Answer,
@@ -97,6 +98,11 @@ impl Follower {
         self.orders.answer.due |= self.orders.fetching.remove(&blob).is_some();
     }
 
+    pub fn handle_blob_advanced(&mut self, blob: BlobId) {
+        let oldest = self.orders.fetching.iter().min_by_key(|(_, orders)| orders.first());
+        self.orders.progress += u64::from(oldest.is_some_and(|(oldest, _)| *oldest == blob));
+    }
+
     /// While `disk_keeps_up`, entries are answered only once they are durable, so that a save costs one receipt.
     pub fn poll(&mut self, durable: Position, disk_keeps_up: bool, events: &mut Vec<Event>) {
         self.answer.due |= durable != self.told_durable || (self.grown && !disk_keeps_up);
@@ -107,7 +113,8 @@ impl Follower {
         if let Some(receipt) = self.orders.answer.take(self.orders.received) {
             let mut fetching: Vec<u64> = self.orders.fetching.values().flatten().copied().collect();
             fetching.sort_unstable();
-            self.channel.tell_primary(ToPrimary::Orders { stream: self.orders.stream, receipt, fetching }, events);
+            let Orders { stream, progress, .. } = self.orders;
+            self.channel.tell_primary(ToPrimary::Orders { stream, receipt, fetching, progress }, events);
         }
     }
 

@@ -9,7 +9,7 @@ pub const LONGEST_RETRY: Duration = Duration::from_millis(200);
 pub const LEARNER_PATIENCE_RATIO: u32 = 5;
 /// So may any, while none of the shard's others is making progress either. The fault is then probably not theirs.
 pub const COMMON_STALL_RATIO: u32 = 5;
-/// How long a follower that answers may take over one blob, which can be gigabytes.
+/// How long a follower that answers may go without receiving any of the blob that it is fetching.
 pub const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a primary looks for a blob that it lacks at one copy, before it tries the next.
 pub const SEARCH_INTERVAL: Duration = Duration::from_secs(2);

@@ -165,6 +165,11 @@ impl Copies {
         }
     }
 
+    /// More of the blob has come. However long the whole takes, a copy is not evicted while that goes on.
+    pub fn handle_blob_advanced(&mut self, blob: BlobId) {
+        self.copies.entry(blob.owner()).and_modify(|copy| copy.handle_blob_advanced(blob));
+    }
+
     /// The blob's bytes are gone. If it was kept, the node fetches it again and calls [`Self::handle_blob_kept`].
     pub fn handle_blob_damaged(&mut self, now: Time, blob: BlobId) {
         if let Some(copy) = self.copies.get_mut(&blob.owner()) {

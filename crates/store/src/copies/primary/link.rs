@@ -99,7 +99,9 @@ impl Link {
                 feed.handle_entries_receipt(receipt, durable, version, log);
             }
             ToPrimary::Chunks { at, receipt } => feed.handle_chunks_receipt(at, receipt),
-            ToPrimary::Orders { stream, receipt, fetching } => orders.handle_receipt(stream, receipt, &fetching, blobs),
+            ToPrimary::Orders { stream, receipt, fetching, progress } => {
+                orders.handle_receipt(stream, receipt, &fetching, progress, blobs)
+            }
         }
     }
 

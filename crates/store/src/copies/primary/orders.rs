@@ -23,6 +23,8 @@ pub struct Orders {
     given: u64,
     unfinished: VecDeque<(u64, Order)>,
     cursor: Cursor,
+    /// As the follower last reported it.
+    progress: u64,
 }
 
 impl Orders {
@@ -37,6 +39,7 @@ impl Orders {
             given: 0,
             unfinished: VecDeque::new(),
             cursor: Cursor::default(),
+            progress: 0,
         };
         orders.list(blobs.all());
         orders
@@ -75,7 +78,14 @@ impl Orders {
         self.cursor.timer.waited() >= if fetching { FETCH_PATIENCE } else { patience }
     }
 
-    pub fn handle_receipt(&mut self, stream: u64, receipt: Receipt, fetching: &[u64], blobs: &mut Blobs) {
+    pub fn handle_receipt(
+        &mut self,
+        stream: u64,
+        receipt: Receipt,
+        fetching: &[u64],
+        progress: u64,
+        blobs: &mut Blobs,
+    ) {
         if stream != self.stream {
             return;
         }
@@ -94,7 +104,10 @@ impl Orders {
         });
         if self.unfinished.front().copied() != oldest {
             self.cursor.timer.reset();
+        } else if progress > self.progress {
+            self.cursor.timer.excuse();
         }
+        self.progress = self.progress.max(progress);
     }
 
     pub fn hasten(&mut self, now: Time) {

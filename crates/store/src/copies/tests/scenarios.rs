@@ -103,6 +103,33 @@ fn a_primary_that_was_paused_or_whose_disk_stalled_too_evicts_no_one() {
 }
 
 #[test]
+fn a_short_stall_of_every_backup_at_once_evicts_none() {
+    let mut world = three_copies(4);
+    world.machines[1..].iter_mut().for_each(|machine| machine.paused_until = world.now + Duration::from_secs(3));
+    write_and_settle(&mut world, 1);
+    assert_eq!(world.coordinator.evictions, []);
+}
+
+#[test]
+fn a_backup_may_take_any_time_over_a_blob_as_long_as_pieces_of_it_keep_coming() {
+    let mut world = three_copies(4);
+    world.machines[0].slow_to_send = true;
+    while world.machines[1].fetching.is_empty() {
+        world.write_blobs(1);
+        world.run_for(10);
+    }
+    for _ in 0..30 {
+        for machine in &mut world.machines {
+            machine.fetching.keys().for_each(|blob| machine.copies.as_mut().unwrap().handle_blob_advanced(*blob));
+        }
+        world.run_for(10_000);
+    }
+    assert_eq!(world.coordinator.evictions, []);
+    world.run_for(70_000);
+    assert_ne!(world.coordinator.evictions, []);
+}
+
+#[test]
 fn a_deposed_primary_gives_up_its_longer_log() {
     let mut world = three_copies(3);
     world.machines[0].cut_off = true;
