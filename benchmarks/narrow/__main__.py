@@ -43,10 +43,11 @@ def main() -> bool:
     args = parse_arguments()
     sandbox.enter("benchmarks.narrow")
     network = Network()
-    hosts = [network.add_host(f"machine{number + 1}") for number in range(args.machines)]
+    for number in range(args.machines):
+        network.add_host(f"machine{number + 1}")
     with (
         tempfile.TemporaryDirectory(prefix="upwell-narrow-", dir="/var/tmp", ignore_cleanup_errors=True) as folder,
-        Rig(hosts, args.nodes_each, Path(folder), sorted(os.sched_getaffinity(0))) as rig,
+        Rig(network, args.nodes_each, Path(folder), sorted(os.sched_getaffinity(0))) as rig,
     ):
         rig.start(Link(args.mbit, args.queue_ms) if args.mbit else None)
         if args.verb == "training":

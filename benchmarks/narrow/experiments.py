@@ -18,8 +18,7 @@ def train(rig: Rig, simulators_each: int, declared: bool, warm_up_s: float, seco
     if kill:
         victims = " ".join(str(node.process.pid) for node in rig.nodes if node.host == rig.hosts[-1])
         flags.append(f"--fault={sys.executable} -m benchmarks.narrow.rig {victims}")
-    result = _watch(rig, "benchmarks.training", flags, warm_up_s + seconds + GRACE_S)
-    return {name: value for name, value in result.items() if name not in ("overhead_ms", "useful_by_second")}
+    return _watch(rig, "benchmarks.training", flags, warm_up_s + seconds + GRACE_S)
 
 
 def overload(rig: Rig, limit: str, producers: str, seconds: float) -> dict:
@@ -36,4 +35,5 @@ def _watch(rig: Rig, module: str, flags: list[str], limit_s: float) -> dict:
             time.sleep(CENSUS_PERIOD_S)
     sent_mb_s = (rig.sent_bytes() - sent_before) / 1e6 / (time.monotonic() - began_s) / len(rig.hosts)
     counts = {"false_deaths": rig.false_deaths(), "evictions": rig.evictions(), "most_threads": most_threads}
+    counts["held_back"] = sum(rig.metric("held_back_total").values())
     return {**running.result(), **counts, "mb_s_each_machine": round(sent_mb_s, 1)}

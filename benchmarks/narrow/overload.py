@@ -16,6 +16,7 @@ OVERLOAD = 2
 # The best rate is the higher of those with so many pieces of work open for each node.
 WINDOWS = (4, 16)
 PROBES = 10
+WARM_UP_S = 1
 # The cluster is back to normal when a probe takes at most this many times as long as before, or this long.
 NORMAL_RATIO, NORMAL_S = 3, 0.05
 
@@ -47,16 +48,15 @@ def submitter(limit: str, declared: bool, nodes: list[str]) -> Callable[[int], u
 
 
 def closed_loop_rate(submit: Callable[[int], upwell.ObjectRef], window: int, seconds: float) -> float:
-    pending, began_s, submitted, ends_s = [], time.time(), 0, []
+    pending, began_s, submitted = [], time.time(), 0
     while time.time() < began_s + seconds:
         with upwell.batch():
             while len(pending) < window:
                 pending.append(submit(submitted))
                 submitted += 1
-        ready, pending = upwell.wait(pending, num_returns=window // 4)
-        ends_s += [end_s for _, end_s in upwell.get(ready)]
+        _, pending = upwell.wait(pending, num_returns=window // 4)
     upwell.get(pending)
-    return sum(began_s + seconds / 3 <= end_s < began_s + seconds for end_s in ends_s) / (seconds * 2 / 3)
+    return submitted / (time.time() - began_s)
 
 
 def offer(limit: str, declared: bool, nodes: list[str], rate: float, start_s: float, seconds: float) -> list[float]:
@@ -82,6 +82,7 @@ def probe(submit: Callable[[int], upwell.ObjectRef]) -> float:
 def measure(limit: str, producers: str, seconds: float) -> dict:
     nodes, declared = sorted(node["NodeID"] for node in upwell.nodes()), producers == "declared-tasks"
     submit = submitter(limit, declared, nodes)
+    closed_loop_rate(submit, WINDOWS[0] * len(nodes), WARM_UP_S)
     best = max(closed_loop_rate(submit, window * len(nodes), seconds / 10) for window in WINDOWS)
     normal_s = max(NORMAL_S, NORMAL_RATIO * statistics.median(probe(submit) for _ in range(PROBES)))
 

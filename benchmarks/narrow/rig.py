@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import psutil
 
-from chaos.testbed.network import Host, congested
+from chaos.testbed.network import Host, Network
 
 UPWELL = [sys.executable, "-m", "upwell"]
 FIRST_PORT, FIRST_HTTP_PORT = 7733, 8733
@@ -36,9 +36,9 @@ class Node(NamedTuple):
 class Rig(contextlib.ExitStack):
     """Every node has one CPU. `cores` are dealt out to them in turn."""
 
-    def __init__(self, hosts: list[Host], nodes_each: int, folder: Path, cores: list[int] | None = None) -> None:
+    def __init__(self, network: Network, nodes_each: int, folder: Path, cores: list[int] | None = None) -> None:
         super().__init__()
-        self.hosts, self.address = hosts, f"{hosts[0].ip}:{FIRST_PORT}"
+        self._network, self.hosts, self.address = network, network.hosts, f"{network.hosts[0].ip}:{FIRST_PORT}"
         self._nodes_each, self._folder, self._cores = nodes_each, folder, cores
         self._key = folder / "key"
         self._environment = {**os.environ, "UPWELL_KEY_FILE": str(self._key), "UPWELL_HOME": str(folder)}
@@ -59,7 +59,7 @@ class Rig(contextlib.ExitStack):
             time.sleep(0.2)
         self._dropped_at_start = self._dropped_copies()
         if link:
-            self.enter_context(congested(self.hosts, *link))
+            self.enter_context(self._network.congested(self.hosts, *link))
 
     def run(self, module: str, *flags: str, limit_s: float) -> dict:
         """Runs a driver on the first machine, and returns the JSON that it prints last."""
@@ -79,7 +79,7 @@ class Rig(contextlib.ExitStack):
 
     def evictions(self) -> int:
         """Living copies that their shards have dropped. A real death reshuffles some too."""
-        return self._dropped_copies() - self._dropped_at_start
+        return sum(count - self._dropped_at_start[log] for log, count in self._dropped_copies().items())
 
     def threads(self) -> int:
         count = 0
@@ -93,17 +93,18 @@ class Rig(contextlib.ExitStack):
         ports = psutil.net_io_counters(pernic=True)
         return sum(ports[host.name].bytes_recv for host in self.hosts)
 
-    def total(self, metric: str) -> int:
-        """Over the nodes that are running."""
-        urls = (
-            f"http://{it.host.ip}:{FIRST_HTTP_PORT + it.slot}/metrics" for it in self.nodes if it.process.poll() is None
-        )
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        lines = (line for url in urls for line in opener.open(url, timeout=START_LIMIT_S).read().decode().splitlines())
-        return sum(int(line.split()[-1]) for line in lines if line.startswith(f"upwell_{metric}"))
+    def metric(self, name: str) -> dict[Path, int]:
+        """Of each node that is running, by its log."""
+        opener, values = urllib.request.build_opener(urllib.request.ProxyHandler({})), {}
+        for host, slot, process, log in self.nodes:
+            if process.poll() is None:
+                page = opener.open(f"http://{host.ip}:{FIRST_HTTP_PORT + slot}/metrics", timeout=START_LIMIT_S).read()
+                lines = (line for line in page.decode().splitlines() if line.startswith(f"upwell_{name} "))
+                values[log] = sum(int(line.split()[-1]) for line in lines)
+        return values
 
-    def _dropped_copies(self) -> int:
-        return self.total("copies_dropped_total")
+    def _dropped_copies(self) -> dict[Path, int]:
+        return self.metric("copies_dropped_total")
 
     def _start_node(self, host: Host, slot: int) -> Node:
         number = len(self.nodes)

@@ -16,6 +16,8 @@ LEAVE_LIMIT_S = 60
 CUE_LIMIT_S = 2
 # What clients ask in the first seconds of a broken link must be answered within the limit, with the link still broken.
 BROKEN_LINK_S, BYPASS_LIMIT_S = 4, 60
+# Queues fill for this long before any other fault strikes.
+CONGESTION_S = 4
 
 
 class Faults:
@@ -30,7 +32,7 @@ class Faults:
             *(self.kill_everything, self.terminate_node, self.kill_driver, self.freeze_node, self.freeze_leader),
             *(self.freeze_driver, self.minority_partition, self.one_way_partition, self.partial_partition),
             *(self.flapping_partition, self.packet_loss, self.connection_resets, self.slow_link),
-            self.kill_on_cue,
+            *(self.congestion, self.kill_on_cue),
         ]
 
     def touching_disks(self) -> list:
@@ -201,6 +203,13 @@ class Faults:
         node = self._any_node()
         with self.network.throttled(node.host, mbit_s=self.random.choice([1, 10])):
             yield [node]
+
+    def congestion(self):
+        """Every link is far too narrow for the clients' large values, and its queue may be seconds long."""
+        mbit_s, queue_ms = self.random.choice([5, 30]), self.random.choice([50, 500, 1500])
+        with self.network.congested(self.network.hosts, mbit_s, queue_ms):
+            time.sleep(CONGESTION_S)
+            yield f"{mbit_s} Mbit/s, with {queue_ms} ms of queue"
 
     def empty_disk(self):
         yield from self._damaged(self._machine_of(self._any_node()), lambda disk: disk.erase())

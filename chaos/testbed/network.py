@@ -28,6 +28,7 @@ class Network:
     def __init__(self) -> None:
         self.hosts: list[Host] = []
         self._tables = itertools.count()
+        self._buckets: dict[tuple[str, ...], list[tuple]] = {}
         sh("ip", "link", "set", "lo", "up")
         sh("ip", "link", "add", "name", "switch", "up", "type", "bridge")
         sh("ip", "address", "add", f"{SUBNET}.254/24", "dev", "switch")
@@ -62,24 +63,39 @@ class Network:
         with self.one_way(side, other_side, verdict), self.one_way(other_side, side, verdict):
             yield
 
+    def throttled(self, host: Host, mbit_s: int) -> contextlib.AbstractContextManager[None]:
+        """What the host sends. Packets queue for up to half a second."""
+        return self._shaped(host.command("tc"), "eth0", "rate", f"{mbit_s}mbit", "burst", "128kb", "latency", "500ms")
+
     @contextlib.contextmanager
-    def throttled(self, host: Host, mbit_s: int) -> Iterator[None]:
-        """Packets queue for up to half a second."""
-        bucket = ["tbf", "rate", f"{mbit_s}mbit", "burst", "128kb", "latency", "500ms"]
-        sh(*host.command("tc", "qdisc", "add", "dev", "eth0", "root", *bucket))
-        yield
-        sh(*host.command("tc", "qdisc", "delete", "dev", "eth0", "root"))
+    def congested(self, hosts: list[Host], mbit_s: int, queue_ms: int) -> Iterator[None]:
+        """Caps each host's link both ways. Packets queue for so long at each end, and then are dropped."""
+        bucket = "rate", f"{mbit_s}mbit", "burst", "32kb", "limit", queue_ms * mbit_s * 125
+        with contextlib.ExitStack() as healing:
+            for host in hosts:
+                # The queue would otherwise take or drop 64 kB at a time.
+                sh(*host.command("ip", "link", "set", "dev", "eth0", "gso_max_size", 16_000))
+                healing.enter_context(self._shaped(host.command("tc"), "eth0", *bucket))
+                healing.enter_context(self._shaped(["tc"], host.name, *bucket))
+            yield
 
+    @contextlib.contextmanager
+    def _shaped(self, tc: list[str], device: str, *bucket) -> Iterator[None]:
+        """A device has one token bucket. Of faults that overlap on it, the latest decides."""
+        buckets = self._buckets.setdefault((*tc, device), [])
 
-@contextlib.contextmanager
-def congested(hosts: list[Host], mbit_s: int, queue_ms: int) -> Iterator[None]:
-    """Caps each host's link both ways. Packets queue for so long at each end, and then are dropped."""
-    bucket = ["root", "tbf", "rate", f"{mbit_s}mbit", "burst", "32kb", "limit", queue_ms * mbit_s * 125]
-    with contextlib.ExitStack() as healing:
-        for host in hosts:
-            # The queue would otherwise take or drop 64 kB at a time.
-            sh(*host.command("ip", "link", "set", "dev", "eth0", "gso_max_size", 16_000))
-            for tc, device in (host.command("tc"), "eth0"), (["tc"], host.name):
-                sh(*tc, "qdisc", "add", "dev", device, *bucket)
-                healing.callback(sh, *tc, "qdisc", "delete", "dev", device, "root")
-        yield
+        def apply() -> None:
+            change = (
+                ["replace", "dev", device, "root", "tbf", *buckets[-1]]
+                if buckets
+                else ["delete", "dev", device, "root"]
+            )
+            sh(*tc, "qdisc", *change)
+
+        buckets.append(bucket)
+        apply()
+        try:
+            yield
+        finally:
+            buckets.remove(bucket)
+            apply()
