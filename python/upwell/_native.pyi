@@ -340,6 +340,10 @@ class Recorder:
     @staticmethod
     def has_slept(site: int) -> bool: ...
     @staticmethod
+    def note_sleep(seconds: float) -> None:
+        """A replay would skip this much of the step, so it brings no checkpoint nearer."""
+
+    @staticmethod
     def wall_ns(site: int) -> int: ...
     @staticmethod
     def monotonic_ns(site: int | None) -> int:

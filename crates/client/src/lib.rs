@@ -31,6 +31,7 @@ pub use values::lease::Ref;
 pub use values::payload::{Delivery, Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;
 pub use worker::children::{Children, Interlude};
+pub use worker::effort::note_sleep;
 pub use worker::performer::Performer;
 pub use worker::work::Order;
 pub use worker::{Inputs, Worker};

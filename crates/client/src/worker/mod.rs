@@ -3,7 +3,7 @@
 mod bearing;
 mod cancellations;
 pub mod children;
-mod effort;
+pub mod effort;
 pub mod nudge;
 pub mod performer;
 pub mod tally;

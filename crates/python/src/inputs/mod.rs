@@ -107,6 +107,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn note_sleep(seconds: f64) {
+        upwell_client::note_sleep(std::time::Duration::try_from_secs_f64(seconds).unwrap_or_default());
+    }
+
+    #[staticmethod]
     fn wall_ns(site: u64) -> i64 {
         recorder().map_or_else(|| Clock::Wall.real_ns(), |it| it.read_clock(Site(site), Clock::Wall))
     }

@@ -125,7 +125,12 @@ def _record_sleep() -> None:
         if sleep_instead and sleep_instead(seconds):
             return
         frame = sites.caller()
-        is_over = frame and _is_recorded(frame) and Recorder.has_slept(sites.at(frame, "sleep", depth=1))
-        real(min(seconds, 0) if is_over else seconds)
+        if not frame or not _is_recorded(frame):
+            real(seconds)
+        elif Recorder.has_slept(sites.at(frame, "sleep", depth=1)):
+            real(min(seconds, 0))
+        else:
+            real(seconds)
+            Recorder.note_sleep(seconds)
 
     sites.replace(time, "sleep", sleep)

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
+use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
     CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
 };
-use upwell_protocol::watch::{Subject, What};
 use upwell_store::tables::{Answer, By, Job, Record, Tables, is_news};
 
 use super::long_history::warn_if_long;

@@ -38,7 +38,7 @@ pub(crate) enum Urgency {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Effort {
     pub took: Duration,
-    /// The same, without the waits for a core.
+    /// The same, without its sleeps and its waits for a core.
     pub work: Duration,
     /// The log keeps objects alive for their sake, of any size.
     pub holds_objects: bool,
