@@ -17,8 +17,6 @@ from upwell.exceptions import RayActorError, TaskCancelledError
 from upwell.testing import ReplayDiverged, check_replay
 from upwell.util.queue import Queue
 
-SEEN = []
-
 
 @pytest.fixture
 def local_mode():
@@ -138,8 +136,8 @@ class Careless:
         self.stamp = None
 
     def tally(self):
-        SEEN.append(1)
-        return len(SEEN)
+        re.tally = getattr(re, "tally", 0) + 1  # No checkpoint holds a library's globals.
+        return re.tally
 
     def look_at_clock(self):
         with upwell.unrecorded():

@@ -81,17 +81,18 @@ class _FingerprintPickler(Pickler):
         return reduced
 
 
-class _ClassListingPickler(Pickler):
+class _ListingPickler(Pickler):
     def __init__(self) -> None:
         super().__init__()
-        self.classes: list[type] = []
+        self.definitions: list[Any] = []
+        """The classes and functions that go by value."""
         self.cells: dict[str, Any] = {}
         """Source that is in no file, such as a notebook's, as `linecache` has it."""
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
-        if isinstance(obj, type) and reduced is not NotImplemented and obj not in self.classes:
-            self.classes.append(obj)
+        if isinstance(obj, type | types.FunctionType) and reduced is not NotImplemented and len(reduced) > 2:
+            self.definitions.append(obj)
         if type(obj) is types.CodeType and _is_only_in_memory(source := linecache.cache.get(obj.co_filename)):
             self.cells[obj.co_filename] = source
         return reduced
@@ -115,17 +116,17 @@ class Parcel(NamedTuple):
         stream, *buffers = payload[2]
         return Parcel(program, _as_ray.localised(path), (VALUE_TAG, stream, buffers))
 
-    def unpack(self) -> tuple[Any, list[type]]:
-        """The function or class, and every class that came with it by value."""
-        target, classes, cells = loads(self.contents)
+    def unpack(self) -> tuple[Any, list[Any]]:
+        """The function or class, and every class and function that came with it by value."""
+        target, definitions, cells = loads(self.contents)
         linecache.cache.update(cells)  # For tracebacks.
-        return target, classes
+        return target, definitions
 
 
 def _parcel(target: Any, program: Program) -> Outgoing:
-    pickler = _ClassListingPickler()
+    pickler = _ListingPickler()
     # The last two are complete by the time that the pickler comes to them.
-    _, pieces, buffers, refs = pickler.payload((target, pickler.classes, pickler.cells))
+    _, pieces, buffers, refs = pickler.payload((target, pickler.definitions, pickler.cells))
     path = [os.path.abspath(entry) for entry in sys.path]
     _, header, _, packages = Pickler().payload((program, path))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]

@@ -58,6 +58,23 @@ def set_layout(members: set[Any] | frozenset[Any], /) -> tuple[list[Any], bytes]
 def lay_out_set(target: set[Any] | frozenset[Any], members: list[Any], layout: bytes, /) -> bool:
     """Makes it what `set_layout` saw, unless the members' hashes have changed. Returns whether it did."""
 
+def address_of(exporter: Any, /) -> int:
+    """Of the first byte of its buffer."""
+
+def past_scalars(spot: Callable[[Any], Any], /) -> Callable[[Any], Any]:
+    """The same, but it gives None at once for a number or a short string."""
+
+class Spotter:
+    """Its `spot` is a pickler's `persistent_id`."""
+
+    def name(self, obj: object, name: Any) -> None:
+        """Keeps the object. Its first name stands."""
+    def forget(self, obj: object) -> None: ...
+    def name_of(self, obj: object) -> Any: ...
+    def spot(self, obj: object, /) -> Any:
+        """As `name_of`, and notes the object if it has a name or is a plain set or frozen set."""
+    def take_spotted(self) -> list[Any]: ...
+
 def pickle_simple(value: object) -> bytes | None:
     """The pickle of a number, a short string or the like, or of a short tuple of them. None for any other value."""
 

@@ -41,8 +41,8 @@ def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Collects refs and out-of-band buffers. Built-in types never leave C, and so cost what plain pickle does."""
 
-    def __init__(self) -> None:
-        self.pieces: list[Any] = []
+    def __init__(self, pieces: list[Any] | None = None) -> None:
+        self.pieces = [] if pieces is None else pieces
         self.buffers: list[pickle.PickleBuffer] = []
         self.refs: list[ObjectRef[Any]] = []
         super().__init__(types.SimpleNamespace(write=self.pieces.append), _PROTOCOL, self.buffers.append)
@@ -61,6 +61,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return custom_reducers[kind](obj)
         reduce = _canonical.reducer_for(kind)  # type: ignore[arg-type]
         return reduce(obj, _stand_in_for) if reduce and kind not in copyreg.dispatch_table else NotImplemented
+
+    def add(self, value: Any) -> None:
+        """Writes a whole pickle. Those that follow share its memo, so one unpickler must load them in turn."""
+        _dump(self, value)
 
     def payload(self, value: Any, tag: int = VALUE_TAG) -> tuple[int, list[Any], list[Any], list[ObjectRef[Any]]]:
         """Uses this pickler up."""

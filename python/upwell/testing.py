@@ -15,6 +15,7 @@ from upwell._objects import get
 from upwell._process import attached
 from upwell._serialization import received
 from upwell._worker import checkpoints, randomness
+from upwell._worker.checkpoints import origins
 
 if TYPE_CHECKING:
     from upwell._native import ObjectRef
@@ -106,17 +107,19 @@ class _Probe:
         return seen, saved, [tape.take() for tape in tapes]
 
     def replay(self, checkpoint: Any, done: int, tapes: list[bytes]) -> list[dict[str, Likeness]]:
-        self._instance = checkpoints.revive(self._load(), checkpoints.load(checkpoint, self._classes))
+        self._instance = checkpoints.revive(self._load(), self._checkpointer.load(checkpoint))
         rest = zip(tapes[done:], self._script[done:], strict=True)
         return [self._look(None), *(self._call(Tape(tape), *call) for tape, call in rest)]
 
     def _load(self) -> Any:
-        cls, self._classes = Parcel.of(*attached().session.get(self._code, None)).unpack()
+        used_modules = frozenset(origins.later_modules())
+        cls, definitions = Parcel.of(*attached().session.get(self._code, None)).unpack()
+        self._checkpointer = checkpoints.Checkpointer(cls, self._code[0], definitions, used_modules)
         return cls
 
     def _checkpoint(self) -> Any:
         try:
-            return received(checkpoints.save(checkpoints.state_of(self._instance), self._code[0], self._classes))
+            return received(self._checkpointer.save(checkpoints.state_of(self._instance)))
         except Exception as error:
             return str(error)
 

@@ -13,6 +13,7 @@ mod refs;
 mod session;
 mod sets;
 mod simple;
+mod spotter;
 mod text;
 
 use pyo3::prelude::*;
@@ -42,6 +43,7 @@ mod _native {
         session::Session,
         sets::{lay_out_set, set_layout},
         simple::{pickle_simple, unpickle, unpickle_all},
+        spotter::{Spotter, address_of, past_scalars},
     };
 
     #[pyfunction]

@@ -16,17 +16,27 @@ from upwell._canonical import arrays, tensors
 from upwell._canonical.forms import Reducer, StandIn, incidental
 
 _CACHED_CLASSES = 1024
+_GLOBAL_GENERATORS = {("random", "Random"): "_inst", ("numpy.random.mtrand", "RandomState"): "_rand"}
 
 
 @functools.lru_cache(_CACHED_CLASSES)
 def reducer_for(kind: type) -> Reducer | None:
     """None if this class's own pickles will do."""
+    if (kind.__module__, kind.__name__) in _GLOBAL_GENERATORS:
+        return _reduce_generator
     if kind is weakref.WeakSet:
         return _reduce_weak_set
     if issubclass(kind, set | frozenset):
         is_stock = kind.__reduce__ in (set.__reduce__, frozenset.__reduce__)
         return _reduce_set if is_stock and kind.__reduce_ex__ is object.__reduce_ex__ else None
     return arrays.reducer_for(kind) or (tensors.reducer_for(kind) if "torch" in sys.modules else None)
+
+
+def _reduce_generator(generator: Any, _: StandIn) -> Any:
+    """After `from random import choice`, a function would bring along a copy of its driver's generator."""
+    home = type(generator).__module__
+    module, name = sys.modules[home], _GLOBAL_GENERATORS[home, type(generator).__name__]
+    return (getattr, (module, name)) if getattr(module, name) is generator else NotImplemented
 
 
 def _reduce_set(members: Any, _: StandIn) -> Any:

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._extras import is_async
 from upwell._interface import BUILT_IN_METHODS, ActorSettings
-from upwell._native import ObjectRef, Restore, Run
+from upwell._native import Restore, Run
 from upwell._process import process, thread
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
@@ -23,6 +23,8 @@ from upwell._worker.inputs.calls import CallInputs
 if TYPE_CHECKING:
     from upwell._likeness import Likeness
     from upwell._native import Incoming, Outgoing, PastTurns
+    from upwell._worker.checkpoints import Checkpointer
+    from upwell._worker.checkpoints.replies import Watch
     from upwell._worker.library import Loaded
     from upwell._worker.overlap.calls import Overlap, Stage
 
@@ -32,10 +34,13 @@ class HostedActor:
     overlap: Overlap | None = None
     """Runs its calls, if they may overlap."""
     is_exiting = False
+    watch: Watch | None = None
+    """Says whether a call needs a checkpoint with its reply."""
     _instance: Any = None
+    _has_failed_to_save = False
 
     def __init__(
-        self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded, stage: Stage, past: list[PastTurns]
+        self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
     ) -> None:
         assert order.actor_id is not None
         self.id = order.actor_id
@@ -43,12 +48,11 @@ class HostedActor:
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
         self._driver = order.driver
-        self._code = code
+        self._checkpointer = checkpointer
         self._loaded = loaded
         self._stage = stage
         self._past = past
-        self.inputs = CallInputs(self.cls.__name__, self.save)
-        self._warned = False
+        self.inputs = CallInputs(self.cls.__name__, self._save_unless_hopeless)
         self._cleaning = threading.Lock()
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
@@ -121,26 +125,41 @@ class HostedActor:
             return None
         try:
             state = _Settings(self.settings), checkpoints.state_of(self._instance)
-            checkpoint = checkpoints.save(state, self._code, self._loaded.classes)
+            checkpoint = self._checkpointer.save(state)
         except Exception as error:
-            if not self._warned:
-                self._warned = True
-                name = self.cls.__name__
-                warning = (
-                    f"The actor {name} cannot be checkpointed ({error}), so all its calls are kept, and would "
-                    "be run again to recover it. Give it __upwell_save__ and __upwell_restore__ methods."
-                )
-                self._loaded.attachment.session.warn_once(self._driver, f"checkpoint:{name}", warning)
+            if not self._has_failed_to_save:
+                self._warn("checkpoint", checkpoints.explain(error))
+            self._has_failed_to_save, self.watch = True, None
             return None
         if self.overlap:
             self.overlap.start_afresh()
         self.inputs.note_checkpoint(checkpoint)
+        self._has_failed_to_save = False
+        self._watch_replies()
         return checkpoint
+
+    def _save_unless_hopeless(self) -> Outgoing | None:
+        """After a failure it waits until its node asks for a checkpoint again."""
+        return None if self._has_failed_to_save else self.save()
+
+    def _watch_replies(self) -> None:
+        self.watch = self._checkpointer.watch(self._instance)
+        if self.watch and (self.overlap or not self.watch.is_worth(self._checkpointer.size_bytes)):
+            if self.watch.written_maps:
+                self._warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
+            self.watch = None
+
+    def _warn(self, topic: str, trouble: str) -> None:
+        name = self.cls.__name__
+        self._loaded.attachment.session.warn_once(self._driver, f"{topic}:{name}", f"The actor {name} {trouble}")
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state = checkpoints.load(checkpoint, self._loaded.classes)
+        _, state = self._checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
+        self._watch_replies()
+        for path in checkpoints.shortened:
+            self._warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")
 
 
 class _Settings:

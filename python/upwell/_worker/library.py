@@ -11,6 +11,7 @@ from upwell._errors import exception_of, is_error
 from upwell._native import Performer, digest
 from upwell._process import Attachment, process
 from upwell._serialization import forwarded
+from upwell._worker.checkpoints import origins
 from upwell._worker.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
@@ -21,7 +22,7 @@ _CACHE_LIMIT = 256
 
 class Loaded(NamedTuple):
     target: Any
-    classes: list[type]
+    definitions: list[Any]
     attachment: Attachment
     path: list[str]
 
@@ -57,6 +58,13 @@ class Library:
         else:
             self._enter(loaded.attachment, loaded.path)
         return loaded
+
+    def load_for_actor(self, payload: Incoming) -> tuple[Loaded, frozenset[str]]:
+        """Afresh, since tasks may have changed the copy that they used. And the modules that they may have changed."""
+        used = frozenset(origins.later_modules() if self._by_content else ())
+        self._by_id.clear()
+        self._by_content.clear()
+        return self.load(payload), used
 
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
         try:

@@ -29,7 +29,7 @@ from upwell._process import process, thread
 from upwell._submission import unpack
 from upwell._worker import checkpoints, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
-from upwell._worker.library import Library, Loaded
+from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
 from upwell._worker.randomness.streams import drawers
@@ -198,7 +198,9 @@ class Worker:
                 raise ActorExit
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.
             is_unrepeatable = kind == "constructor" and not run.deterministic
-            is_due = is_unrepeatable or actor.settings.checkpoint_every_call
+            is_due = (
+                is_unrepeatable or actor.settings.checkpoint_every_call or bool(actor.watch and actor.watch.is_due())
+            )
             if Recorder.is_worth_a_look():
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
@@ -222,8 +224,7 @@ class Worker:
     def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
         if failed is not None:
             self._session.exit(f"its constructor could not be run: {_errors.exception_of(failed)}")
-        loaded = self._library.for_run(run)
-        actor = self._become_actor(run, adopt(run.code_id), loaded)
+        actor = self._become_actor(run, adopt(run.code_id), run.code())
         positional, keywords = unpack(args, needed)
         actor.construct(*positional, **keywords)
 
@@ -235,12 +236,15 @@ class Worker:
                 raise _errors.exception_of(checkpoint)
             code = checkpoints.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
-            self._become_actor(order, code, self._library.load(payload)).restore(checkpoint)
+            self._become_actor(order, code, payload).restore(checkpoint)
         except Exception as error:
             self._session.exit(f"its checkpoint could not be restored:\n{_errors.user_traceback(error)}")
         self._performer.report_restored()
 
-    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], loaded: Loaded) -> HostedActor:
-        self._output.driver, self._output.owner = order.driver, loaded.target.__name__
-        process.actor = HostedActor(order, code, loaded, self, self._past_turns)
+    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> HostedActor:
+        self._output.driver = order.driver  # A module may print as it is imported.
+        loaded, used_modules = self._library.load_for_actor(payload)
+        self._output.owner = loaded.target.__name__
+        checkpointer = checkpoints.Checkpointer(loaded.target, code, loaded.definitions, used_modules)
+        process.actor = HostedActor(order, checkpointer, loaded, self, self._past_turns)
         return process.actor

@@ -2,16 +2,14 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from upwell._native import ObjectRef, adopt
 from upwell._serialization import custom_reducers
 from upwell._worker import inputs, randomness
-from upwell._worker.checkpoints.arrays import SharedMemory
-from upwell._worker.checkpoints.pickling import StatePickler, StateUnpickler
-
-if TYPE_CHECKING:
-    from upwell._native import Outgoing
+from upwell._worker.checkpoints.checkpointer import Checkpointer as Checkpointer
+from upwell._worker.checkpoints.checkpointer import HiddenStateError
+from upwell._worker.checkpoints.files import shortened as shortened
 
 
 def state_of(instance: Any) -> Any:
@@ -32,23 +30,20 @@ def revive(cls: Any, state: Any) -> Any:
     return instance
 
 
-def save(state: Any, code: ObjectRef[Any], classes: list[type]) -> Outgoing:
-    """`classes` came with `code`. They are named by their place in it, rather than pickled again."""
-    pickler = StatePickler(classes)
-    payload = pickler.payload(state)
-    # Which arrays overlap is known only once all have been seen. Pickling every view with its base would spare this
-    # second pass, but a small view may be all that is kept of a huge array.
-    if shared := SharedMemory(pickler.arrays):
-        payload = StatePickler(classes, shared).payload(state)
-    tag, pieces, buffers, refs = payload
-    return tag, pieces, [code._id, *buffers], [code, *refs]
-
-
 def code_of(checkpoint: Any) -> ObjectRef[Any]:
     return adopt(bytes(checkpoint[2][0]))
 
 
-def load(checkpoint: Any, classes: list[type]) -> Any:
-    _, stream, buffers, _ = checkpoint
-    # Copies, since the actor will write to its arrays.
-    return StateUnpickler(stream, [bytearray(buffer) for buffer in buffers[1:]], classes).load()
+def explain(error: Exception) -> str:
+    """Why an actor cannot be checkpointed, and what to do about it. It follows the actor's name."""
+    cure = "Give it __upwell_save__ and __upwell_restore__ methods"
+    if isinstance(error, HiddenStateError):
+        cure += f", or, if that keeps none, the class attribute __upwell_stateless__ = [{error.library!r}]"
+    return f"cannot be checkpointed ({error}), so all its calls are kept, and would be run again to recover it. {cure}."
+
+
+def explain_map(path: str) -> str:
+    return (
+        f"writes to {path} through a memory map, and cannot be checkpointed with every reply. After a recovery its "
+        "last calls would find their own writes already there. Have them assign to the map, and not add to it."
+    )

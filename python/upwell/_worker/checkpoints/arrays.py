@@ -1,44 +1,97 @@
-"""What a checkpoint must know about NumPy, whose own pickles part a view from the array that it looks into."""
+"""What a checkpoint must know about NumPy, whose own pickles part a view from whatever it looks into."""
 
 from __future__ import annotations
 
+import array as arrays
 import bisect
-import collections
 import importlib
+import mmap
 import pickle
 import sys
 import types
 from collections.abc import Iterator
 from typing import Any
 
+from upwell._canonical.forms import Reduced
+from upwell._native import address_of
+
+LENDERS = bytearray, arrays.array, mmap.mmap
+"""A view of one of these is saved as that, and a place in it."""
+
+
+class Buffer(bytearray):
+    """The memory of a restored array. Nothing else has it, so it is no lender."""
+
+
+def reduce_alone(array: Any) -> Any:
+    """As far as can be told without the others."""
+    if type(owner := _owner_of(array)) in LENDERS and _is_raw(array):
+        return _as_view(array, owner, _address(array) - address_of(owner))
+    if type(array) is not sys.modules["numpy"].ndarray or array.flags.forc or not _is_raw(array) or 0 in array.strides:
+        return NotImplemented
+    copy = array.copy("K")  # The results of arithmetic keep the order of its axes.
+    copy.flags.writeable = array.flags.writeable
+    return copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+
 
 class SharedMemory:
-    """The stretches of memory that two or more of these arrays have in common, where a write could show it.
+    """The stretches of memory that these arrays have in common, with each other or with `holders`, if they are written.
 
     They are known by their addresses, since a `__getstate__` may give new views each time that it is asked.
     """
 
-    def __init__(self, arrays: list[Any]) -> None:
-        by_owner = collections.defaultdict(list)
-        for array in arrays:
-            by_owner[id(_owner_of(array))].append(array)
-        found = (stretch for kin in by_owner.values() if len(kin) > 1 for stretch in _stretches(kin))
-        self._stretches = sorted(filter(_Stretch.is_shared, found), key=lambda stretch: stretch.start)
+    def __init__(self, arrays: list[Any], holders: list[Any]) -> None:
+        owners = list(map(_owner_of, arrays))
+        foreign = [array for array, owner in zip(arrays, owners, strict=True) if not _is_self_contained(owner)]
+        self._stretches: list[_Stretch] = []
+        if foreign or len(set(map(id, owners))) < len(owners):
+            self._stretches = list(filter(_Stretch.is_shared, _stretches(arrays)))
+        self._fields = [field for field in _fields_of(holders, foreign) if any(_is_in(it, field) for it in foreign)]
 
     def __bool__(self) -> bool:
-        return bool(self._stretches)
+        return bool(self._stretches or self._fields)
 
-    def reduce(self, obj: Any) -> Any:
-        if type(obj) is sys.modules["numpy"].ndarray and _is_raw(obj):
-            start, end = _bounds(obj)
-            place = bisect.bisect(self._stretches, start, key=lambda stretch: stretch.start) - 1
-            if place >= 0 and end <= (stretch := self._stretches[place]).end:
-                offset = _address(obj) - stretch.start
-                return _view, (stretch, offset, obj.dtype, obj.shape, obj.strides, obj.flags.writeable)
-        elif (pandas := sys.modules.get("pandas")) and isinstance(obj, pandas.DataFrame | pandas.Series):
-            # Its tables share memory only until one is written to, and its pickles forget which they are.
-            return obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-        return NotImplemented
+    def reduce(self, array: Any) -> Any:
+        if not _is_raw(array):
+            return NotImplemented
+        for field in self._fields:
+            if _is_in(array, field):
+                return _as_view(array, field[2], _address(array) - field[0])
+        start, end = _bounds(array)
+        place = bisect.bisect(self._stretches, start, key=lambda stretch: stretch.start) - 1
+        if place < 0 or end > (stretch := self._stretches[place]).end:
+            return NotImplemented
+        for other in stretch.arrays:
+            if type(lender := _owner_of(other)) in LENDERS:
+                return _as_view(array, lender, _address(array) - address_of(lender))
+        return _as_view(array, stretch, _address(array) - stretch.start)
+
+
+def reduce_table(table: Any) -> Any:
+    """The tables of pandas share memory only until one is written to, and their pickles forget which they are."""
+    return table.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+
+
+def _is_self_contained(owner: Any) -> bool:
+    return type(owner) in (Buffer, bytes) or isinstance(owner, sys.modules["numpy"].ndarray)
+
+
+def _fields_of(holders: list[Any], foreign: list[Any]) -> Iterator[tuple[int, int, Reduced]]:
+    """The arrays of an extension's objects, such as MuJoCo's `data.qpos`: their bounds, and how to get each again."""
+    for holder in holders if any(array.flags.writeable for array in foreign) else ():
+        for name, descriptor in vars(type(holder)).items():
+            field: Any = getattr(holder, name, None) if isinstance(descriptor, property) else None
+            if type(field) is sys.modules["numpy"].ndarray and _is_raw(field) and field.flags.c_contiguous:
+                yield *_bounds(field), Reduced((getattr, (holder, name)))
+
+
+def _is_in(array: Any, field: tuple[int, int, Reduced]) -> bool:
+    return field[0] <= _address(array) < field[1] and _bounds(array)[1] <= field[1]
+
+
+def _as_view(array: Any, memory: Any, offset: int) -> tuple[Any, ...]:
+    arguments = type(array), memory, offset, array.dtype, array.shape, array.strides, array.flags.writeable
+    return _view, arguments, getattr(array, "__dict__", None) or None, None, None, _set_attributes
 
 
 class _Stretch:
@@ -92,7 +145,11 @@ def _bounds(array: Any) -> tuple[int, int]:
     return start, end + array.itemsize
 
 
-def _view(memory: memoryview, offset: int, dtype: Any, shape: Any, strides: Any, is_writable: bool) -> Any:
+def _view(kind: Any, memory: Any, offset: int, dtype: Any, shape: Any, strides: Any, is_writable: bool) -> Any:
     array = importlib.import_module("numpy").ndarray(shape, dtype, memory, offset, strides)
     array.flags.writeable = is_writable
-    return array
+    return array if kind is type(array) else array.view(kind)
+
+
+def _set_attributes(array: Any, attributes: dict[str, Any]) -> None:
+    vars(array).update(attributes)

@@ -3,81 +3,223 @@
 from __future__ import annotations
 
 import collections
-import gc
+import dataclasses
+import functools
 import io
+import mmap
 import pickle
 import sys
 from collections.abc import Callable
-from types import CellType, FunctionType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
+from cloudpickle import cloudpickle
+
+from upwell._canonical.forms import Reduced
+from upwell._native import ObjectRef, Spotter, past_scalars
 from upwell._serialization import Pickler, custom_reducers
 from upwell._worker import randomness
-from upwell._worker.checkpoints import locks, quirks
-from upwell._worker.checkpoints.arrays import SharedMemory
+from upwell._worker.checkpoints import arrays, files, instances, locks, origins, scopes, sentinels, standard, trust
+from upwell._worker.checkpoints.instances import Way
 from upwell._worker.checkpoints.tensors import Tensors
 
-_DICT_VIEWS: dict[type, Any] = {
-    type(view(kind())): view
-    for kind in (dict, collections.OrderedDict)
-    for view in (kind.keys, kind.values, kind.items)
-}
-"""By its type, the method that makes each. cloudpickle would make it a view of a copy."""
+Reducer = Callable[[Any], Any]
 
-first_reducers: list[Callable[[Any], Any]] = []
+_CACHED_CLASSES = 1024
+
+first_reducers: list[Reducer] = []
 """Each is asked about every object but those of the built-in types, and gives a reduction or `NotImplemented`."""
 
+_REDUCERS: dict[type, Reducer] = {
+    **locks.REDUCERS,
+    **standard.REDUCERS,
+    io.TextIOWrapper: files.reduce_text,
+    **dict.fromkeys(files.BINARY, files.reduce_binary),
+    mmap.mmap: files.reduce_map,
+}
 
-def _class_at(place: int) -> type:
-    raise pickle.UnpicklingError("a checkpoint can be loaded only beside its actor's code")
+
+@dataclasses.dataclass
+class Knowledge:
+    """What one pickle of an actor has from those before it."""
+
+    actor_class: type
+    spotter: Spotter = dataclasses.field(default_factory=Spotter)
+    """It has the paths of the objects that a restored actor finds in its process."""
+    rebuilt: dict[type, set[str]] = dataclasses.field(default_factory=dict)
+    """The attributes that cannot be saved, and for which their class's hooks are trusted."""
+    passed_over: set[type] = dataclasses.field(default_factory=set)
+    """The classes whose hooks have been asked, and have neither refused nor had anything to add."""
 
 
 class StateUnpickler(pickle.Unpickler):
-    def __init__(self, stream: Any, buffers: list[bytearray], classes: list[type]) -> None:
-        super().__init__(io.BytesIO(stream), buffers=buffers)
-        self._classes = classes
+    def __init__(self, stream: Any, buffers: list[Any], definitions: list[Any]) -> None:
+        # Copies, since the actor will write to its arrays.
+        super().__init__(io.BytesIO(stream), buffers=list(map(arrays.Buffer, buffers)))
+        self._definitions = definitions
 
-    def find_class(self, module: str, name: str) -> Any:
-        found = super().find_class(module, name)
-        return self._classes.__getitem__ if found is _class_at else found
+    def persistent_load(self, path: Any) -> Any:
+        return scopes.follow(path, self._definitions)
 
 
 class StatePickler(Pickler):
-    def __init__(self, classes: list[type], shared: SharedMemory | None = None) -> None:
-        super().__init__()
+    def __init__(
+        self, knowledge: Knowledge, shared: arrays.SharedMemory | None = None, pieces: list[Any] | None = None
+    ) -> None:
+        self.persistent_id = past_scalars(knowledge.spotter.spot)
+        super().__init__(pieces)
+        self.reducers: dict[type, Reducer | None] = {}
+        """For each class that it has met."""
+        self.code: list[Any] = []
+        """The functions, classes and modules that it has met, and that have no path."""
         self.arrays: list[Any] = []
-        self._array_type = getattr(sys.modules.get("numpy"), "ndarray", None)
-        self._shared = shared
+        self.holders: list[Any] = []
+        """Objects of extensions, into which an array may look."""
+        self.sets: list[Any] = []
+        """Those of subclasses. The spotter has the rest."""
+        self.outside: list[Any] = []
+        """Files and maps."""
+        self.doubtful: dict[type, Any] = {}
+        """The last instance of each class whose hooks may leave out what cannot be saved."""
+        self.hooked: dict[type, Any] = {}
+        """And of each whose hooks must load it."""
+        self._knowledge, self._shared = knowledge, shared
         self._cells: dict[int, CellType] = collections.defaultdict(CellType)
-        self._elsewhere = {id(cls): (_class_at, (place,)) for place, cls in enumerate(classes)} | randomness.names()
-        """By their `id`, the objects that a restored actor finds in its process, and how."""
-        self._tensors = Tensors() if "torch" in sys.modules else None
+        self._elsewhere = randomness.names()
+        self._tensors: Tensors | None = None
 
     def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind not in self.reducers:
+            self.reducers[kind] = self._choose(kind)
         if id(obj) in self._elsewhere:
             return self._elsewhere[id(obj)]
-        if type(obj) in custom_reducers:
-            return super().reducer_override(obj)
         for first in first_reducers:
             if (reduced := first(obj)) is not NotImplemented:
                 return reduced
-        if type(obj) in locks.REDUCERS:
-            return locks.REDUCERS[type(obj)](obj)
-        if self._shared and (reduced := self._shared.reduce(obj)) is not NotImplemented:
-            return reduced
-        if type(obj) is self._array_type:
-            self.arrays.append(obj)
-            return NotImplemented
-        if type(obj) in _DICT_VIEWS:
-            return _DICT_VIEWS[type(obj)], tuple(gc.get_referents(obj))
-        if self._tensors and (reduced := self._tensors.reduce(obj)) is not NotImplemented:
-            return reduced
-        if (reduced := super().reducer_override(obj)) is not NotImplemented:
-            return self._with_shared_cells(obj, *reduced) if type(obj) is FunctionType and obj.__closure__ else reduced
-        kind: type = type(obj)
-        reduce = quirks.reducer_for(kind)
-        return reduce(obj) if reduce and kind not in self.dispatch_table else NotImplemented
+        reduce = self.reducers[kind]
+        return reduce(obj) if reduce else NotImplemented
 
-    def _with_shared_cells(self, closure: Any, make: Any, arguments: Any, *rest: Any) -> Any:
-        """cloudpickle makes a function around new, empty cells, and fills them later. So no two would share one."""
-        return make, (*arguments[:-1], tuple(self._cells[id(cell)] for cell in closure.__closure__)), *rest
+    def release(self) -> None:
+        """Its reducers refer to it, and the collector might not come for the whole state's worth of buffers."""
+        self.reducers = dict.fromkeys(self.reducers)
+        self._tensors = None
+        self.clear_memo()
+
+    def _choose(self, kind: Any) -> Reducer | None:
+        if kind in custom_reducers:
+            return super().reducer_override
+        if self._shared and issubclass(kind, (_class("pandas", "DataFrame"), _class("pandas", "Series"))):
+            return arrays.reduce_table
+        reducer, may_be_sentinel = _plan_for(kind)
+        if may_be_sentinel:
+            self._elsewhere |= sentinels.of_class(kind)
+        return getattr(self, reducer) if isinstance(reducer, str) else reducer
+
+    def _reduce_as_value(self, obj: Any) -> Any:
+        return super().reducer_override(obj)
+
+    def _reduce_tensor(self, tensor: Any) -> Any:
+        self._tensors = self._tensors or Tensors(self._shared)
+        return self._tensors.reduce(tensor)
+
+    def _note_module(self, module: ModuleType) -> Any:
+        self.code.append(module)
+        return NotImplemented
+
+    def _note_holder(self, holder: Any) -> Any:
+        self.holders.append(holder)
+        return NotImplemented
+
+    def _reduce_outside(self, opened: Any) -> Any:
+        self.outside.append(opened)
+        return _REDUCERS[type(opened)](opened)
+
+    def _reduce_array(self, array: Any) -> Any:
+        self.arrays.append(array)
+        is_plain = type(array) is sys.modules["numpy"].ndarray
+        if is_plain or not instances.has_hooks(type(array)):
+            reduced = self._shared.reduce(array) if self._shared else NotImplemented
+            if (reduced := arrays.reduce_alone(array) if reduced is NotImplemented else reduced) is not NotImplemented:
+                return reduced
+        return NotImplemented if is_plain else instances.reduce_by_hooks(array, instances.ask_hooks(array), ())
+
+    def _reduce_instance(self, obj: Any) -> Any:
+        kind: Any = type(obj)
+        known = self._knowledge
+        if isinstance(obj, set | frozenset):
+            self.sets.append(obj)
+        if has_hooks := instances.has_hooks(kind):
+            self.doubtful.pop(kind, None)
+            self.doubtful[kind] = obj
+        # The hooks of the actor's own class can only have been written for its checkpoints.
+        prefers_hooks = kind in known.rebuilt or (has_hooks and kind is known.actor_class)
+        may_pass_over = instances.way_for(kind) is Way.ATTRIBUTES and not prefers_hooks
+        if may_pass_over and (not has_hooks or kind in known.passed_over):
+            return instances.reduce_by_attributes(obj)
+        reduced = instances.ask_hooks(obj)
+        if instances.makes_a_new_instance(obj, reduced):
+            if handles := [name for name, it in instances.left_out(obj, reduced).items() if trust.is_handle(name, it)]:
+                known.rebuilt.setdefault(kind, set()).update(handles)
+            elif may_pass_over:
+                known.passed_over.add(kind)
+                return instances.reduce_by_attributes(obj)
+        if instances.has_unknown_hooks(kind) and not (kind is known.actor_class and instances.is_sure_to_load(reduced)):
+            self.hooked[kind] = obj
+        return instances.reduce_by_hooks(obj, reduced, known.rebuilt.get(kind, ()))
+
+    def _reduce_definition(self, definition: Any) -> Any:
+        self.code.append(definition)
+        module, is_class = definition.__module__, isinstance(definition, type)
+        if type(module) is str and self._knowledge.spotter.name_of(sys.modules.get(module)):
+            # It has no path, so importing its module would not make it, even if it is there by its name now.
+            reduce = cloudpickle._dynamic_class_reduce if is_class else self._dynamic_function_reduce
+            reduced = reduce(definition)
+        else:
+            reduced = cloudpickle.Pickler.reducer_override(self, definition)
+        return reduced if is_class or reduced is NotImplemented else self._in_its_scopes(definition, *reduced)
+
+    def _in_its_scopes(self, function: Any, make: Any, arguments: Any, state: Any, *rest: Any) -> Any:
+        """cloudpickle makes a function around copies of its globals and its cells. So no two would share a variable."""
+        (code, variables, name, defaults, _), has_path = arguments, self._knowledge.spotter.name_of
+        module = sys.modules.get(function.__globals__.get("__name__"))
+        if has_path(function.__globals__):
+            variables, state[1]["__globals__"] = function.__globals__, {}
+        elif module and vars(module) is function.__globals__ and function.__globals__["__name__"] != "__main__":
+            variables, state[1]["__globals__"] = Reduced((vars, (module,))), {}
+        cells = function.__closure__ and tuple(
+            it if has_path(it) else self._cells[id(it)] for it in function.__closure__
+        )
+        return make, (code, variables, name, defaults, cells), state, *rest
+
+
+@functools.lru_cache(_CACHED_CLASSES)
+def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
+    """Its reducer, or the name of the pickler's method that is. And whether a library may have sentinels of it."""
+    if kind is FunctionType or issubclass(kind, type):
+        return "_reduce_definition", False
+    if kind in (ObjectRef, CodeType):
+        return "_reduce_as_value", False
+    if kind in _REDUCERS:
+        return "_reduce_outside" if kind in (io.FileIO, mmap.mmap) else _REDUCERS[kind], False
+    if kind is ModuleType:
+        return "_note_module", False
+    if kind in cloudpickle.Pickler.dispatch_table:
+        return None, False
+    if kind.__module__ == "_csv" and kind.__name__ in ("reader", "writer"):
+        return files.reduce_csv, False
+    if issubclass(kind, _class("numpy", "ndarray")):
+        return "_reduce_array", False
+    if issubclass(kind, _class("torch", "Tensor")):
+        return "_reduce_tensor", False
+    if origins.package_of(kind.__module__) == "mujoco" and kind.__name__ in ("MjData", "MjModel"):
+        return "_note_holder", False
+    way, is_a_librarys = instances.way_for(kind), not origins.is_users(kind)
+    if way is Way.ERROR:
+        return instances.reduce_error, False
+    return None if way is Way.STOCK and not issubclass(kind, set | frozenset) else "_reduce_instance", is_a_librarys
+
+
+def _class(module: str, name: str) -> Any:
+    """Or, if it has not been imported, what nothing is a subclass of."""
+    return getattr(sys.modules.get(module), name, ())

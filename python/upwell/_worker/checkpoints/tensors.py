@@ -5,45 +5,80 @@ from __future__ import annotations
 import importlib
 import pickle
 import sys
+from collections.abc import Iterator
 from typing import Any
+
+from upwell._canonical.forms import Reduced
+from upwell._worker.checkpoints.arrays import SharedMemory
+
+_SEARCHED_NODES = 64
 
 
 class Tensors:
     """Reduces those of one pickle."""
 
-    def __init__(self) -> None:
+    def __init__(self, shared: SharedMemory | None) -> None:
+        self._shared = shared
         self._torch = sys.modules["torch"]
         self._memory: dict[int, Any] = {}
 
     def reduce(self, obj: Any) -> Any:
         torch = self._torch
-        if not isinstance(obj, torch.Tensor):
-            return NotImplemented
         if obj.grad_fn is not None:
-            raise pickle.PicklingError("a tensor would lose the graph that computed it: keep its detach() instead")
-        if obj._backward_hooks:
-            raise pickle.PicklingError("a tensor would lose its hooks")
+            if not any(map(_is_spent, _graph_of(obj.grad_fn))):
+                raise pickle.PicklingError("a tensor would lose the graph that computed it: keep its detach() instead")
+            return _with_spent_graph, (obj.detach(),)
+        hooks = [list((each or {}).values()) for each in (obj._backward_hooks, obj._post_accumulate_grad_hooks)]
         is_plain = type(obj) in (torch.Tensor, torch.nn.Parameter) and obj.layout == torch.strided
         if not is_plain or obj.is_quantized or obj.is_nested or obj.is_meta or obj.is_conj() or obj.is_neg():
-            return _with_gradient, (_Reduced(obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)), obj.grad)
+            if any(hooks):
+                raise pickle.PicklingError("a tensor would lose its hooks")
+            return _with_gradient, (Reduced(obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)), obj.grad)
         shape = obj.storage_offset(), tuple(obj.size()), obj.stride()
         arguments = type(obj), self._memory_of(obj), obj.dtype, shape, obj.requires_grad
-        return _view, arguments, (obj.grad, vars(obj)), None, None, _fill_in
+        return _view, arguments, (obj.grad, vars(obj), hooks), None, None, _fill_in
 
-    def _memory_of(self, tensor: Any) -> _Reduced:
+    def _memory_of(self, tensor: Any) -> Reduced:
         storage = tensor.untyped_storage()
         if storage._cdata not in self._memory:
             whole = self._torch.empty(0, dtype=self._torch.uint8, device=tensor.device).set_(storage)
-            self._memory[storage._cdata] = _Reduced((_memory, (whole.cpu().numpy(), str(tensor.device)))), storage
+            data = whole.cpu().numpy()
+            is_shared = self._shared is not None and self._shared.reduce(data) is not NotImplemented
+            reduced = (_shared_memory, (data,)) if is_shared else (_memory, (data, str(tensor.device)))
+            self._memory[storage._cdata] = Reduced(reduced), storage
         return self._memory[storage._cdata][0]  # type: ignore[no-any-return]
 
 
-class _Reduced:
-    def __init__(self, reduced: tuple[Any, ...]) -> None:
-        self._reduced = reduced
+def _graph_of(last: Any) -> Iterator[Any]:
+    nodes = [last]
+    for node in nodes:
+        yield node
+        if len(nodes) < _SEARCHED_NODES:
+            nodes += [earlier for earlier, _ in node.next_functions if earlier is not None]
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return self._reduced
+
+def _is_spent(node: Any) -> bool:
+    """Whether a `backward()` has freed what it needs. That is so of a loss that is kept to be reported."""
+    try:
+        for name in dir(node):
+            if name.startswith("_saved_"):
+                getattr(node, name)
+    except RuntimeError:
+        return True
+    return False
+
+
+def _with_spent_graph(value: Any) -> Any:
+    """Like the original, it refuses a second `backward()`."""
+    torch = sys.modules["torch"]
+    with torch.enable_grad():
+        result = value * torch.ones_like(value, requires_grad=True)
+        result.backward(torch.ones_like(value))
+    return result
+
+
+def _shared_memory(data: Any) -> Any:
+    return importlib.import_module("torch").from_numpy(data).untyped_storage()
 
 
 def _memory(data: Any, device: str) -> Any:
@@ -57,8 +92,12 @@ def _view(kind: Any, storage: Any, dtype: Any, shape: tuple[Any, ...], requires_
     return tensor.requires_grad_(requires_grad) if kind is torch.Tensor else kind(tensor, requires_grad)
 
 
-def _fill_in(tensor: Any, state: tuple[Any, dict[str, Any]]) -> None:
-    tensor.grad, attributes = state
+def _fill_in(tensor: Any, state: tuple[Any, dict[str, Any], list[list[Any]]]) -> None:
+    tensor.grad, attributes, (hooks, later_hooks) = state
+    for hook in hooks:
+        tensor.register_hook(hook)
+    for hook in later_hooks:
+        tensor.register_post_accumulate_grad_hook(hook)
     vars(tensor).update(attributes)
 
 

@@ -1,0 +1,167 @@
+"""What an actor has done to its process, as its constructor does not run again."""
+
+from __future__ import annotations
+
+import contextlib
+import importlib
+import importlib.util
+import operator
+import os
+import sys
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from upwell._worker.checkpoints import origins
+
+_JAX_OPTIONS = "jax_enable_x64", "jax_default_prng_impl", "jax_default_matmul_precision", "jax_threefry_partitionable"
+
+
+class Groundwork(NamedTuple):
+    """What must be in place before anything else is unpickled. It is plain data."""
+
+    variables: dict[str, str | None]
+    path: list[str] | None
+    directory: str | None
+    imports: dict[str, str]
+    """With their files, in case they were not imported by name."""
+    jax_options: dict[str, Any]
+
+    def lay(self) -> None:
+        for name, value in self.variables.items():
+            os.environ.pop(name, None) if value is None else os.environ.update({name: value})
+        if self.path is not None:
+            sys.path[:] = dict.fromkeys([*self.path, *sys.path])
+        if self.directory is not None:
+            os.chdir(self.directory)
+        for name, value in self.jax_options.items():
+            importlib.import_module("jax").config.update(name, value)
+        for name, file in self.imports.items():
+            _import(name, file)
+
+
+def _import(name: str, file: str) -> None:
+    try:
+        importlib.import_module(name)
+    except ModuleNotFoundError as error:
+        spec = importlib.util.spec_from_file_location(name, file)
+        if not (spec and spec.loader and f"{name}.".startswith(f"{error.name}.")):
+            raise
+        sys.modules[name] = importlib.util.module_from_spec(spec)
+        spec.loader.exec_module(sys.modules[name])
+
+
+class _Setting(NamedTuple):
+    module: str
+    read: Callable[[Any], Any]
+    write: Callable[[Any, Any], Any]
+
+
+def _attribute(module: str, path: str) -> _Setting:
+    parent, _, name = path.rpartition(".")
+    holder: Any = operator.attrgetter(parent) if parent else lambda found: found
+    return _Setting(module, operator.attrgetter(path), lambda found, value: setattr(holder(found), name, value))
+
+
+def _read_loggers(logging: Any) -> dict[str, Any]:
+    """A library sets up its own handlers again."""
+    found = {}
+    for name, logger in [("", logging.root), *logging.root.manager.loggerDict.items()]:
+        if isinstance(logger, logging.Logger) and (logger.level or logger.handlers or not logger.propagate):
+            package = origins.package_of(name)
+            is_users = package not in sys.modules or package == "__main__" or origins.is_users_module(package)
+            own = {"handlers": logger.handlers[:], "filters": logger.filters[:], "propagate": logger.propagate}
+            found[name] = logger.level, own if is_users else {}
+    return found
+
+
+def _write_loggers(logging: Any, saved: dict[str, Any]) -> None:
+    for name, (level, attributes) in saved.items():
+        vars(logging.getLogger(name)).update(attributes)
+        logging.getLogger(name).setLevel(level)
+
+
+def _write_warnings(warnings: Any, filters: list[Any]) -> None:
+    warnings.resetwarnings()
+    warnings.filters[:] = filters
+
+
+def _read_environments(gymnasium: Any) -> dict[str, Any]:
+    stock = "gymnasium.envs."
+    return {name: spec for name, spec in gymnasium.registry.items() if stock not in str(spec.entry_point)}
+
+
+def _read_decimal(decimal: Any) -> Any:
+    context = decimal.getcontext()
+    return {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax")}
+
+
+_SETTINGS = [
+    _attribute("sys", "stdout"),
+    _attribute("sys", "stderr"),
+    _Setting("sys", lambda sys: sys.getrecursionlimit(), lambda sys, limit: sys.setrecursionlimit(limit)),
+    _Setting("logging", _read_loggers, _write_loggers),
+    _Setting("logging", lambda logging: logging.root.manager.disable, lambda logging, level: logging.disable(level)),
+    _Setting(
+        "warnings",
+        lambda warnings: [it for it in warnings.filters if it[0] == "error"] and warnings.filters[:],
+        _write_warnings,
+    ),
+    _Setting("decimal", _read_decimal, lambda decimal, saved: decimal.setcontext(decimal.Context(**saved))),
+    _Setting("numpy", lambda numpy: numpy.geterr(), lambda numpy, saved: numpy.seterr(**saved)),
+    _Setting("numpy", lambda numpy: numpy.get_printoptions(), lambda numpy, saved: numpy.set_printoptions(**saved)),
+    _Setting("sklearn", lambda sklearn: sklearn.get_config(), lambda sklearn, saved: sklearn.set_config(**saved)),
+    _Setting("gymnasium", _read_environments, lambda gymnasium, saved: gymnasium.registry.update(saved)),
+    _Setting(
+        "torch",
+        lambda torch: torch._C._get_deterministic_algorithms(),
+        lambda torch, mode: torch._C._set_deterministic_algorithms(mode),
+    ),
+    _attribute("torch", "backends.cudnn.deterministic"),
+    _attribute("torch", "backends.cudnn.benchmark"),
+]
+
+
+class Ambient:
+    """Knows how things were before the actor began. Only what differs is saved: the rest may rightly be another
+    machine's."""
+
+    def __init__(self) -> None:
+        self._variables = _variables().copy()
+        self._path, self._directory = sys.path[:], _directory()
+        self._settings = _read_settings()
+
+    def groundwork(self, imports: dict[str, str]) -> Groundwork:
+        changed: dict[str, str | None] = {}
+        if (now := _variables()) != self._variables:
+            names = {os.fsdecode(name) for name, _ in now.items() ^ self._variables.items()}
+            changed = {name: os.environ.get(name) for name in names}
+        path = None if sys.path == self._path else list(map(os.fspath, sys.path))
+        directory = None if _directory() == self._directory else _directory()
+        config = getattr(sys.modules.get("jax"), "config", None)
+        options = {name: value for name in _JAX_OPTIONS if (value := getattr(config, name, None)) is not None}
+        return Groundwork(changed, path, directory, imports, options)
+
+    def settings(self) -> dict[int, Any]:
+        before = self._settings
+        return {place: now for place, now in _read_settings().items() if place not in before or before[place] != now}
+
+    @staticmethod
+    def restore(settings: dict[int, Any]) -> None:
+        for place, value in settings.items():
+            if _SETTINGS[place].module in sys.modules or value:
+                _SETTINGS[place].write(importlib.import_module(_SETTINGS[place].module), value)
+
+
+def _read_settings() -> dict[int, Any]:
+    loaded = sys.modules
+    return {place: it.read(loaded[it.module]) for place, it in enumerate(_SETTINGS) if it.module in loaded}
+
+
+def _variables() -> dict[bytes, bytes]:
+    return os.environ._data  # type: ignore[attr-defined, no-any-return]  # Decoding each would take far longer.
+
+
+def _directory() -> str | None:
+    with contextlib.suppress(OSError):  # It may have been removed.
+        return os.getcwd()
+    return None

@@ -1,0 +1,241 @@
+"""Makes and loads the checkpoints of one actor.
+
+A checkpoint's first two buffers are the ID of its code, and a plain pickle of what must be done before the rest can be
+loaded. Its stream is two pickles with one memo: the state, and then the sets and files that turned up in it.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import pickle
+import sys
+from collections.abc import Iterator
+from types import FunctionType
+from typing import TYPE_CHECKING, Any
+
+from upwell._native import ObjectRef, adopt, digest
+from upwell._worker.checkpoints import instances, origins, replies, scopes, sets, trust
+from upwell._worker.checkpoints.ambient import Ambient, Groundwork
+from upwell._worker.checkpoints.arrays import SharedMemory
+from upwell._worker.checkpoints.dependencies import Dependencies
+from upwell._worker.checkpoints.pickling import Knowledge, StatePickler, StateUnpickler
+from upwell._worker.checkpoints.variables import LARGE_BYTES, Measure, Saved, Variables
+
+if TYPE_CHECKING:
+    from upwell._native import Outgoing
+
+_DEEP_RECURSION_LIMIT = 12_000
+"""The pickler takes about four levels for each link of a chain, and a small part of a thread's stack for all these."""
+
+
+class HiddenStateError(pickle.PicklingError):
+    def __init__(self, library: str) -> None:
+        super().__init__(f"it uses {library}, whose native code may keep state that no pickle holds")
+        self.library = library
+
+
+class _LargeError(Exception):
+    pass
+
+
+class _FewPieces(list[Any]):
+    _size_bytes = 0
+
+    def append(self, piece: Any) -> None:
+        self._size_bytes += len(piece)
+        if self._size_bytes > LARGE_BYTES:
+            raise _LargeError
+        super().append(piece)
+
+
+class Checkpointer:
+    """It is made once the actor's code has been loaded, and before any of it has run."""
+
+    size_bytes = 0
+    """Of the last checkpoint."""
+
+    def __init__(self, cls: Any, code: ObjectRef[Any], definitions: list[Any], used_before: frozenset[str]) -> None:
+        """`definitions` came by value with `code`. The modules `used_before` were there already."""
+        origins.adopt_package_of(cls)
+        self._code, self._definitions, self._used_before = code, definitions, used_before
+        self._saves_itself = hasattr(cls, "__upwell_save__")
+        self._knowledge = known = Knowledge(cls)
+        self._tried: set[type] = set()
+        self._met: tuple[list[Any], list[Any]] = [], []
+        self._ambient = Ambient()
+        for path in ("os", "environ"), ("sys", "path"), ("sys", "stdout"), ("sys", "stderr"), ("sys", "modules"):
+            known.spotter.name(scopes.follow(path, []), path)
+        self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()))
+        self._variables = Variables(known.spotter, self._dependencies, self._measure)
+        self._variables.survey_code(definitions)
+        self._survey(is_early=True)
+
+    def _survey(self, *, is_early: bool = False) -> None:
+        has_imported = self._variables.survey_modules(is_early=is_early, used_before=self._used_before)
+        self._dependencies.add([self._knowledge.actor_class], has_imported=has_imported)
+        self._variables.measure_new()
+
+    def save(self, state: Any) -> Outgoing:
+        self._survey()
+        self._refuse_hidden_state()
+        while True:
+            variables = self._variables.to_save(is_lenient=self._saves_itself)
+            try:
+                pickler, spotted = self._pickle((state, tuple(variables), self._ambient.settings()))
+            except Exception as error:
+                if suspect := self._variables.suspects.get(str(error)):
+                    raise pickle.PicklingError(f"it uses {suspect}: {error}") from error
+                raise
+            code = [it for it in spotted if type(it) not in (set, frozenset, dict)]
+            has_grown = self._dependencies.add([*pickler.reducers, *pickler.code, *code])
+            self._refuse_hidden_state()
+            if not has_grown or _is_same(variables, self._variables.to_save(is_lenient=self._saves_itself)):
+                break
+        for kind in pickler.hooked.keys() - self._tried:
+            trust.try_round_trip(pickler.hooked[kind], self._copy, ())
+            self._tried.add(kind)
+
+        met_sets = [it for it in spotted if type(it) in (set, frozenset) and not self._path_of(it)] + pickler.sets
+        tag, pieces, buffers, refs = self._finish(pickler, (sets.layouts_of(met_sets), pickler.outside))
+        self.size_bytes = sum(map(len, pieces)) + sum(buffer.nbytes for buffer in buffers)
+        self._met = met_sets, pickler.outside
+        preface = pickle.dumps((tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler)))
+        return tag, pieces, [self._code._id, preface, *buffers], [self._code, *refs]
+
+    def watch(self, instance: Any) -> replies.Watch | None:
+        """Follows each `save` or `load`."""
+        (met_sets, outside), self._met = self._met, ([], [])
+        if not met_sets and not outside and not self._dependencies.makes_sets:
+            return None
+        return replies.Watch(met_sets, outside, instance, makes_sets=self._dependencies.makes_sets)
+
+    def _refuse_hidden_state(self) -> None:
+        if (library := self._dependencies.hidden_state) and not self._saves_itself:
+            raise HiddenStateError(library)
+
+    def _path_of(self, obj: Any) -> Any:
+        return self._knowledge.spotter.name_of(obj)
+
+    def _groundwork(self, variables: Saved, spotted: list[Any]) -> Groundwork:
+        """Modules are imported in their first order, since an import may register something or need another."""
+        roots = {path[0] for path in map(self._path_of, spotted) if path} | {path[0] for path, _ in variables.expected}
+        imports = dict.fromkeys(sorted(self._dependencies.imports & sys.modules.keys()), "")
+        users = {name: file for name, file in self._variables.modules.items() if name in roots or name in imports}
+        return self._ambient.groundwork(users | imports | users)
+
+    def _hashing_classes(self, pickler: StatePickler) -> list[scopes.Path]:
+        paths = set()
+        for kind in pickler.reducers:
+            if type(kind.__hash__) is FunctionType:
+                owner = next(base for base in kind.__mro__ if "__hash__" in vars(base))
+                if path := self._path_of(owner):
+                    paths.add(path)
+                elif not (origins.is_known(owner) or origins.is_users(owner)) and "<" not in owner.__qualname__:
+                    paths.add((owner.__module__, *owner.__qualname__.split(".")))
+        return list(paths)
+
+    def _pickle(self, value: Any) -> tuple[StatePickler, list[Any]]:
+        pickler, spotted = self._pickle_once(value, None)
+        # Which arrays overlap is known only once all have been seen. Pickling every view with its base would spare this
+        # second pass, but a small view may be all that is kept of a huge array.
+        if pickler.arrays and (shared := SharedMemory(pickler.arrays, pickler.holders)):
+            pickler.release()
+            return self._pickle_once(value, shared)
+        return pickler, spotted
+
+    def _pickle_once(self, value: Any, shared: SharedMemory | None) -> tuple[StatePickler, list[Any]]:
+        with contextlib.ExitStack() as stack:
+            while True:
+                pickler = StatePickler(self._knowledge, shared)
+                try:
+                    pickler.add(value)
+                    return pickler, self._knowledge.spotter.take_spotted()
+                except Exception as error:
+                    self._knowledge.spotter.take_spotted()
+                    pickler.release()
+                    if isinstance(error, RecursionError) and sys.getrecursionlimit() < _DEEP_RECURSION_LIMIT:
+                        stack.enter_context(_deep_recursion())
+                    elif not any(map(self._leave_to_hooks, reversed(pickler.doubtful.values()))):
+                        raise
+
+    def _finish(self, pickler: StatePickler, findings: Any) -> Any:
+        payload = pickler.payload(findings)
+        self._knowledge.spotter.take_spotted()
+        pickler.release()
+        return payload
+
+    def _leave_to_hooks(self, obj: Any) -> bool:
+        """Whether some of its attributes are what cannot be pickled, and its class's hooks can do without them."""
+        kind, rebuilt = type(obj), self._knowledge.rebuilt
+        reduced, before = instances.ask_hooks(obj), rebuilt.get(kind, set())
+        left_out = instances.left_out(obj, reduced).items()
+        names = {name for name, value in left_out if name not in before and self._measure(value, True).error}
+        if not names or type(reduced) is not tuple:
+            return False
+        needed = trust.check_rebuilding(obj, reduced, names, is_actor=kind is self._knowledge.actor_class)
+        rebuilt[kind] = before | names
+        try:
+            if instances.has_unknown_hooks(kind):
+                trust.try_round_trip(obj, self._copy, needed)
+        except pickle.PicklingError:
+            rebuilt[kind] = before
+            raise
+        self._tried.add(kind)
+        return True
+
+    def _copy(self, value: Any) -> Any:
+        _, pieces, buffers, _ = self._finish(self._pickle_once(value, None)[0], [])
+        return _TrialUnpickler(b"".join(pieces), buffers, self._definitions).load()
+
+    def _measure(self, value: Any, even_if_large: bool) -> Measure:
+        pickler = StatePickler(self._knowledge, pieces=None if even_if_large else _FewPieces())
+        try:
+            payload = pickler.payload(value)
+        except _LargeError:
+            return Measure(True, None)
+        except Exception as error:
+            return Measure(False, None, str(error) or type(error).__name__)
+        finally:
+            self._knowledge.spotter.take_spotted()
+            pickler.release()
+        is_large = sum(map(len, payload[1])) + sum(buffer.nbytes for buffer in payload[2]) > LARGE_BYTES
+        return Measure(is_large, digest(payload) if even_if_large or not is_large else None)
+
+    def load(self, checkpoint: Any) -> Any:
+        """Puts everything outside the instance back, and returns the state that was given to `save`."""
+        _, stream, (_, preface, *buffers), _ = checkpoint
+        groundwork, hashing = pickle.loads(preface)
+        Groundwork(*groundwork).lay()
+        self._survey(is_early=True)
+        unpickler = StateUnpickler(stream, buffers, self._definitions)
+        with sets.hashing_early([scopes.follow(path, self._definitions) for path in hashing]) as too_early:
+            (state, variables, settings), (layouts, outside) = unpickler.load(), unpickler.load()
+        if too_early:
+            sets.rehash(unpickler.memo.copy().values())
+        self._variables.restore(Saved(*variables), self._definitions)
+        sets.lay_out(layouts)
+        self._ambient.restore(settings)
+        self._met = [each for each, _, _ in layouts], outside
+        self.size_bytes = sum(memoryview(part).nbytes for part in (stream, *buffers))
+        return state
+
+
+class _TrialUnpickler(StateUnpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return bytes if found is adopt else found  # A fork has no session.
+
+
+def _is_same(one: Saved, other: Saved) -> bool:
+    names = [[(id(owner), list(kept)) for owner, kept, _ in saved.bindings] for saved in (one, other)]
+    return names[0] == names[1] and one.expected == other.expected
+
+
+@contextlib.contextmanager
+def _deep_recursion() -> Iterator[None]:
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(_DEEP_RECURSION_LIMIT)
+    try:
+        yield
+    finally:
+        sys.setrecursionlimit(limit)

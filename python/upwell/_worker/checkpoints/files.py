@@ -1,0 +1,207 @@
+"""Open files and memory maps. Each is opened again by its path, at its position, and never truncated."""
+
+from __future__ import annotations
+
+import codecs
+import contextlib
+import fcntl
+import gc
+import io
+import mmap
+import os
+import pickle
+import stat
+import tempfile
+import types
+import weakref
+from typing import Any, NamedTuple
+
+from upwell._native import address_of
+
+BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
+_KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_SYNC
+_DIALECT = (
+    "delimiter",
+    "doublequote",
+    "escapechar",
+    "lineterminator",
+    "quotechar",
+    "quoting",
+    "skipinitialspace",
+    "strict",
+)
+
+
+def reduce_binary(file: Any) -> tuple[Any, ...]:
+    if type(file) is not io.FileIO:
+        if file.closed:
+            return _closed, (file.name, file.mode)
+        file.flush()
+        return _buffered, (type(file), file.raw, file.tell() if file.seekable() else None)
+    if file.closed:
+        return _closed, (file.name, file.mode)
+    status, link = os.fstat(file.fileno()), f"/proc/self/fd/{file.fileno()}"
+    path, flags = os.readlink(link), fcntl.fcntl(file, fcntl.F_GETFL) & _KEPT_FLAGS
+    if not stat.S_ISREG(status.st_mode) and path != os.devnull:
+        raise pickle.PicklingError(f"it has {path} open, which is not a file")
+    if status.st_nlink == 0:  # A temporary file, which ends with this process.
+        with open(link, "rb") as whole:
+            return _temporary, (whole.read(), file.mode, flags, file.tell())
+    return _reopen, (path, file.name, file.mode, flags, file.tell(), status.st_size)
+
+
+def _reopen(path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int) -> io.FileIO:
+    is_only_written = flags & os.O_ACCMODE == os.O_WRONLY
+    if is_only_written:  # As a log is. Its reader may not mind which machine has which part.
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+    file = io.FileIO(os.open(path, flags | (os.O_CREAT if is_only_written else 0), 0o666), mode)
+    file.name = name if type(name) is not int else file.fileno()
+    if (found_bytes := os.fstat(file.fileno()).st_size) < min(position, size_bytes):
+        if not is_only_written:
+            raise pickle.UnpicklingError(f"{path} was open at byte {position}, but here it has only {found_bytes}")
+        shortened.append(path)
+        position = found_bytes
+    file.seek(position)
+    return file
+
+
+shortened: list[str] = []
+"""The files that a restore has gone on writing, although what had been written to them was not there."""
+
+
+def _temporary(contents: bytes, mode: str, flags: int, position: int) -> io.FileIO:
+    with tempfile.TemporaryFile() as draft:
+        draft.write(contents)
+        draft.flush()
+        file = io.FileIO(os.open(f"/proc/self/fd/{draft.fileno()}", flags), mode)
+    file.seek(position)
+    return file
+
+
+def _closed(name: Any, mode: str) -> Any:
+    with open(os.devnull, mode.replace("x", "w")) as file:
+        getattr(getattr(file, "buffer", file), "raw").name = name  # noqa: B009
+    return file
+
+
+def _buffered(kind: Any, raw: io.FileIO, position: int | None) -> Any:
+    if position is not None:
+        raw.seek(position)
+    return kind(raw)
+
+
+def reduce_text(file: Any) -> tuple[Any, ...]:
+    if file.closed:
+        return _closed, (file.name, file.mode)
+    position = _position_in(file) if file.readable() else None
+    file.flush()
+    # Its own `newline` is not shown. It is the only string of that kind that the file refers to.
+    newline = next((it for it in gc.get_referents(file) if type(it) is str and it in ("", "\n", "\r", "\r\n")), None)
+    options = file.encoding, file.errors, newline, file.line_buffering, file.write_through
+    return _text, (file.buffer, options, position), dict(vars(file)), None, None, _set_attributes
+
+
+def _position_in(file: Any) -> int:
+    with contextlib.suppress(OSError):
+        return int(file.tell())
+    # A file that is read by `next()` loses count. But it can be made to give up what it has read ahead.
+    end = file.buffer.tell()
+    is_utf8 = codecs.lookup(file.encoding).name in ("utf-8", "ascii") and file.errors == "strict"
+    last = os.pread(file.fileno(), 1, max(end - 1, 0))
+    if not is_utf8 or not last.isascii() or last == b"\r":  # Half a character may be waiting in the decoder.
+        raise pickle.PicklingError(f"it is not known how far next() has read {file.name}: use readline()")
+    file.buffer.seek(0, os.SEEK_END)
+    ahead = file.read().encode()
+    data = os.pread(file.fileno(), min(end, 2 * len(ahead)), max(0, end - 2 * len(ahead)))
+    file.seek(position := end - _length_before_translation(ahead, data))
+    file.flush()  # It counts again.
+    return int(position)
+
+
+def _length_before_translation(text: bytes, data: bytes) -> int:
+    """Of the end of `data` that was read as `text`, in which each line may have lost a carriage return."""
+    if data.endswith(text) and not (text.startswith(b"\n") and data.endswith(b"\r" + text) and b"\r" not in text):
+        return len(text)
+    length = 0
+    for byte in reversed(text):
+        length += 2 if byte == ord("\n") and data.endswith(b"\r\n", 0, len(data) - length) else 1
+    return length
+
+
+def _text(buffer: Any, options: tuple[Any, ...], position: int | None) -> Any:
+    file = io.TextIOWrapper(buffer, *options)
+    if position is not None:
+        file.seek(position)
+    return file
+
+
+def _set_attributes(file: Any, attributes: dict[str, Any]) -> None:
+    vars(file).update(attributes)
+
+
+def reduce_csv(table: Any) -> tuple[Any, ...]:
+    """A reader refers to its lines, and a writer to its file's `write`."""
+    (source,) = [it for it in gc.get_referents(table) if it is not table.dialect and type(it) not in (type, list)]
+    return _csv, (hasattr(table, "writerow"), source, {name: getattr(table.dialect, name) for name in _DIALECT})
+
+
+def _csv(is_writer: bool, source: Any, dialect: dict[str, Any]) -> Any:
+    import csv
+
+    return csv.writer(types.SimpleNamespace(write=source), **dialect) if is_writer else csv.reader(source, **dialect)
+
+
+class Mapping(NamedTuple):
+    path: str | None
+    """None if no file that is still there has its contents."""
+    offset: int
+    is_writable: bool
+    is_shared: bool
+
+
+_mappings: weakref.WeakKeyDictionary[mmap.mmap, Mapping] = weakref.WeakKeyDictionary()
+
+
+def mapping_of(memory: mmap.mmap) -> Mapping:
+    if memory not in _mappings:
+        address = address_of(memory)
+        with io.FileIO("/proc/self/maps") as regions:
+            for line in os.fsdecode(regions.readall()).splitlines():
+                span, permissions, offset, _, inode, *path = line.split(maxsplit=5)
+                start, end = (int(bound, 16) for bound in span.split("-"))
+                if start <= address < end:
+                    name = path[0] if inode != "0" else None
+                    place = int(offset, 16) + address - start
+                    _mappings[memory] = Mapping(name, place, "w" in permissions, "s" in permissions)
+    found = _mappings[memory]
+    return found if found.path and os.path.isfile(found.path) else found._replace(path=None)
+
+
+def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
+    if memory.closed:
+        return _closed_map, ()
+    mapping = mapping_of(memory)
+    if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
+        return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
+    return _map, (mapping, len(memory), memory.tell())
+
+
+def _map(mapping: Mapping, size_bytes: int, position: int) -> mmap.mmap:
+    assert mapping.path is not None
+    with io.FileIO(mapping.path, "r+" if mapping.is_writable else "r") as file:
+        access = mmap.ACCESS_WRITE if mapping.is_writable else mmap.ACCESS_READ
+        memory = mmap.mmap(file.fileno(), size_bytes, access=access, offset=mapping.offset)
+    memory.seek(position)
+    return memory
+
+
+def _copied_map(contents: Any, position: int) -> mmap.mmap:
+    memory = mmap.mmap(-1, len(contents))
+    memory.write(contents)
+    memory.seek(position)
+    return memory
+
+
+def _closed_map() -> mmap.mmap:
+    with mmap.mmap(-1, 1) as memory:
+        return memory

@@ -1,0 +1,207 @@
+"""Instances of classes that have their own ideas about pickling.
+
+Such hooks are written for a trip to another process or to a file, and often drop what was built since: a model, a
+position, an environment's whole state. But an object of pure Python is just its attributes, so those are saved, and its
+hooks are passed over. Where they have to be used, whatever they leave out is saved beside them.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import copyreg
+import enum
+import functools
+import pickle
+from collections.abc import Callable, Collection
+from types import FunctionType
+from typing import Any
+
+from upwell._worker.checkpoints import origins
+
+_CACHED_CLASSES = 1024
+_HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
+_MAPPINGS = collections.OrderedDict, collections.defaultdict, dict
+_BASES = object, list, set, collections.deque, *_MAPPINGS
+_REDUCING = "__reduce__", "__reduce_ex__"
+_HOOKS = *_REDUCING, "__getstate__", "__setstate__", "__getnewargs__", "__getnewargs_ex__"
+_LOSSY_HOOKS = "EzPickle.__getstate__", "Optimizer.__getstate__"
+"""Of libraries that are otherwise known. Gymnasium's keeps only a constructor's arguments."""
+_NEW = copyreg.__newobj__, copyreg.__newobj_ex__  # type: ignore[attr-defined]
+
+
+class Way(enum.Enum):
+    STOCK = enum.auto()
+    ATTRIBUTES = enum.auto()
+    HOOKS = enum.auto()
+    ERROR = enum.auto()
+
+
+@functools.lru_cache(_CACHED_CLASSES)
+def way_for(kind: Any) -> Way:
+    if issubclass(kind, BaseException):
+        is_plain = not any(_is_in_python(kind, name) for name in _REDUCING) and not getattr(kind, "__slots__", None)
+        return Way.ERROR if is_plain and _is_in_python(kind, "__init__") else Way.STOCK
+    base = _native_base_of(kind)
+    is_wrapper = hasattr(kind, "__getattr__") and not hasattr(kind, "__setstate__")
+    if (lossy := getattr(getattr(kind, "__getstate__", None), "__qualname__", None)) in _LOSSY_HOOKS:
+        return Way.ATTRIBUTES if lossy.startswith("EzPickle") and base in _BASES else Way.HOOKS
+    if origins.is_known(kind) or issubclass(kind, enum.Enum):
+        return Way.HOOKS if is_wrapper and not issubclass(kind, enum.Enum) else Way.STOCK
+    if base not in _BASES:
+        return Way.HOOKS if kind.__dictoffset__ or is_wrapper or has_hooks(kind) else Way.STOCK
+    if _is_in_python(kind, "__new__"):  # A library may keep a table of its instances, which no checkpoint holds.
+        return Way.ATTRIBUTES if origins.is_users(kind) else Way.HOOKS
+    return Way.ATTRIBUTES if base is not object or is_wrapper or has_hooks(kind) else Way.STOCK
+
+
+def has_hooks(kind: type) -> bool:
+    return any(_is_in_python(kind, name) for name in _HOOKS)
+
+
+def has_unknown_hooks(kind: type) -> bool:
+    hooks = [getattr(kind, name) for name in (*_HOOKS, "__new__") if _is_in_python(kind, name)]
+    return not all(origins.is_known(hook) and not hook.__qualname__.startswith("EzPickle") for hook in hooks)
+
+
+def _is_in_python(kind: type, method: str) -> bool:
+    return type(getattr(kind, method, None)) is FunctionType
+
+
+@functools.lru_cache(_CACHED_CLASSES)
+def _native_base_of(kind: Any) -> Any:
+    """The class that says what an instance has beside its attributes."""
+    while kind.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE and not _is_extension(kind):
+        kind = kind.__base__
+    return kind
+
+
+def _base_of(obj: Any) -> Any:
+    kind: Any = type(obj)
+    return _native_base_of(kind)
+
+
+def _is_extension(kind: type) -> bool:
+    """A `class` statement adds a word at most for each slot, and for a dict and weak references."""
+    slots = vars(kind).get("__slots__", ())
+    most_bytes = kind.__base__.__basicsize__ + 8 * (len([slots] if type(slots) is str else slots) + 2)  # type: ignore[union-attr]
+    is_made_in_c = type(vars(kind).get("__new__")) is type(len) or "__module__" not in vars(kind)
+    return is_made_in_c or kind.__basicsize__ > most_bytes
+
+
+def attributes_of(obj: Any) -> dict[str, Any]:
+    found = dict(object.__getattribute__(obj, "__dict__")) if type(obj).__dictoffset__ else {}
+    for name in copyreg._slotnames(type(obj)):  # type: ignore[attr-defined]
+        with contextlib.suppress(AttributeError):
+            found[name] = object.__getattribute__(obj, name)
+    return found
+
+
+def _set_attributes(obj: Any, attributes: dict[str, Any]) -> None:
+    slots = copyreg._slotnames(type(obj))  # type: ignore[attr-defined]
+    for name, value in attributes.items():
+        if name in slots:
+            object.__setattr__(obj, name, value)
+        else:
+            object.__getattribute__(obj, "__dict__")[name] = value
+
+
+def reduce_by_attributes(obj: Any) -> tuple[Any, ...]:
+    """Loading it runs none of its class's code, so it is sure to load."""
+    base, arguments, items = _base_of(obj), (), None
+    if base in _MAPPINGS:
+        items = list(base.items(obj))
+    elif base is not object:
+        items = list(base.__iter__(obj))
+    if base in (collections.deque, collections.defaultdict):
+        arguments = ((), obj.maxlen) if base is collections.deque else (obj.default_factory,)  # type: ignore[assignment]
+    return _blank, (type(obj), arguments), (attributes_of(obj), items), None, None, _fill
+
+
+def _blank(kind: Any, arguments: tuple[Any, ...]) -> Any:
+    base = _native_base_of(kind)
+    obj = base.__new__(kind)
+    if arguments:
+        base.__init__(obj, *arguments)
+    return obj
+
+
+def _fill(obj: Any, state: tuple[dict[str, Any], list[Any] | None]) -> None:
+    base, (attributes, items) = _base_of(obj), state
+    _set_attributes(obj, attributes)
+    for item in items or ():
+        if base in _MAPPINGS:
+            base.__setitem__(obj, *item)
+        else:
+            base.add(obj, item) if base is set else base.append(obj, item)
+
+
+def ask_hooks(obj: Any) -> Any:
+    """A common slip is a `__getstate__` that edits and returns `self.__dict__` itself. But this object lives on."""
+    attributes: Any = object.__getattribute__(obj, "__dict__") if type(obj).__dictoffset__ else {}
+    before, reduced = dict(attributes), obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    if type(reduced) is not tuple:
+        return reduced
+    make, arguments, state, *rest = (*reduced, None, None, None, None)[:6]
+    if id(state) == id(attributes):
+        state = dict(attributes)
+        attributes.clear()
+        attributes.update(before)
+    return make, arguments, state, *rest
+
+
+def makes_a_new_instance(obj: Any, reduced: Any) -> bool:
+    """Rather than looking one up, or having a function of its own make it."""
+    return type(reduced) is tuple and (reduced[0] is type(obj) or reduced[0] in _NEW)
+
+
+def is_sure_to_load(reduced: Any) -> bool:
+    """Even if its `__setstate__` fails, as long as all its attributes are saved."""
+    return type(reduced) is tuple and reduced[0] in _NEW and len(reduced[1]) == 1
+
+
+def left_out(obj: Any, reduced: Any) -> dict[str, Any]:
+    """The attributes that this reduction does not carry as they are."""
+    state = reduced[2] if type(reduced) is tuple and type(reduced[2]) is dict else {}
+    return {name: it for name, it in attributes_of(obj).items() if name not in state or state[name] is not it}
+
+
+def reduce_by_hooks(obj: Any, reduced: Any, rebuilt: Collection[str]) -> Any:
+    """The attributes that are `rebuilt` are left to the hooks."""
+    if type(reduced) is not tuple:
+        return reduced
+    make, arguments, state, items, pairs, set_state = reduced
+    rest = {name: value for name, value in left_out(obj, reduced).items() if name not in rebuilt}
+    is_whole = not rebuilt and _base_of(obj) is object
+    whole = attributes_of(obj) if is_whole and hasattr(type(obj), "__setstate__") else None
+    return make, arguments, (state, set_state, rest, whole), items, pairs, _set_state
+
+
+def _set_state(obj: Any, saved: tuple[Any, Callable[[Any, Any], None] | None, dict[str, Any], Any]) -> None:
+    state, set_state, rest, whole = saved
+    if state is not None and (set_state := set_state or getattr(type(obj), "__setstate__", None)):
+        try:
+            set_state(obj, state)
+        except Exception:
+            if whole is None:
+                raise
+            rest = whole
+    elif state is not None:
+        for attributes in state if type(state) is tuple else [state]:
+            _set_attributes(obj, attributes or {})
+    _set_attributes(obj, rest)
+
+
+def reduce_error(error: Any) -> tuple[Any, ...]:
+    """Unpickling calls its constructor with the arguments that this gave its base's, which need not be the same."""
+    kind, arguments, *rest = error.__reduce__()
+    return _error, (kind, arguments), *rest
+
+
+def _error(kind: Any, arguments: tuple[Any, ...]) -> Any:
+    base = kind
+    while _is_in_python(base, "__init__"):
+        base = base.__base__
+    error = base.__new__(kind, *arguments)
+    base.__init__(error, *arguments)
+    return error

@@ -1,0 +1,107 @@
+"""Decides whether a class's own pickling can be relied on, where there is no way round it."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import re
+import signal
+import sys
+import warnings
+from collections.abc import Callable, Collection, Iterator
+from typing import Any, NoReturn
+
+from upwell._process import process
+from upwell._worker.checkpoints import instances, origins
+
+_TRIAL_LIMIT_S = 60
+_CONNECTIONS = frozenset({"socket", "ssl", "http", "sqlite3", "concurrent", "threading", "urllib3", "httpx", "grpc"})
+"""Packages whose objects lead to state that is elsewhere, so that a new one is as good as the old."""
+_HANDLE_NAME = re.compile(r"(^|_)(fd|fileno|descriptor|pid)$")
+_DESTRUCTIVE_EVENTS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"})
+
+
+def is_handle(name: str, value: Any) -> bool:
+    """A number that means something only to this process."""
+    return type(value) is int and bool(_HANDLE_NAME.search(name))
+
+
+def check_rebuilding(obj: Any, reduced: Any, names: Collection[str], *, is_actor: bool) -> list[str]:
+    """Raises unless the hooks can be believed to stand in for these attributes, which cannot be saved.
+
+    Returns those that loading must then be seen to bring back.
+    """
+    kind, attributes = type(obj), instances.attributes_of(obj)
+    if not instances.has_unknown_hooks(kind):
+        return []
+    state, needed = reduced[2], []
+    is_ezpickle = any(base.__name__ == "EzPickle" for base in kind.__mro__)
+    if type(state) is dict:
+        stands_in = any(value is not None and attributes.get(name) is not value for name, value in state.items())
+    else:
+        stands_in = origins.is_users(kind)
+    for name in names:
+        value = attributes[name]
+        if is_handle(name, value) or _is_connection(value):
+            continue
+        if is_ezpickle or not (stands_in or (is_actor and not isinstance(value, Iterator))):
+            raise pickle.PicklingError(
+                f"{kind.__name__}.{name} is a {type(value).__name__}, which cannot be pickled, and its class's own "
+                "pickling leaves it out"
+            )
+        needed.append(name)
+    return needed
+
+
+def _is_connection(value: Any) -> bool:
+    if (package := origins.package_of(type(value).__module__)) == "sqlite3" and hasattr(value, "in_transaction"):
+        files = [file for _, _, file in value.execute("pragma database_list")]
+        return all(files) and not value.in_transaction
+    return package in _CONNECTIONS
+
+
+def try_round_trip(obj: Any, copy: Callable[[Any], Any], needed: Collection[str]) -> None:
+    """Raises unless a copy loads, and has these attributes.
+
+    That is tried in a fork, where neither the hooks nor the copy's `__del__` can harm the actor.
+    """
+    cuda = getattr(sys.modules.get("torch"), "cuda", None)
+    if cuda and cuda.is_initialized():  # A fork cannot use it.
+        return
+    reading, writing = os.pipe()
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # Of forking beside threads. The alarm ends a child that they leave stuck.
+        child = os.fork()
+    if child == 0:
+        _report(writing, obj, copy, needed)
+    os.close(writing)
+    complaint = os.read(reading, 4096).decode(errors="replace")
+    os.close(reading)
+    os.waitpid(child, 0)
+    if complaint != "\n":
+        raise pickle.PicklingError(f"a pickled {type(obj).__name__} {complaint or 'crashes or hangs as it is loaded'}")
+
+
+def _report(pipe: int, obj: Any, copy: Callable[[Any], Any], needed: Collection[str]) -> NoReturn:
+    complaint = "\n"
+    try:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(_TRIAL_LIMIT_S)
+        process.attachment = (None,)  # type: ignore[assignment]  # Or a hook that used the API would start a cluster.
+        sys.addaudithook(_spare_files)
+        loaded = copy(obj)
+        before, after = instances.attributes_of(obj), instances.attributes_of(loaded)
+        for name in needed:
+            if type(after.get(name)) is not type(before[name]):
+                complaint = f"comes back without its {name}"
+    except BaseException as error:
+        complaint = f"does not load: {error!r}"
+    finally:
+        os.write(pipe, complaint.encode())
+        os._exit(0)
+
+
+def _spare_files(event: str, arguments: tuple[Any, ...]) -> None:
+    is_truncation = event == "open" and arguments[2] & os.O_TRUNC and type(arguments[0]) is not int
+    if (is_truncation and os.path.isfile(arguments[0])) or event in _DESTRUCTIVE_EVENTS:
+        raise PermissionError(f"it would overwrite or remove {arguments[0]}")
