@@ -3,13 +3,14 @@
 import concurrent.futures
 import ctypes
 import subprocess
+import time
 
 import pytest
 
 import upwell
 from recovery.programs import noise
 from support import crash, until
-from upwell.exceptions import ActorDiedError, NondeterminismError
+from upwell.exceptions import ActorDiedError, ActorUnavailableError, NondeterminismError
 
 
 @upwell.remote
@@ -59,6 +60,10 @@ class Fickle:
             crash()
         return upwell.get(kept)
 
+    def poison(self):
+        self.sink.add.remote(time.time_ns())
+        crash()
+
     def all_places(self):
         return self.places
 
@@ -99,6 +104,14 @@ def test_so_does_one_whose_open_call_differs(testbed, tmp_path):
     with pytest.raises(ActorDiedError, match=r"Fickle\.die_after_a_call was run again.*call number 1, to add"):
         upwell.get(Fickle.remote(sink).die_after_a_call.remote(tmp_path / "ran"))
     assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
+
+
+def test_a_poisonous_call_that_is_given_fresh_inputs_fails_without_its_actor(testbed):
+    fickle = Fickle.remote(Sink.remote())
+    with pytest.raises(ActorUnavailableError):
+        upwell.get(fickle.poison.remote())
+    assert upwell.get(fickle.all_places.remote()) == []
+    assert len(divergences(testbed)) == 1
 
 
 def test_an_open_call_that_had_called_nobody_may_go_another_way(testbed, tmp_path):

@@ -1,12 +1,14 @@
 """With `recovery="restart"` an actor fails as on Ray."""
 
 import asyncio
+import queue
+import threading
 
 import pytest
 
 import upwell
-from support import attempt, until
-from upwell.exceptions import ActorDiedError, ActorUnavailableError
+from support import Counter, attempt, until
+from upwell.exceptions import ActorDiedError, ActorUnavailableError, TaskCancelledError
 
 KILLS = ["kill_node_of", "kill_worker_of"]
 
@@ -105,4 +107,61 @@ def test_a_finished_call_is_forgotten_even_behind_an_open_one(testbed, tmp_path)
     until(lambda: blob_bytes(testbed) == 0)
     testbed.kill_node_of("Server")
     upwell.get(serving)
+    assert len(testbed.warnings()) == 1
+
+
+def test_a_cancellation_and_a_stream_follow_their_calls_to_the_new_process(testbed, tmp_path):
+    @upwell.remote(recovery="restart", max_restarts=1, max_task_retries=1)
+    class Sampler:
+        def ping(self):
+            pass
+
+        def samples(self, path):
+            yield 1
+            if attempt(path) == 1:
+                until(lambda: False)
+            yield 2
+
+    sampler = Sampler.remote()
+    upwell.get([sampler.ping.remote() for _ in range(3)])
+    stream, cancelled, last = sampler.samples.remote(tmp_path / "runs"), sampler.ping.remote(), sampler.ping.remote()
+    assert upwell.get(next(stream)) == 1
+    until((tmp_path / "runs").exists)
+    upwell.cancel(cancelled)
+    testbed.kill_node_of("Sampler")
+    assert [upwell.get(item) for item in stream] == [2]
+    upwell.get(last)
+    with pytest.raises(TaskCancelledError):
+        upwell.get(cancelled)
+    assert len(testbed.warnings()) == 1
+
+
+def test_a_drain_is_a_loss_like_any_other(idle_testbed):
+    idle_testbed.start(4)
+    trial = Trial.options(max_restarts=1).remote(0)
+    assert upwell.get(trial.add.remote()) == 1
+    idle_testbed.cluster.command("drain", idle_testbed.node_of("Trial"))
+    assert upwell.get(trial.add.remote()) == 1
+    assert len(idle_testbed.warnings()) == 1
+
+
+def test_its_threads_may_do_what_no_replay_could_follow(testbed):
+    @upwell.remote(recovery="restart", max_restarts=1)
+    class Trainable:
+        def __init__(self):
+            self.results, self.counter = queue.Queue(1), Counter.remote()
+            threading.Thread(target=self.train, daemon=True).start()
+
+        def train(self):
+            while True:
+                self.results.put(upwell.get(self.counter.add.remote()))
+
+        def next_result(self):
+            return self.results.get()
+
+    trainable = Trainable.remote()
+    for _ in range(2):
+        assert upwell.get([trainable.next_result.remote() for _ in range(3)]) == [1, 2, 3]
+        upwell.kill(trainable, no_restart=False)
+    until(lambda: not testbed.listed("Counter"))
     assert len(testbed.warnings()) == 1
