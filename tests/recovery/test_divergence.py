@@ -134,6 +134,28 @@ def test_an_actor_may_go_on_with_a_warning_and_repeats_no_call(idle_testbed, cap
     assert len(divergences(idle_testbed)) == 1
 
 
+@pytest.mark.parametrize("opens_device", [False, True])
+def test_a_replay_on_a_gpu_is_named_even_if_no_reply_differs(idle_testbed, opens_device):
+    @upwell.remote(num_gpus=1)
+    class Trainer:
+        def __init__(self):
+            self.never_saved = (_ for _ in ())
+
+        def step(self):
+            from upwell._worker import gpus
+
+            gpus._DEVICE_FILES = ("/dev/zero",)  # It stands in for a GPU.
+            if opens_device:
+                ctypes.CDLL(None).open(b"/dev/zero", 0)
+
+    idle_testbed.start(flags=["--gpus", 1])
+    trainer = Trainer.remote()
+    upwell.get([trainer.step.remote() for _ in range(2)])
+    upwell.kill(trainer, no_restart=False)
+    upwell.get(trainer.step.remote())
+    assert sum("again on a GPU" in text for text in idle_testbed.warnings()) == opens_device
+
+
 @upwell.remote
 def feed(sink, path, after_crash=3):
     is_first = is_first_run(path)

@@ -77,6 +77,8 @@ class Worker:
         while (order := self._next_order(idle_limit_s)) is not None:
             actor = process.actor
             if type(order) is Run:
+                if process.gpu_ids and actor:
+                    gpus.note_call(order, actor.cls.__name__)
                 if actor and actor.overlap:
                     actor.overlap.start(order, actor.method)
                 else:
