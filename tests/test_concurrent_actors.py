@@ -317,7 +317,7 @@ def test_a_threaded_actor_whose_replay_comes_out_differently_dies_and_says_so(tm
         until(lambda: get(racer.__ray_ready__.remote()) is None)
 
 
-def test_an_actor_whose_background_task_made_calls_is_not_replayed(tmp_path):
+def test_a_background_task_s_calls_are_not_made_again(tmp_path):
     @remote
     class Reporter:
         async def start(self, counter):
@@ -331,8 +331,7 @@ def test_an_actor_whose_background_task_made_calls_is_not_replayed(tmp_path):
     get(reporter.start.remote(counter))
     until(lambda: get(counter.add.remote(0)) == 1)
     kill_process_of(reporter, tmp_path)
-    with pytest.raises(ActorDiedError, match="outlived its method"):
-        get(reporter.__ray_ready__.remote())
+    assert get(reporter.__ray_ready__.remote())
     assert get(counter.add.remote(0)) == 1
 
 
@@ -380,6 +379,41 @@ def test_an_actor_that_ends_itself_lets_the_calls_that_overlap_finish():
     assert get(work) == "done"
     with pytest.raises(ActorDiedError, match="exit_actor"):
         get(leave)
+
+
+def test_no_call_begins_after_an_async_actor_has_ended_itself(tmp_path):
+    @remote
+    class Leaver:
+        async def work(self, number):
+            attempt(tmp_path / "begun")
+            if number == 10:
+                exit_actor()
+
+    with pytest.raises(ActorDiedError, match="exit_actor"):
+        get(Leaver.remote().work.remote_many(range(3000))[-1])
+    assert len((tmp_path / "begun").read_text()) == 11
+
+
+def test_a_timer_that_is_due_goes_ahead_of_a_backlog_of_calls(tmp_path):
+    @remote
+    class Swamped:
+        async def begin(self):
+            self.served = 0
+            until((tmp_path / "sent").exists)
+            await asyncio.sleep(0.05)
+            return self.served
+
+        async def serve(self):
+            time.sleep(0.001)
+            self.served += 1
+
+    swamped = Swamped.remote()
+    served_first = swamped.begin.remote()
+    with upwell.batch():
+        backlog = [swamped.serve.remote() for _ in range(1000)]
+    (tmp_path / "sent").touch()
+    assert get(served_first) < 200
+    get(backlog)
 
 
 def test_a_handle_refuses_calls_beyond_max_pending_calls():

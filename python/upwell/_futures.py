@@ -17,6 +17,8 @@ from upwell._recording import recall, record, site_of
 from upwell.exceptions import TaskCancelledError
 
 if TYPE_CHECKING:
+    import asyncio
+
     from upwell._native import Branch, Incoming, Session
 
 T = TypeVar("T")
@@ -29,6 +31,16 @@ _FUTURE = site_of("future")
 
 def future_of(ref: ObjectRef[T]) -> Future[T]:
     return _resolver_of(attached().session).begin(ref, value_of)
+
+
+def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
+    import asyncio
+
+    return asyncio.wrap_future(_resolver_of(attached().session).begin(ref, value_of))
+
+
+def are_any_awaited() -> bool:
+    return any(resolver.is_busy() for resolver in _resolvers.values())
 
 
 def payload_future_of(ref: ObjectRef[Any]) -> Future[Incoming]:
@@ -61,6 +73,9 @@ class _Resolver:
                 self._has_thread = True
                 threading.Thread(target=self._serve, name="upwell-futures", daemon=True).start()
         return future
+
+    def is_busy(self) -> bool:
+        return bool(self._open)
 
     def _serve(self) -> None:
         # While nothing is awaited this thread keeps off the socket, so that a plain get reads its own answer.

@@ -18,6 +18,7 @@ stream with tag 0, no buffers and no refs.
 import asyncio
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future
+from types import FrameType
 from typing import Any, Generic, Literal, NoReturn, TypeAlias, TypeVar, final, overload, type_check_only
 
 from typing_extensions import Buffer
@@ -449,7 +450,9 @@ class Performer:
         """Raises `KeyboardInterrupt` in the task's thread or, if that is the main thread, signals it."""
 
     def act_for(self, step: bytes | None) -> None: ...
-    def named(self) -> int: ...
+    def begin_background(self, driver: str) -> bytes:
+        """Returns what an actor's thread is to `act_for` outside its steps. That has a history of what it made."""
+
     def yield_item(self, index: int, item: Outgoing | None, so_far: bytes | None) -> bytes: ...
     def receipt(self, step: bytes, index: int) -> ObjectRef[None]: ...
     def withdraw(self) -> None: ...
@@ -464,6 +467,18 @@ class Performer:
 
     def report_outdated(self) -> None: ...
     def retire(self) -> None: ...
+
+@final
+class Tracer:
+    """Traces the thread that made it, at the word of any other, for as long as that thread lives."""
+
+    def start(self, callback: Callable[[FrameType, bool], None], with_calls: bool) -> bool:
+        """False if this Python cannot. The callback is given a frame, and whether that is only just being entered.
+
+        It is called before each instruction of the frames that have `f_trace_opcodes`.
+        """
+
+    def stop(self) -> None: ...
 
 @final
 class Session:

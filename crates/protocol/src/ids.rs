@@ -58,6 +58,13 @@ pub struct CallerId {
     pub serial: u32,
 }
 
+impl CallerId {
+    /// What a request is `within` if an actor's worker makes it for the actor, but for none of its steps.
+    pub fn background(self) -> TaskId {
+        TaskId { caller: self, position: u64::MAX }
+    }
+}
+
 /// A submission, a `put` or a blob: the `position`th thing that `caller` named.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {

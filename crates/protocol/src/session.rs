@@ -124,7 +124,7 @@ pub enum Op {
     Yield(Yield),
     /// The step `within` is cancelled or void, and has not begun. It never will.
     Withdraw,
-    /// How a concurrent actor's calls have taken turns since it last said. It says so before anything else.
+    /// How an actor's threads and coroutines have taken turns since it last said. It says so before anything else.
     Turns(Bytes),
     /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that differs.
     Unsure,
@@ -362,7 +362,7 @@ pub enum Reply {
         gpus: Vec<u32>,
     },
     Checkpoint,
-    /// Precedes the replay of a concurrent actor, as often as it takes: what it said in [`Op::Turns`], and which of
+    /// Precedes the replay of an actor that took turns, as often as it takes: what it said in [`Op::Turns`], and which of
     /// those calls will not be run again.
     Turns {
         pieces: Vec<Bytes>,

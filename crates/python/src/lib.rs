@@ -15,6 +15,7 @@ mod sets;
 mod simple;
 mod spotter;
 mod text;
+mod tracing;
 
 use pyo3::prelude::*;
 
@@ -44,6 +45,7 @@ mod _native {
         sets::{lay_out_set, set_layout},
         simple::{pickle_simple, unpickle, unpickle_all},
         spotter::{Spotter, address_of, past_scalars},
+        tracing::Tracer,
     };
 
     #[pyfunction]

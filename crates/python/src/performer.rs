@@ -68,8 +68,8 @@ impl Performer {
         self.client().act_for(step.map(task_of));
     }
 
-    fn named(&self) -> u64 {
-        self.client().named()
+    fn begin_background<'py>(&self, py: Python<'py>, driver: &str) -> PyResult<Bound<'py, PyBytes>> {
+        Ok(id_bytes(py, self.client().begin_background(crate::text::parse_id(driver)?).or_raise()?.result(0)))
     }
 
     fn yield_item<'py>(

@@ -74,7 +74,7 @@ impl ObjectRef {
     }
 
     fn as_future<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        this.py().import("asyncio")?.call_method1("wrap_future", (Self::future(this)?,))
+        this.py().import("upwell._futures")?.call_method1("awaitable_of", (this,))
     }
 
     fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {

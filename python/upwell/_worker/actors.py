@@ -19,6 +19,7 @@ from upwell._process import process, thread
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
 from upwell._worker.inputs.calls import CallInputs
+from upwell._worker.overlap.spawning import adopt_threads
 
 if TYPE_CHECKING:
     from upwell._likeness import Likeness
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
     from upwell._worker.checkpoints import Checkpointer
     from upwell._worker.checkpoints.replies import Watch
     from upwell._worker.library import Loaded
+    from upwell._worker.overlap.background import Background
     from upwell._worker.overlap.calls import Overlap, Stage
 
 
@@ -33,6 +35,8 @@ class HostedActor:
     settings: ActorSettings
     overlap: Overlap | None = None
     """Runs its calls, if they may overlap."""
+    background: Background | None = None
+    """Has its strands take turns, once it has more than one."""
     is_exiting = False
     watch: Watch | None = None
     """Says whether a call needs a checkpoint with its reply."""
@@ -73,12 +77,22 @@ class HostedActor:
 
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
+        if not settings.deterministic and not settings.keeps_no_history:
+            adopt_threads(self.cls, lambda: self.get_background().turns)
         if concurrency := settings.concurrency:
             from upwell._worker.overlap import loops, threads  # No other worker needs asyncio.
 
             kind = loops.Loops if concurrency.is_async else threads.Threads
-            self.overlap = kind(self._loaded.attachment.session, self._stage, concurrency, self._past)
+            self.overlap = kind(self._loaded.attachment.session, self._stage, concurrency, self.get_background().turns)
+
+    def get_background(self) -> Background:
+        if self.background is None:
+            from upwell._worker.overlap.background import Background
+
+            session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
+            self.background = Background(session, self._driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
+        return self.background
 
     def begin_exit(self) -> None:
         """From now on the actor ends, even if its method catches the exception."""
@@ -124,13 +138,17 @@ class HostedActor:
         if self.overlap and not self.overlap.await_lull():
             return None
         try:
-            state = _Settings(self.settings), checkpoints.state_of(self._instance)
+            rest = self.background and self.background.at_rest(self._instance)
+            state = _Settings(self.settings), checkpoints.state_of(self._instance), rest
             checkpoint = self._checkpointer.save(state)
         except Exception as error:
-            if not self._has_failed_to_save:
+            is_excused = self.background and self.background.excuses(error)
+            if not self._has_failed_to_save and not is_excused:
                 self._warn("checkpoint", checkpoints.explain(error))
             self._has_failed_to_save, self.watch = True, None
             return None
+        if self.background:
+            self.background.start_afresh()
         if self.overlap:
             self.overlap.start_afresh()
         self.inputs.note_checkpoint(checkpoint)
@@ -155,8 +173,10 @@ class HostedActor:
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state = self._checkpointer.load(checkpoint)
+        _, state, rest = self._checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
+        if rest:
+            self.get_background().restore(rest)
         self._watch_replies()
         for path in checkpoints.shortened:
             self._warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")

@@ -82,6 +82,8 @@ class Worker:
                 if actor and actor.overlap:
                     actor.overlap.start(order, actor.method)
                 else:
+                    if actor and actor.background:
+                        actor.background.begin_call(order)
                     self._run(order)
             elif type(order) is Restore:
                 self._restore(order)
@@ -93,6 +95,8 @@ class Worker:
             else:
                 self._clean_up()
                 os._exit(0)
+            if process.actor and process.actor.background:
+                process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
 
     def _run_children(self, children: Children) -> None:
@@ -196,6 +200,8 @@ class Worker:
 
         actor = process.actor
         if actor:
+            if actor.background:
+                actor.background.end_call()
             if actor.is_exiting:
                 raise ActorExit
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.

@@ -32,6 +32,8 @@ pub struct Inputs {
     looked_at: Option<Instant>,
     is_actor: bool,
     is_concurrent: bool,
+    /// Its steps take turns with other threads or coroutines.
+    pub has_strands: bool,
 }
 
 #[derive(Default)]
@@ -80,7 +82,7 @@ impl Inputs {
         let Some(inputs) = self.steps.get_mut(&step) else { return };
         let was_behind = inputs.is_behind();
         change(inputs);
-        if inputs.has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent) {
+        if inputs.has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent && !self.has_strands) {
             self.open(step).0.tape.discard_past();
         }
     }

@@ -1,10 +1,8 @@
 //! What a worker says and hears in the middle of its steps, if they stream, overlap or are cancelled.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use upwell_protocol::session::Op;
 use upwell_protocol::watch::Remark;
-use upwell_protocol::{Digest, TaskId, Yield};
+use upwell_protocol::{CallerId, Digest, TaskId, Yield};
 
 use super::nudge;
 use crate::threads::context::Context;
@@ -53,9 +51,11 @@ impl Performer<'_> {
         self.0.author.contexts.set(Context { step, ..self.0.author.contexts.get() });
     }
 
-    /// How many things this process has named.
-    pub fn named(self) -> u64 {
-        self.0.author.positions.load(Relaxed)
+    /// Returns what threads are to act for, if they work for this actor but for none of its steps.
+    pub fn begin_background(self, driver: CallerId) -> Result<TaskId, Error> {
+        let id = self.0.caller().background();
+        self.0.author.exchange.open()?.work.begin_background(id, driver);
+        Ok(id)
     }
 
     /// Adds an item to the stream of the thread's step, or with `None` says that there are no more. `so_far` is the
@@ -119,7 +119,7 @@ impl Performer<'_> {
     /// Says that the replay of the thread's step is not faithful. Does nothing if the thread acts for no step.
     pub fn report_divergence(self, reason: String) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
-        if let Some(step) = self.0.author.step(&state) {
+        if let Some(step) = self.0.author.step(&state).or(state.work.background) {
             state.queue(Some(step.id), Op::Diverge { reason });
             state.write();
         }

@@ -64,6 +64,8 @@ pub struct Work {
     bundle: Option<Bundle>,
     steps: Map<TaskId, Step>,
     actor_step: Option<TaskId>,
+    /// For an actor's threads that act for none of its steps.
+    pub background: Option<Step>,
     /// The thread that took an actor's first order takes them all, which keeps them in order and one at a time.
     actor_thread: Option<ThreadId>,
     /// The actor's thread hands its calls to others, and comes back for more at once.
@@ -234,7 +236,28 @@ impl Work {
 
     /// The step for which a thread acts, given the one that it took itself.
     pub fn acting_for(&self, own: Option<TaskId>) -> Option<Step> {
-        self.steps.get(&own.or(self.actor_step)?).copied()
+        let id = own.or(self.actor_step)?;
+        self.steps.get(&id).copied().or(self.background.filter(|background| background.id == id))
+    }
+
+    /// Until the node says otherwise, an earlier worker may have left it a history.
+    pub fn begin_background(&mut self, id: TaskId, driver: CallerId) {
+        self.inputs.has_strands = true;
+        let (is_task, deterministic, finished, implied, unhurried) = Default::default();
+        let (began, thread, replaying) = (Instant::now(), 0, true);
+        self.background = Some(Step {
+            id,
+            driver,
+            is_task,
+            deterministic,
+            replaying,
+            finished,
+            implied,
+            unhurried,
+            began,
+            thread,
+            branch: Branch::MAIN,
+        });
     }
 
     /// The same, if that step has a history for the thread's requests to enter.
@@ -266,6 +289,7 @@ impl Work {
 
     pub fn end_replay(&mut self, step: TaskId) {
         self.steps.entry(step).and_modify(|step| step.replaying = false);
+        self.background.iter_mut().filter(|it| it.id == step).for_each(|it| it.replaying = false);
     }
 
     /// One of the step's requests is saved, and with it all that the step rests on.

@@ -208,7 +208,11 @@ impl World {
             Step::Checkpoint(at) => {
                 self.left.checkpoints -= 1;
                 let (step, state) = program::restore(self.shards[at].live.job(ACTOR).expect("the actor is here"));
-                self.shards[at].commit(&Record::Checkpoint { step, state: Value::inline(state) })
+                self.shards[at].commit(&Record::Checkpoint {
+                    step,
+                    background: Default::default(),
+                    state: Value::inline(state),
+                })
             }
         }
     }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Cancel, Digest, ObjectId};
+
+use super::background::Background;
 
 /// Each map goes by the index of a step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,8 +21,7 @@ pub struct Annex {
     pub(super) has_unsure_children: bool,
     /// This task's own result may have been read so, as the argument of another.
     pub(super) is_unsure_link: bool,
-    /// A concurrent actor's account of how its calls took turns, in pieces, each with the last cut that it outlasts.
-    pub(super) turns: Vec<(u64, Bytes)>,
+    pub(super) background: Option<Box<Background>>,
 }
 
 /// What all the attempts at a step have yielded between them.
@@ -34,10 +34,6 @@ pub(super) struct Yielded {
 }
 
 impl Annex {
-    pub fn turns(&self) -> impl Iterator<Item = &Bytes> {
-        self.turns.iter().map(|(_, piece)| piece)
-    }
-
     /// Once these are sealed, the names that the step's abandoned runs took are free.
     pub fn kills_of(&self, step: u64) -> &[ObjectId] {
         self.kills.get(&step).map_or(&[], Vec::as_slice)
@@ -59,10 +55,5 @@ impl Annex {
         renumber(&mut self.yielded, open);
         renumber(&mut self.cancelled, open);
         renumber(&mut self.crashes, open);
-    }
-
-    /// A checkpoint covers the steps before this one. No call was running when it was taken.
-    pub(super) fn cut(&mut self, step: u64) {
-        self.turns.retain(|(outlasts, _)| *outlasts >= step);
     }
 }

@@ -10,6 +10,7 @@ use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, Ob
 
 use super::actor::{Actor, Call};
 use super::annex::Annex;
+use super::background::{Background, Extent};
 use super::booking::Partner;
 use super::record::{MoveReason, Place, Slot};
 
@@ -145,7 +146,23 @@ impl Job {
     }
 
     pub fn step(&self, index: u64) -> Option<&Step> {
-        self.steps.get(index.checked_sub(self.cut)? as usize)
+        match index {
+            StepId::BACKGROUND => self.background().map(|background| &background.step),
+            _ => self.steps.get(index.checked_sub(self.cut)? as usize),
+        }
+    }
+
+    pub fn background(&self) -> Option<&Background> {
+        self.annex.as_ref()?.background.as_deref()
+    }
+
+    pub fn background_extent(&self) -> Extent {
+        self.background().map(Background::extent).unwrap_or_default()
+    }
+
+    pub(super) fn background_mut(&mut self) -> &mut Background {
+        let actor = self.actor.as_ref().expect("only an actor works between its steps");
+        self.annex.get_or_insert_default().background.get_or_insert_with(|| Background::new(&actor.spec).into())
     }
 
     /// Whether the step is here, and has neither finished nor been skipped.
@@ -154,7 +171,10 @@ impl Job {
     }
 
     pub(super) fn step_mut(&mut self, index: u64) -> &mut Step {
-        &mut self.steps[(index - self.cut) as usize]
+        match index {
+            StepId::BACKGROUND => &mut self.background_mut().step,
+            _ => &mut self.steps[(index - self.cut) as usize],
+        }
     }
 
     /// Once the log is saved this far, a declared step of this job is sure to do again what it does now.
@@ -220,6 +240,7 @@ impl Job {
         self.steps
             .iter()
             .flat_map(Step::holds)
+            .chain(self.background().into_iter().flat_map(|background| background.step.held.iter().copied()))
             .chain(unlogged.flat_map(|spec| spec.holds()))
             .chain(self.barriers.values().copied())
             .chain(living.flat_map(|actor| actor.holds()))
@@ -227,7 +248,7 @@ impl Job {
 
     /// What its steps have made or been shown, and a replay may read again.
     pub fn held_by_steps(&self) -> impl Iterator<Item = ObjectId> {
-        self.steps.iter().flat_map(|step| step.held.iter().copied())
+        self.steps.iter().chain(self.step(StepId::BACKGROUND)).flat_map(|step| step.held.iter().copied())
     }
 
     /// Adds the call to the actor's log once its turn has come. Its order there rests on `lsn`.
@@ -250,8 +271,9 @@ impl Job {
         self.partner.is_some_and(Partner::is_booked)
     }
 
-    /// Replaces the steps before `index` with `state`, and returns the holds that are no longer needed.
-    pub(super) fn checkpoint(&mut self, index: u64, state: Value) -> Vec<ObjectId> {
+    /// Replaces the steps before `index`, and that much of the background, with `state`.
+    /// Returns the holds that are no longer needed.
+    pub(super) fn checkpoint(&mut self, index: u64, background: Extent, state: Value) -> Vec<ObjectId> {
         let actor = self.actor.as_mut().expect("only actors have checkpoints");
         let mut freed: Vec<_> = actor.checkpoint.replace(state).iter().flat_map(Value::holds).collect();
         for step in self.steps.drain(..(index - self.cut) as usize) {
@@ -259,8 +281,8 @@ impl Job {
             freed.extend(step.holds());
         }
         self.cut = index;
-        if let Some(annex) = &mut self.annex {
-            annex.cut(index);
+        if background != Extent::default() {
+            freed.extend(self.background_mut().cut(background));
         }
         freed
     }
@@ -335,7 +357,7 @@ impl Job {
 }
 
 impl Step {
-    fn new(spec: Arc<Spec>, rests_on: Lsn) -> Self {
+    pub(super) fn new(spec: Arc<Spec>, rests_on: Lsn) -> Self {
         Step {
             spec,
             progress: Progress::Open,

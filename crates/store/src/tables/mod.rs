@@ -10,6 +10,7 @@
 mod absences;
 mod actor;
 mod annex;
+mod background;
 mod booking;
 mod cancel;
 mod chains;
@@ -46,6 +47,7 @@ use std::collections::BTreeMap;
 pub use absences::Absences;
 pub use actor::Actor;
 pub use annex::Annex;
+pub use background::{Background, Extent};
 pub use booking::Queue;
 pub use forks::Unrepeated;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};

@@ -4,6 +4,7 @@ use upwell_protocol::hotline::is_slow;
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Failure, ShardId, TaskId, Value};
 
+use super::background::Extent;
 use super::delivery::Delivery;
 use super::job::{Job, Progress, StepId};
 use super::loss::Leg;
@@ -62,7 +63,10 @@ pub(super) fn finish_step(
             let freed = d.tables.jobs.named(id.job).forget(id.index);
             d.tables.objects.release_all(freed);
         }
-        Some(state) => checkpoint(d.tables, StepId { index: id.index + 1, ..id }, state),
+        Some(state) => {
+            let background = d.tables.jobs.named(id.job).background_extent();
+            checkpoint(d.tables, StepId { index: id.index + 1, ..id }, background, state)
+        }
         None => {}
     }
     booking::note_answer(d, id.job);
@@ -88,10 +92,10 @@ fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
     is_cancelled
 }
 
-pub(super) fn checkpoint(tables: &mut Tables, step: StepId, state: Value) {
+pub(super) fn checkpoint(tables: &mut Tables, step: StepId, background: Extent, state: Value) {
     let blob = admit_copied(tables, &state);
     tables.objects.hold_all(state.holds());
-    let freed = tables.jobs.named(step.job).checkpoint(step.index, state);
+    let freed = tables.jobs.named(step.job).checkpoint(step.index, background, state);
     tables.objects.release_gradually(freed.into_iter().chain(blob), tables.release_ration());
 }
 

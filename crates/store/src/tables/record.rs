@@ -12,6 +12,7 @@ use upwell_protocol::{
 
 use super::absences::Absence;
 use super::actor::Call;
+use super::background::Extent;
 use super::estates::{Ruling, Word};
 use super::forks::Unrepeated;
 use super::groups::{Decision, Note};
@@ -102,14 +103,15 @@ pub enum Record {
         step: StepId,
         failure: Failure,
     },
-    /// More of how a concurrent actor's calls took turns. It outlasts a checkpoint of the steps before `step`.
+    /// More of how an actor's threads and coroutines took turns.
     Turns {
-        step: StepId,
+        job: TaskId,
         piece: Bytes,
     },
-    /// The actor's state after all steps before `step`.
+    /// The actor's state after all steps before `step`, and this much of its background.
     Checkpoint {
         step: StepId,
+        background: Extent,
         state: Value,
     },
     /// The actor cannot be saved, and has kept no handle to itself from these calls, which are over.

@@ -54,10 +54,8 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Yield { step, yielded } => streams::produce(d, step, yielded),
         Record::Fork { step, rest, kills } => forks::fork(d, step, &rest, kills),
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
-        Record::Turns { step, piece } => {
-            tables.jobs.named(step.job).annex.get_or_insert_default().turns.push((step.index, piece))
-        }
-        Record::Checkpoint { step, state } => progress::checkpoint(tables, step, state),
+        Record::Turns { job, piece } => tables.jobs.named(job).background_mut().turns.push(piece),
+        Record::Checkpoint { step, background, state } => progress::checkpoint(tables, step, background, state),
         Record::Disown { job, steps } => {
             let freed = d.tables.jobs.named(job).disown(steps);
             d.tables.objects.release_all(freed);

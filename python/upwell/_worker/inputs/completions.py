@@ -13,6 +13,7 @@ from upwell._recording import recall, record
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import branches, sites
 from upwell._worker.inputs.sites import Author
+from upwell._worker.overlap.spawning import here
 
 
 def install() -> None:
@@ -55,7 +56,7 @@ def _split(futures: list[Any], done: list[int]) -> tuple[_OrderedSet, _OrderedSe
 
 def _site(frame: Any, *what: object) -> int | None:
     """The standard library's own waits, and those of an actor's threads that take turns, are left alone."""
-    is_recorded = frame and not sites.is_by(frame, Author.STANDARD_LIBRARY) and Recorder.branch()
+    is_recorded = frame and not sites.is_by(frame, Author.STANDARD_LIBRARY) and not here.strand and Recorder.branch()
     return sites.at(frame, *what) if is_recorded else None
 
 

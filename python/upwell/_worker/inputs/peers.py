@@ -16,6 +16,7 @@ from upwell._process import process
 from upwell._recording import recall, record, replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import outside, sites
+from upwell._worker.overlap.spawning import here
 
 _RECEIVED = site_of("received")
 
@@ -40,6 +41,13 @@ def end_call() -> None:
         digest, _received = _received.digest(), None
         if replayed(_RECEIVED, lambda: digest) != digest:
             outside.report_change("what it received on a socket")
+
+
+def take_open_pipes() -> bool:
+    """For an actor whose calls overlap: whether any has talked to a process in a way that is not recorded."""
+    had_any = bool(_open_pipes)
+    _open_pipes.clear()
+    return had_any
 
 
 def _record_subprocesses(subprocess: Any) -> None:
@@ -85,11 +93,13 @@ def _record_subprocesses(subprocess: Any) -> None:
 def _check_sockets(socket: Any) -> None:
     def note(data: Any) -> None:
         global _received
-        is_plain_actor = process.actor and not process.actor.overlap
-        if is_plain_actor and (branch := Recorder.branch()) and not branch.id:
+        actor = process.actor
+        if actor and not actor.overlap and (branch := Recorder.branch()) and not branch.id:
             outside.touch(len(data))
             _received = _received or hashlib.sha1()
             _received.update(data)
+        elif here.strand and Recorder.is_recording() and sys._getframe(2).f_code.co_name != "_read_from_self":
+            here.strand.turns.warn_of_conversation("a socket")
 
     def watch(cls: Any) -> None:
         recv, recv_into = cls.recv, cls.recv_into

@@ -12,13 +12,15 @@ from upwell import _locations
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
+from upwell._worker.inputs import peers
 from upwell._worker.overlap.lulls import Lulls
-from upwell._worker.overlap.turns import Turns
+from upwell._worker.overlap.spawning import here
 from upwell._worker.performance import Performance
 
 if TYPE_CHECKING:
     from upwell._extras import Concurrency
-    from upwell._native import PastTurns, Run, Session
+    from upwell._native import Run, Session
+    from upwell._worker.overlap.turns import Turns
     from upwell._worker.performance import Outcome
 
 # How long an actor that ends itself gives its other calls to finish.
@@ -41,29 +43,28 @@ class Call:
         self._classes_named: Counter[str] = Counter()
 
     def enter(self, performer: Performer) -> None:
-        """Has the calling thread act for this call. What outlives the call acts for nobody."""
-        if not self.is_over:
-            performer.act_for(self.id)
-            thread.run, thread.label, thread.classes_named = self.run, self.label, self._classes_named
+        """Has the calling thread act for this call."""
+        performer.act_for(self.id)
+        thread.run, thread.label, thread.classes_named = self.run, self.label, self._classes_named
 
     @staticmethod
-    def leave(performer: Performer) -> None:
-        performer.act_for(None)
+    def leave(performer: Performer, background: bytes | None) -> None:
+        performer.act_for(background)
         thread.run = thread.classes_named = None
 
 
 class Overlap(abc.ABC):
     """The worker's own thread only hands out calls, and takes checkpoints."""
 
-    def __init__(self, session: Session, stage: Stage, concurrency: Concurrency, past: list[PastTurns]) -> None:
-        self.turns = Turns(session, past)
+    def __init__(self, session: Session, stage: Stage, concurrency: Concurrency, turns: Turns) -> None:
+        self.turns = turns
         self._session = session
         self._performer = Performer(session)
         self._stage = stage
         self._is_async = concurrency.is_async
         self._open: dict[bytes, Performance] = {}
         self._leaving: set[bytes | None] = set()
-        """The calls that have asked to end the actor. Its death is their answer."""
+        """The calls that have asked to end the actor, and those that had yet to begin. Its death is their answer."""
         self._lulls = Lulls()
         self._changed = threading.Condition()
 
@@ -71,7 +72,7 @@ class Overlap(abc.ABC):
         if self._leaving:
             return self._performer.act_for(None)
         performance = Performance(self._session, run, run.open(), is_async=self._is_async)
-        if self._performer.is_cancelled(run.id) and (run.id,) not in self.turns.scripted:
+        if self._performer.is_cancelled(run.id) and not self._has_begun_before(run.id):
             return self._performer.withdraw()
         self._performer.act_for(None)
         with self._changed:
@@ -82,6 +83,10 @@ class Overlap(abc.ABC):
             self.cancel(run.id)
 
     def _end(self, call: Call, outcome: Outcome) -> None:
+        if here.strand:
+            here.strand.pin()
+        if peers.take_open_pipes():
+            self.turns.warn_of_conversation("a pipe")
         if call.id not in self._leaving:
             self._stage.finish_call(outcome)
             self._forget(call)
@@ -108,16 +113,15 @@ class Overlap(abc.ABC):
             self._changed.notify_all()
 
     def await_lull(self) -> bool:
-        """Whether nothing is running. Only then is the instance all of the actor's state."""
+        """Whether no call is running."""
         with self._changed:
             self._lulls.begin_wait()
             while self._open and self._changed.wait(self._lulls.wait_s()):
                 pass
-        return not self._open and not self._leaving and not self._has_background_work()
+        return not self._open and not self._leaving
 
     def start_afresh(self) -> None:
         """A checkpoint has been taken."""
-        self.turns.start_afresh()
         self._lulls.start_afresh()
 
     @abc.abstractmethod
@@ -131,4 +135,5 @@ class Overlap(abc.ABC):
     def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None: ...
 
     @abc.abstractmethod
-    def _has_background_work(self) -> bool: ...
+    def _has_begun_before(self, step: bytes) -> bool:
+        """Then other calls may have seen what it did, so it is replayed even if it has been cancelled."""

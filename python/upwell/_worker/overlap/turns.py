@@ -1,142 +1,284 @@
-"""The order in which an actor's calls took turns, which is recorded so that a replay can follow it.
+"""Lets one strand at a time run the user's code, and records their order, so that a replay can follow it.
 
-On an event loop a turn is all that a coroutine does between two suspensions, so the order of turns decides the state.
-A thread's only turns are its call's start and end, and what overlapping threads do in between cannot be repeated.
+A strand hands over where it would wait anyway: for a lock, a queue, the time or the engine. If it keeps others waiting
+in between, it is preempted. So even code that leans on the interpreter's lock, and takes none of its own, is replayed
+exactly, while libraries' arithmetic and input still overlap.
 """
 
 from __future__ import annotations
 
+import _thread
 import collections
-import io
-import pickle
-import threading
+import contextlib
+import sys
 import time
-from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import Performer
+from upwell._native import Performer, SessionLost
+from upwell._worker.overlap import blocking
+from upwell._worker.overlap.origins import Origin, origins, users_frames
+from upwell._worker.overlap.positions import position_of
+from upwell._worker.overlap.script import PREEMPTION, Script
+from upwell._worker.overlap.spawning import here
+from upwell._worker.overlap.strands import PATIENCE_S, Strand, lock_for_real, unlock_for_real
 
 if TYPE_CHECKING:
-    from upwell._native import PastTurns, Session
+    from upwell._native import PastTurns, Run, Session
 
-Key = tuple[bytes | int | str, ...]
-"""Whose turn: a step's ID, and then the path to one of the coroutines that it started."""
+# How long a strand may keep others waiting between two synchronisation points. The first is as the interpreter's.
+_SLICE_S = 0.005
+_POOLED_SLICE_S = 0.0002
+# In the engine's own code or the standard library's waiting code it is about to come to one, or to end.
+_BUSY_SLICE_S = 0.05
+# A pooled strand that is preempted this often between two points, or twice at one place, runs freely until the next.
+_MAX_POOLED_PREEMPTIONS = 8
+# A replay looks for the place of a preemption for this long, plus a multiple of the time that the first run took.
+_SEARCH_S = 1.0
+_SEARCH_SLOWDOWN = 20
+# Nothing tells a slow turn from one that will never end. So this is allowed, beyond a multiple of its first length.
+_TURN_PATIENCE_S = 60.0
+_REPLAY_TICK_S = 0.001
+# How long a checkpoint waits for the turn that is under way.
+_FREEZE_PATIENCE_S = 0.05
+_STEP_ID_BYTES = 24
 
-# Some four million turns.
-_MAX_RECORD_BYTES = 256 << 20
-# A replay is given up once a turn is later than this, plus twice the time that it took to come in the first run.
-_PATIENCE_S = 120.0
-_WATCH_TICK_S = 1.0
+
+class _Mutex(_thread.RLock):  # type: ignore[misc]
+    """Keeps the methods that `blocking` replaces."""
+
+    __enter__, __exit__ = _thread.RLock.__enter__, _thread.RLock.__exit__
 
 
 class Turns:
-    def __init__(self, session: Session, past: list[PastTurns]) -> None:
-        self._session = session
-        self._performer = Performer(session)
-        self._lock = threading.RLock()
-        self._script: collections.deque[tuple[Key, float]] = collections.deque()
-        """The turns of earlier runs that are still to be repeated, each with its time."""
-        self._waiting: dict[Key, Callable[[], object]] = {}
-        self._recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
-        self._is_doubted = self._is_ruled_out = False
-        """Both hold until the next checkpoint."""
-        self._clock_offset_s = 0.0
-        self.on_skip: Callable[[], None] = lambda: None
-        """Called when the clock jumps."""
-        self._load(past)
-        self.scripted = {key for key, _ in self._script}
-        if self._script:
-            threading.Thread(target=self._watch, args=(list(self._script),), name="upwell-replay", daemon=True).start()
+    def __init__(self, session: Session, driver: str, actor: str, past: list[PastTurns], *, is_recorded: bool) -> None:
+        self.is_recorded = is_recorded
+        """An actor that is never replayed takes turns only between its event loops."""
+        self.performer = Performer(session)
+        self.background = self.performer.begin_background(driver) if is_recorded else None
+        """What a strand acts for, unless that is a step."""
+        self._session, self._driver, self._actor = session, driver, actor
+        self.script = Script(self.performer, past, self._warn_of_overflow, is_recorded=is_recorded)
+        self.strands: dict[bytes, Strand] = {}
+        self.mutex = _Mutex()
+        self.holder: Strand | None = None
+        """Whose turn it is."""
+        self.is_wanted = False
+        """Others have been waiting, so the holder is to hand over when it can, and not to come straight back."""
+        self.is_restoring = False
+        """Strands are being brought back to where a checkpoint found them, which is no part of the script."""
+        self._is_frozen = False
+        self.frozen_by: Strand | None = None
+        """The step that is taking a checkpoint as it ends."""
+        self._taken = 0
+        self._warned_of: set[str] = set()
+        self._queue: dict[Strand, None] = {}
+        self.waiters: dict[int, collections.deque[Strand]] = {}
+        """By the `id` of what they wait for."""
+        self._alarm = _thread.allocate_lock()
+        if self.script.has_overflowed:
+            session.exit("it cannot be recovered, because it took too many turns to record after its last checkpoint")
+        if self.script.has_gaps or len(self.script.parts) > 1:
+            self.performer.report_unsure()
+        blocking.intercept(self)
+        _thread.start_new_thread(self._monitor, ())
 
-    def _load(self, past: list[PastTurns]) -> None:
-        skipped = {step for order in past for step in order.skipped}
-        is_exact = True
-        for entry in _entries(past):
-            if isinstance(entry, str):
-                self._session.exit(f"it cannot be recovered, because since its last checkpoint {entry}")
-            if entry is None or entry[0][0] in skipped:
-                is_exact = False
-            else:
-                self._script.append(entry)
-        if not is_exact:
-            self._performer.report_unsure()
+    def begin_step(self, run: Run, *, is_pooled: bool = False) -> None:
+        """Makes the calling thread the strand of this step, and waits for its first turn."""
+        strand = Strand(self, run.id, "__init__" if run.kind == "constructor" else run.label, is_pooled=is_pooled)
+        strand.is_finished = run.finished and not self.script.is_abandoned
+        strand.begin()
 
-    @property
-    def is_replaying(self) -> bool:
-        return bool(self._script)
+    def take(self, strand: Strand, kind: int, detail: Any = None) -> Any:
+        """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed."""
+        detail = self._await_turn(strand, kind, detail)
+        if strand.part.tapes:
+            strand.change_tape()
+        return detail
 
-    def now(self) -> float:
-        """A replay does not wait for timers: it is always the time at which the next turn was taken."""
-        with self._lock:
-            return self._script[0][1] if self._script else time.monotonic() + self._clock_offset_s
+    def _await_turn(self, strand: Strand, kind: int, detail: Any) -> Any:
+        strand.is_outside = False
+        while True:
+            with self.mutex:
+                if self.holder is None and not self._is_frozen and self._next(strand) is strand:
+                    self._queue.pop(strand, None)
+                    self.holder, self.is_wanted, self._taken = strand, False, self._taken + 1
+                    if self.is_restoring:
+                        return detail
+                    if not self.script.turns:
+                        strand.turn_at = self.script.record(kind, strand.name, strand.point, detail)
+                        return detail
+                    entry = self.script.turns.popleft()
+                    while strand.part.turns.popleft() is not entry:
+                        pass  # Preemptions for which there was no need this time.
+                    strand.turn_at = entry.at
+                    return entry.detail
+                self._queue[strand] = None
+                if self._alarm.locked():
+                    unlock_for_real(self._alarm)
+            strand.doze()
 
-    def claim(self, key: Key, wake: Callable[[], object], *, may_be_new: bool = True) -> float | None:
-        """The time of the turn if it may be taken now. If a replay holds it back, `wake` says when to ask again."""
-        with self._lock:
-            now = self.now()
-            if not self._script:
-                if not may_be_new:
-                    return None
-                self._record((key, now))
-                return now
-            if self._script[0][0] != key:
-                self._waiting[key] = wake
-                return None
-            self._script.popleft()
-            self._clock_offset_s = now - time.monotonic()
-            for due in [self._script[0][0]] if self._script else list(self._waiting):
-                self._waiting.pop(due, lambda: None)()
-            self.on_skip()
-            return now
+    def _next(self, asking: Strand | None = None) -> Strand | None:
+        """One that is running already goes ahead of those that would have to be woken, until they have waited long."""
+        if self.is_restoring:
+            return asking if asking and asking.resume else None
+        if self.script.turns:
+            return self.strands.get(self.script.turns[0].strand)
+        return asking if asking and not self.is_wanted else next(iter(self._queue), asking)
 
-    def take(self, key: Key) -> None:
-        """Blocks until it is this turn."""
-        is_due = threading.Event()
-        while self.claim(key, is_due.set) is None:
-            is_due.wait()
-            is_due.clear()
+    def release(self, strand: Strand) -> None:
+        with self.mutex:
+            strand.record_inputs()
+            if self.holder is strand:
+                self.holder = None
+                self._wake_next()
 
-    def _record(self, entry: tuple[Key, float] | str | None) -> None:
-        """An entry is a turn, a reason why there can be no replay, or None for a doubt."""
-        if not self._is_ruled_out:
-            pickled = pickle.dumps(entry)
-            self._is_ruled_out = isinstance(entry, str)
-            self._performer.note_turn(pickled, self._is_ruled_out)
-            self._recorded_bytes += len(pickled)
-            if self._recorded_bytes > _MAX_RECORD_BYTES:
-                self._record("its calls have taken too many turns to record")
+    def _wake_next(self) -> None:
+        if self._queue and (due := self._next()):
+            due.wake()
 
-    def doubt(self) -> None:
-        """Something is going on whose order a replay cannot repeat."""
-        with self._lock:
-            if not self._is_doubted:
-                self._is_doubted = True
-                self._record(None)
+    def enlist(self, strand: Strand, thing: object) -> None:
+        with self.mutex:
+            self.waiters.setdefault(id(thing), collections.deque()).append(strand)
 
-    def rule_out_replay(self, obstacle: str) -> None:
-        with self._lock:
-            self._record(obstacle)
+    def delist(self, strand: Strand, thing: object) -> None:
+        with self.mutex:
+            self.waiters[id(thing)].remove(strand)
+            if not self.waiters[id(thing)]:
+                del self.waiters[id(thing)]
 
-    def start_afresh(self) -> None:
-        """A checkpoint has been taken, so nothing before it needs replaying."""
-        with self._lock:
-            self._recorded_bytes, self._is_doubted, self._is_ruled_out = 0, False, False
+    def wake_waiter(self, thing: object) -> None:
+        """It may have become ready for one of them."""
+        with self.mutex:
+            if waiters := self.waiters.get(id(thing)):
+                waiters[0].wake()
+                waiters.rotate(-1)
 
-    def _watch(self, script: list[tuple[Key, float]]) -> None:
-        began: dict[object, float] = {}
-        allowed_s = [_PATIENCE_S + 2 * (at - began.setdefault(key[0], at)) for key, at in script]
-        left, since = len(script), time.monotonic()
-        del script
-        while left:
-            time.sleep(_WATCH_TICK_S)
-            if left != len(self._script):
-                left, since = len(self._script), time.monotonic()
-            elif time.monotonic() - since > allowed_s[-left]:
-                self._session.exit("it cannot be recovered, because its calls would not take turns as they did before")
+    def wake_waiters(self, thing: object) -> None:
+        for _ in range(len(self.waiters.get(id(thing), ()))):
+            self.wake_waiter(thing)
 
+    def freeze(self) -> bool:
+        """Lets no more turns begin until `thaw`. Returns whether none is under way, and the replay is over."""
+        self._is_frozen, self.frozen_by, deadline = True, here.strand, time.monotonic() + _FREEZE_PATIENCE_S
+        while time.monotonic() < deadline:
+            with self.mutex:
+                if self.holder is self.frozen_by:
+                    return not self.script.turns
+            time.sleep(_POOLED_SLICE_S)
+        return False
 
-def _entries(past: list[PastTurns]) -> Iterator[Any]:
-    for piece in (piece for order in past for piece in order.pieces):
-        stream = io.BytesIO(piece)
-        while stream.tell() < len(piece):
-            yield pickle.load(stream)
+    def thaw(self) -> None:
+        if self._is_frozen or self.is_restoring:
+            with self.mutex:
+                self._is_frozen = self.is_restoring = False
+                self._wake_next()
+
+    def diverge(self, strand: Strand | None, how: str) -> None:
+        """The node ends the actor, unless that is to go on regardless. It then does so without its script."""
+        with self.mutex:
+            self.performer.report_divergence(f"{strand.label} {how}" if strand else how)
+            self.script.abandon([each.part for each in self.strands.values()])
+            for each in self.strands.values():
+                each.is_finished = False
+                each.wake()
+
+    def warn(self, topic: str, text: str) -> None:
+        if topic not in self._warned_of and self.is_recorded:
+            self._warned_of.add(topic)
+            self._session.warn_once(self._driver, f"{topic}:{self._actor}", f"The actor {self._actor} {text}")
+
+    def warn_of_conversation(self, channel: str) -> None:
+        self.warn(
+            "conversation",
+            f"may not be recovered exactly: it reads {channel} beside other calls or threads, which is not recorded. "
+            'Have a task or a plain actor do the reading, or give it recovery="restart".',
+        )
+
+    def _warn_of_overflow(self) -> None:
+        self.warn(
+            "turns",
+            "would now die with its worker or its machine: it has gone too long without a checkpoint for all of its "
+            "turns to be recorded. Let its calls end, and its threads and tasks end or rest at the top of their loops.",
+        )
+
+    def _monitor(self) -> None:
+        """Watches for as long as any strand waits for a turn."""
+        seen, since = None, 0.0
+        with contextlib.suppress(SessionLost):
+            while True:
+                if not self._queue and not self.script.turns:
+                    lock_for_real(self._alarm)
+                with self.mutex:
+                    holder, now = self.holder, time.monotonic()
+                    if seen != (seen := (self._taken, holder and holder.point)):
+                        since = now
+                    if self.is_restoring:
+                        since = now
+                    elif self.script.turns or (holder and holder.part.turns):
+                        self._watch_replay(holder, now - since)
+                    elif self._queue and not self._is_frozen:
+                        self.is_wanted = True
+                        if holder:
+                            self._watch(holder, now - since)
+                        else:
+                            self._wake_next()
+                time.sleep(_REPLAY_TICK_S if self.script.turns else _POOLED_SLICE_S)
+
+    def _watch(self, holder: Strand, held_s: float) -> None:
+        if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
+            return
+        top = sys._current_frames()[holder.ident]
+        frames = users_frames(top)
+        is_busy = origins[top.f_code.co_filename] is Origin.WAITING if frames else holder.thread is None
+        if is_busy and held_s < _BUSY_SLICE_S:
+            return
+        was_at = top, top.f_lasti
+        position = position_of(frames) if frames else None
+        places = holder.preempted_at
+        is_free = not position or (
+            holder.is_pooled and (position[:3] in places or len(places) >= _MAX_POOLED_PREEMPTIONS)
+        )
+        if not is_free:
+            holder.trap.set(frames[0])
+        # It may have had the interpreter's lock meanwhile.
+        top = sys._current_frames()[holder.ident]
+        if holder.is_pinned or was_at != (top, top.f_lasti):
+            return holder.trap.clear()
+        places.append(position and position[:3])
+        self.script.record(PREEMPTION, holder.name, holder.point, (position, is_free))
+        self._preempt(holder)
+
+    def _preempt(self, holder: Strand) -> None:
+        holder.record_inputs()
+        holder.is_outside, self.holder = True, None
+        self._wake_next()
+
+    def _watch_replay(self, holder: Strand | None, held_s: float) -> None:
+        if holder is None:
+            return self._look_for_stall(held_s)
+        preemption = None if holder.is_pinned else holder.due_preemption()
+        ended = preemption or next(iter(self.script.turns), None)
+        took_s = max(ended.at - holder.turn_at, 0.0) if ended else 0.0
+        if preemption and held_s > (_SEARCH_S + _SEARCH_SLOWDOWN * took_s if holder.trap.sought else _REPLAY_TICK_S):
+            frames = users_frames(sys._current_frames()[holder.ident])
+            if preemption.detail[1] or not frames:
+                holder.trap.clear()
+            elif not holder.trap.is_set:
+                holder.trap.set(frames[0])
+            holder.part.turns.popleft()
+            self._preempt(holder)
+        elif not holder.is_pinned and held_s > _TURN_PATIENCE_S + _SEARCH_SLOWDOWN * took_s:
+            self.diverge(holder, "did not come to the place where it had let others run")
+
+    def _look_for_stall(self, idle_s: float) -> None:
+        name = self.script.turns[0].strand
+        due = self.strands.get(name)
+        if due.is_outside if due else len(name) == _STEP_ID_BYTES:
+            return  # It waits for the engine, or the node has yet to send it.
+        if due is None and self.script.has_gaps:  # A call that is left out would have started it.
+            self.script.turns = collections.deque(each for each in self.script.turns if each.strand != name)
+            self._wake_next()
+        elif due is None and idle_s > PATIENCE_S:
+            self.diverge(None, "one of its threads was not started")
+        elif due and idle_s > PATIENCE_S:
+            self.diverge(due, "did not take its turn")

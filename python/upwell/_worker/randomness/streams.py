@@ -5,7 +5,6 @@ from __future__ import annotations
 import abc
 import sys
 import threading
-from collections.abc import Callable
 from typing import Any
 
 from upwell._native import GeneratorGuard, Recorder
@@ -19,13 +18,10 @@ drawers: set[bytes] = set()
 """The tasks that have a stream."""
 
 
-def _is_in_overlapping_replay() -> bool:
-    overlap = process.actor and process.actor.overlap
-    return bool(overlap and overlap.turns.is_replaying)
-
-
-is_actor_replaying: Callable[[], bool] = _is_in_overlapping_replay
-"""Whether any of an actor's threads or coroutines has yet to catch up."""
+def _is_actor_replaying() -> bool:
+    """Whether any of an actor's threads or coroutines has yet to catch up."""
+    background = process.actor and process.actor.background
+    return bool(background and background.turns.script.turns)
 
 
 class Stream:
@@ -105,7 +101,7 @@ class Generator(abc.ABC):
     def _may_draw_afresh(self, stream: Stream) -> bool:
         is_chosen = not stream.seed and self.is_chosen(stream)
         is_a_step = Recorder.branch() is not None
-        return is_a_step and not (is_chosen or Recorder.is_replaying() or is_actor_replaying())
+        return is_a_step and not (is_chosen or Recorder.is_replaying() or _is_actor_replaying())
 
     def forget(self, step: bytes) -> None:
         with self._lock:

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use upwell_protocol::session::{Reply, Warning};
 use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value, earliest};
-use upwell_store::tables::{Job, Progress, Record, StepId};
+use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
 use super::hotline::Hotline;
@@ -23,7 +23,7 @@ const MIN_STEPS_IN_FLIGHT: usize = 2;
 const TURN_PIECES_PER_ORDER: usize = 16;
 
 pub(crate) struct Host {
-    job: TaskId,
+    pub job: TaskId,
     pub session: SessionId,
     gpus: Vec<u32>,
     /// The index of the next step to send, or `None` until the worker has the state to start from.
@@ -39,6 +39,10 @@ pub(crate) struct Host {
     covered: u64,
     /// No checkpoint is taken until the steps before this have been sent, since it would cut the record of their turns.
     scripted: u64,
+    /// Its background has grown since the last attempt at a checkpoint.
+    pub has_new_turns: bool,
+    /// How much of its background's history the worker has repeated, until it has been told that there is no more.
+    pub background_replayed: Option<usize>,
     /// The steps before this have been searched for handles to the actor itself.
     disowned: u64,
     /// Overlapping calls were still running when a checkpoint of the steps before this was tried. Unless others follow,
@@ -74,6 +78,7 @@ enum Checkpoint {
     },
     Copying {
         index: u64,
+        background: Extent,
         state: Value,
     },
 }
@@ -106,6 +111,8 @@ impl Host {
             checkpoint: Checkpoint::None,
             covered: 0,
             scripted: 0,
+            has_new_turns: false,
+            background_replayed: Some(0),
             disowned: 0,
             interrupted: None,
             schedule: Schedule::new(now, job.position),
@@ -122,12 +129,16 @@ impl Host {
         }
     }
 
-    /// Lets the actor's calls overlap, and tells its new worker how they did before.
-    pub fn allow_overlap(&mut self, cx: &mut Context, job: &Job) {
-        (self.max_in_flight, self.scripted) = (None, job.indices().end);
+    /// Lets the actor's calls overlap if they may, and tells its new worker how they and its threads took turns before.
+    pub fn arrange_turns(&mut self, cx: &mut Context, job: &Job) {
+        self.max_in_flight.take_if(|_| job.spec().is_concurrent());
+        let pieces = job.background().map_or(&[][..], |background| &background.turns);
+        if pieces.is_empty() && !self.allows_overlap() {
+            return;
+        }
+        self.scripted = job.indices().end;
         let steps = job.indices().filter_map(|index| job.step(index));
         let mut skipped = steps.filter(|step| step.progress == Progress::Skipped).map(|step| step.spec.id).collect();
-        let pieces: Vec<_> = job.annex.iter().flat_map(|annex| annex.turns()).cloned().collect();
         for pieces in pieces.chunks(TURN_PIECES_PER_ORDER) {
             cx.reply(self.session, Reply::Turns { pieces: pieces.to_vec(), skipped: std::mem::take(&mut skipped) });
         }
@@ -135,12 +146,6 @@ impl Host {
 
     pub fn allows_overlap(&self) -> bool {
         self.max_in_flight.is_none()
-    }
-
-    /// What the worker says now must outlast a checkpoint that it has taken, and that is yet to cut the log here.
-    pub fn last_cut(&self) -> StepId {
-        let index = if let Checkpoint::Copying { index, .. } = self.checkpoint { index } else { 0 };
-        StepId { job: self.job, index }
     }
 
     /// The next step to send, with the values that it needs.
@@ -226,6 +231,7 @@ impl Host {
             self.vitals.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);
             self.schedule.note_checkpoint(now, cost_of(checkpoint, Duration::ZERO));
+            self.has_new_turns = false;
         }
     }
 
@@ -233,7 +239,9 @@ impl Host {
     fn steps_to_cover(&self) -> Option<u64> {
         let uncovered = self.next.filter(|next| *next >= self.scripted)?.saturating_sub(self.covered);
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
-        (uncovered > 0 && !is_futile && !self.keeps_no_history && matches!(self.checkpoint, Checkpoint::None))
+        // A background loop would otherwise keep a leaving actor here for ever.
+        let is_stale = uncovered > 0 || (self.has_new_turns && !self.is_leaving);
+        (is_stale && !is_futile && !self.keeps_no_history && matches!(self.checkpoint, Checkpoint::None))
             .then_some(uncovered)
     }
 
@@ -300,8 +308,16 @@ impl Host {
         }
     }
 
-    pub fn handle_checkpoint(&mut self, now: Time, pacer: &mut Pacer, state: Option<Value>, took: Duration) {
+    pub fn handle_checkpoint(
+        &mut self,
+        now: Time,
+        pacer: &mut Pacer,
+        state: Option<Value>,
+        background: Extent,
+        took: Duration,
+    ) {
         let Checkpoint::Ordered { index } = self.checkpoint else { return };
+        self.has_new_turns = false;
         self.interrupted = self.in_flight.front().filter(|running| running.index < index).map(|_| index);
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
@@ -313,7 +329,7 @@ impl Host {
             pacer.withdraw(self.job);
         }
         self.schedule.note_checkpoint(now, cost_of(state.as_ref(), took));
-        self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, state });
+        self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, background, state });
     }
 
     /// The log of an actor that cannot be saved is never cut, so a call that was given the actor's own handle would
@@ -329,15 +345,15 @@ impl Host {
 
     /// Cuts the log once the checkpoint is copied. The actor goes on serving calls meanwhile.
     pub fn record_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, pacer: &mut Pacer) {
-        let Checkpoint::Copying { index, state } = &self.checkpoint else { return };
+        let Checkpoint::Copying { index, background, state } = &self.checkpoint else { return };
         let purpose = if self.is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
         if !keeper.secure(cx, ledger, Waiter::Job(self.job), state, purpose) {
             return;
         }
         pacer.handle_copied(cx.now, self.job);
-        if ledger.tables().job(self.job).map(Job::indices).is_some_and(|steps| steps.start < *index) {
-            ledger
-                .commit(cx, Record::Checkpoint { step: StepId { job: self.job, index: *index }, state: state.clone() });
+        if ledger.tables().job(self.job).is_some_and(|job| !job.is_dead() && job.indices().start <= *index) {
+            let step = StepId { job: self.job, index: *index };
+            ledger.commit(cx, Record::Checkpoint { step, background: *background, state: state.clone() });
         }
         if let Some(blob) = self.drop_checkpoint() {
             keeper.let_go(ledger, blob);

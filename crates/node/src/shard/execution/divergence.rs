@@ -7,12 +7,15 @@ use std::fmt;
 
 use upwell_protocol::session::{Branch, Warning};
 use upwell_protocol::{Digest, Failure, OnDivergence, Spec, TaskId};
-use upwell_store::tables::{Job, Progress, Record, Step, Unrepeated};
+use upwell_store::tables::{Job, Progress, Record, Step, StepId, Unrepeated};
 
 use super::actor::Host;
 use super::attempt::{Attempt, Verdict};
 use crate::context::Context;
 use crate::shard::log::Ledger;
+
+const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cannot be replayed. \
+    Have them share state only under a lock or through a queue, or give the class on_divergence=\"warn\" to go on regardless.";
 
 /// A request that a history records.
 #[derive(Clone, Copy)]
@@ -185,6 +188,24 @@ impl Replay<'_> {
     }
 }
 
+/// The difference is in what an actor does outside its steps. Returns whether it goes on.
+pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &Host, difference: &str) -> bool {
+    let Some((job, actor)) = ledger.tables().job(host.job).and_then(|job| Some((job, job.actor.as_ref()?))) else {
+        return false;
+    };
+    let (class, driver) = (job.spec().label.clone(), job.spec().driver);
+    let what = format!("{class} was run again after a failure, and {difference}.");
+    let fails = job.step(StepId::background(host.job).index).is_none_or(|step| policy(job, step) == OnDivergence::Fail);
+    let failure = fails.then(|| actor.died(format!("{what} {CURE_FOR_TURNS}")));
+    let going_on = || format!("{what} It goes on, but its state may differ, and its threads' calls may be repeated.");
+    let text = failure.as_ref().map_or_else(going_on, Failure::to_string);
+    ledger.commit(cx, Record::Warn(driver, Warning { key: format!("diverged:{class}"), text }));
+    if let Some(failure) = failure {
+        ledger.commit(cx, Record::Fail { job: host.job, failure });
+    }
+    !fails
+}
+
 fn policy(job: &Job, step: &Step) -> OnDivergence {
     let demand = job.demand();
     // The last bits of a GPU's arithmetic are expected to differ. So is a call that was given fresh inputs on purpose.
@@ -210,10 +231,7 @@ fn what_happened(job: &Job, step: &Step, difference: &Difference) -> String {
 fn cure(job: &Job, step: &Step, is_unsure: bool) -> &'static str {
     match step.progress {
         _ if step.spec.deterministic => "So its deterministic=True is false.",
-        _ if is_unsure => {
-            "Its calls overlapped in an order that cannot be repeated. Have them share state only under a lock, or give the \
-             class on_divergence=\"warn\" to go on regardless."
-        }
+        _ if is_unsure => CURE_FOR_TURNS,
         Progress::Finished(_) if !job.spec().is_concurrent() => {
             "It depends on something that cannot be replayed. Give the class checkpoint=\"every_call\", so that no finished \
              call is run again, or on_divergence=\"warn\" to go on regardless."

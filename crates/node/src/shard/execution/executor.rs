@@ -189,9 +189,7 @@ impl Executor {
             let mut host = Host::new(cx.now, id, session, gpus);
             host.vitals = Vitals::begin(cx, job);
             host.keeps_no_history = job.spec().keeps_no_history();
-            if job.spec().is_concurrent() {
-                host.allow_overlap(cx, job);
-            }
+            host.arrange_turns(cx, job);
             self.hosts.insert(id, host);
             self.hosted_by.insert(session, id);
             self.pump(cx, ledger, keeper, id);
@@ -322,7 +320,8 @@ impl Executor {
     ) {
         if let Some((actor, host)) = self.actor_on(session).and_then(|actor| Some((actor, self.hosts.get_mut(&actor)?)))
         {
-            host.handle_checkpoint(cx.now, &mut self.checkpoints, state, took);
+            let background = ledger.tables().job(actor).map(Job::background_extent).unwrap_or_default();
+            host.handle_checkpoint(cx.now, &mut self.checkpoints, state, background, took);
             self.pump(cx, ledger, keeper, actor);
         }
     }

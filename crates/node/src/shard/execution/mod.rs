@@ -18,9 +18,9 @@ mod staffing;
 mod streak;
 mod vitals;
 
-pub(crate) use self::actor::end_if_replay_is_lost;
+pub(crate) use self::actor::{Host, end_if_replay_is_lost};
 pub(crate) use self::attempt::Verdict;
-pub(crate) use self::divergence::{Asks, Question};
+pub(crate) use self::divergence::{Asks, Question, judge_background};
 pub(crate) use self::executor::Executor;
 pub(crate) use self::hotline::Standing;
 pub(crate) use self::interruptions::Interruptions;

@@ -1,6 +1,7 @@
 //! The drivers and workers that are attached, and the serving of their requests.
 
 mod admission;
+mod background;
 mod callers;
 mod census;
 mod errors;

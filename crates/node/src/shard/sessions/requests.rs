@@ -7,15 +7,16 @@ use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
     CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
 };
-use upwell_store::tables::{Answer, By, Job, Record, Tables, is_news};
+use upwell_store::tables::{Answer, By, Job, Record, StepId, Tables, is_news};
 
+use super::background;
 use super::long_history::warn_if_long;
 use super::pairing::{Haste, Pairing};
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline};
+use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline, judge_background};
 use crate::shard::log::{Deferred, Ledger, Sight, Waiter, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
@@ -67,7 +68,12 @@ impl Desk<'_> {
                 let reader = Reader { task: within, sight: Sight::of(&state.spec) };
                 Asker { id, reader, by: By::Step { step, slot: None } }
             }
-            None => Asker { id, reader: Reader { task: None, sight: Sight::Undeclared }, by: lease },
+            None => {
+                let host = self.executor.host_on(session).filter(|_| within == Some(caller.background()));
+                let living = host.map(|host| host.job).filter(|job| tables.job(*job).is_some_and(|job| !job.is_dead()));
+                let by = living.map_or(lease, |job| By::Step { step: StepId::background(job), slot: None });
+                Asker { id, reader: Reader { task: None, sight: Sight::Undeclared }, by }
+            }
         };
         let haste = match &op {
             Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
@@ -170,7 +176,7 @@ impl Desk<'_> {
                 }
             }
             Op::Yield(yielded) => {
-                if let By::Step { step, .. } = by
+                if let (By::Step { step, .. }, Some(_)) = (by, reader.task)
                     && self.ledger.tables().job(step.job).is_some_and(|job| is_news(job, step.index, &yielded))
                 {
                     self.ledger.commit(cx, Record::Yield { step, yielded });
@@ -182,10 +188,15 @@ impl Desk<'_> {
                 }
             }
             Op::Turns(piece) => {
-                let step =
-                    self.executor.host_on(id.session).filter(|host| !host.keeps_no_history).map(|it| it.last_cut());
-                if let Some(step) = step.filter(|step| self.ledger.tables().job(step.job).is_some()) {
-                    self.ledger.commit(cx, Record::Turns { step, piece });
+                let Some(host) = self.executor.host_on(id.session).filter(|host| !host.keeps_no_history) else {
+                    return;
+                };
+                let (job, had_new_turns) = (host.job, std::mem::replace(&mut host.has_new_turns, true));
+                if !had_new_turns {
+                    self.executor.alarms.insert((cx.now, job));
+                }
+                if self.ledger.tables().job(job).is_some() {
+                    self.ledger.commit(cx, Record::Turns { job, piece });
                 }
             }
             Op::Unsure => {
@@ -201,6 +212,10 @@ impl Desk<'_> {
                 }
             }
             Op::Checkpoint { state, took_us } => {
+                let host = self.executor.host_on(id.session).filter(|_| state.is_some());
+                if host.is_some_and(|host| !background::handle_checkpoint(cx, self.ledger, host)) {
+                    return;
+                }
                 let took = Duration::from_micros(took_us.into());
                 self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
             }
@@ -224,6 +239,8 @@ impl Desk<'_> {
             Op::Diverge { reason } => {
                 if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
                     replay.report(cx, self.ledger, reason);
+                } else if let Some(host) = self.executor.host_on(id.session) {
+                    judge_background(cx, self.ledger, host, &reason);
                 }
             }
             Op::Remark(remark) => cx.chronicle.note_remark(cx.now, *remark),
@@ -358,6 +375,9 @@ impl Desk<'_> {
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
         let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
+            if let Some(host) = self.executor.host_on(session).filter(|_| matches!(asker.by, By::Step { .. })) {
+                return background::make(cx, self.ledger, host, asker.id, (proposed, digest), |by| record(by, None));
+            }
             self.ledger.commit(cx, record(asker.by, None));
             return proposed;
         };

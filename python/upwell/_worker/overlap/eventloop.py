@@ -1,0 +1,161 @@
+"""An async actor's event loop, which is one strand, and does the same again whenever it is given the same mail."""
+
+from __future__ import annotations
+
+import asyncio
+import contextvars
+import itertools
+from collections.abc import Callable, Coroutine, Generator, Iterable
+from typing import Any
+
+from upwell._process import process
+from upwell._worker.overlap.calls import Call
+from upwell._worker.overlap.mail import Mailbox
+from upwell._worker.overlap.spawning import here
+from upwell._worker.overlap.strands import Strand
+
+
+class Future(asyncio.Future[Any]):
+    """Its number names its mail, and decides its place in a set, as its address would otherwise."""
+
+    number: int
+    made_at = 0.0
+    posts = 0
+
+    def __hash__(self) -> int:
+        return self.number
+
+
+class Task(asyncio.Task[Any]):
+    number: int
+
+    def __hash__(self) -> int:
+        return self.number
+
+
+def order_sets() -> None:
+    """`as_completed` starts coroutines in the order of a set of them."""
+
+    def set_or_sequence(items: Iterable[Any] = ()) -> Any:
+        items = list(items)
+        return dict.fromkeys(items) if any(not asyncio.isfuture(each) for each in items) else set(items)
+
+    asyncio.tasks.set = set_or_sequence  # type: ignore[attr-defined]
+
+
+class Loop(asyncio.SelectorEventLoop):
+    _ready: Any
+    _scheduled: Any
+    _default_executor: Any
+    _write_to_self: Callable[[], None]
+
+    def __init__(self, group: str, size: int, strand: Strand) -> None:
+        self.group = group
+        self.strand = strand
+        self.room = asyncio.Semaphore(size)
+        self.call: Call | None = None
+        """The one that has started the task which is running."""
+        self.mailbox = Mailbox(strand, lambda handle: self._ready.append(handle))
+        self.strangers = itertools.count()
+        """Numbers the callbacks from threads that take no turns."""
+        super().__init__(self.mailbox)
+        self.set_task_factory(lambda _, coroutine, **options: self.begin(coroutine, self.call, **options))
+
+    def time(self) -> float:
+        return self._as_before(self.strand.turns.script.now())
+
+    def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> asyncio.TimerHandle:  # type: ignore[override]
+        return self.call_at(self.strand.turns.script.now() + delay, callback, *args, context=context)
+
+    def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> asyncio.TimerHandle:  # type: ignore[override]
+        """The time itself is recorded, so a delay may come from anywhere."""
+        return super().call_at(self._as_before(when), callback, *args, context=context)
+
+    def _as_before(self, time: float) -> float:
+        strand = self.strand
+        return strand.read(float(time)) if here.strand is strand and not strand.resume else time
+
+    def create_future(self) -> Future:
+        future, strand = Future(loop=self), self.strand
+        strand.made += 1
+        future.number, future.made_at = strand.made, strand.turn_at
+        return future
+
+    def begin(self, coroutine: Any, call: Call | None, **options: Any) -> Task:
+        task = Task.__new__(Task)
+        task.number = self.strand.made = self.strand.made + 1
+        Task.__init__(task, Acting(self, coroutine, call), loop=self, **options)
+        return task
+
+    def post_call(self, name: bytes, callback: Callable[[], object]) -> None:
+        """For any thread. Calls are taken in in order, a few at a time."""
+        if self.mailbox.post_call(name, asyncio.Handle(callback, (), self, contextvars.Context())):
+            self._write_to_self()
+
+    def call_soon_threadsafe(self, callback: Any, *args: Any, context: Any = None) -> asyncio.Handle:  # type: ignore[override]
+        subject = args[0] if args and type(args[0]) is Future else getattr(callback, "__self__", None)
+        strand, since, name = here.strand, self.strand.turn_at, ("stranger", 0)
+        if type(subject) is Future:
+            subject.posts += 1
+            name, since = (subject.number, subject.posts), subject.made_at  # type: ignore[assignment]
+        elif strand is self.strand:
+            return self.call_soon(callback, *args, context=context)
+        elif strand and not strand.is_pinned:
+            strand.reach()
+            name = strand.name, strand.point[0]  # type: ignore[assignment]
+            strand.go_on()
+        else:
+            name = "stranger", next(self.strangers)
+        handle = asyncio.Handle(callback, args, self, context)
+        if self.mailbox.post_callback(name, handle, since):
+            self._write_to_self()
+        return handle
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Events, locks and queues remember their loop. In a checkpoint that stands for the restored actor's own."""
+        return _loop_of, (self.group,)
+
+
+def _loop_of(group: str) -> Loop:
+    return process.actor.overlap.loops[group]  # type: ignore[no-any-return, union-attr]
+
+
+class Acting(Coroutine[Any, Any, Any]):
+    """A coroutine that acts for its call whenever it runs, or for the background once that call is over."""
+
+    def __init__(self, loop: Loop, coroutine: Any, call: Call | None) -> None:
+        self.coroutine = coroutine
+        self._loop = loop
+        self._call = call
+
+    def send(self, value: None) -> Any:
+        return self._resume(self.coroutine.send, value)
+
+    def throw(self, error: Any, *_details: Any) -> Any:
+        return self._resume(self.coroutine.throw, error)
+
+    def _resume(self, method: Callable[[Any], Any], argument: Any) -> Any:
+        loop, call = self._loop, self._call
+        if call is None or call.is_over:
+            self._call = None
+            return method(argument)
+        strand = loop.strand
+        loop.call = call
+        strand.leave_background()
+        call.enter(strand.turns.performer)
+        try:
+            return method(argument)
+        finally:
+            loop.call = None
+            call.leave(strand.turns.performer, strand.turns.background)
+            strand.enter_background()
+
+    def close(self) -> None:
+        self.coroutine.close()
+
+    def __await__(self) -> Generator[Any, None, Any]:
+        raise TypeError("It is run by its task.")
+
+    def __getattr__(self, name: str) -> Any:
+        """Its name and its frame, for asyncio's messages."""
+        return getattr(self.coroutine, name)

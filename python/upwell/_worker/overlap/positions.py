@@ -1,0 +1,110 @@
+"""Where in the user's code a strand was preempted, and how to stop it there again.
+
+A strand can be preempted only while it has let go of the interpreter's lock, which mostly means in a library. That call
+goes on beside the other strands. A *trap* then stops the strand before the next instruction of the user's own.
+"""
+
+from __future__ import annotations
+
+import bisect
+import dis
+import functools
+import sys
+from collections.abc import Callable
+from types import CodeType, FrameType
+from typing import Any
+
+from upwell._native import Tracer
+from upwell._worker.overlap.origins import users_frames
+
+Position = tuple[str, int, int, int]
+"""A function's name and first line, the offset of an instruction, and a hash that tells one visit from another."""
+
+# The interpreter reports no tracing event for these, or may stand at them for the call that follows.
+_PRELUDES = {"RESUME", "PRECALL", "EXTENDED_ARG"}
+
+
+def position_of(frames: list[FrameType]) -> Position:
+    code = frames[0].f_code
+    ends, offsets = _instructions(code)
+    offset = offsets[min(bisect.bisect_right(ends, frames[0].f_lasti), len(offsets) - 1)]
+    return code.co_name, code.co_firstlineno, offset, _visit(frames)
+
+
+@functools.lru_cache(1024)
+def _instructions(code: CodeType) -> tuple[list[int], list[int]]:
+    """Where each instruction that can be traced ends, and where it begins."""
+    instructions = list(dis.get_instructions(code))
+    ends = [each.offset for each in instructions[1:]] + [len(code.co_code)]
+    kept = [(end, each.offset) for end, each in zip(ends, instructions, strict=True) if each.opname not in _PRELUDES]
+    return [end for end, _ in kept], [offset for _, offset in kept]
+
+
+def _visit(frames: list[FrameType]) -> int:
+    """To count instructions would slow all code down. But a loop that matters nearly always counts something."""
+    counters = []
+    for frame in frames:
+        variables = locals_of(frame)
+        values = [*variables.values(), *getattr(variables.get("self"), "__dict__", {}).values()]
+        counters += [frame.f_lineno, *(value for value in values if type(value) is int)]
+    return hash(tuple(sorted(counters)))
+
+
+def locals_of(frame: FrameType) -> dict[str, Any]:
+    snapshot = frame.f_locals
+    copy = dict(snapshot)
+    if type(snapshot) is dict and frame.f_code.co_flags & 1:  # A function's, which would keep the values alive.
+        snapshot.clear()
+    return copy
+
+
+class Trap:
+    """Belongs to the thread that made it, which calls `on_sprung` when it is caught."""
+
+    def __init__(self, on_sprung: Callable[[], None]) -> None:
+        self._tracer = None if sys.gettrace() else Tracer()  # A debugger's own tracing is left alone.
+        self._on_sprung = on_sprung
+        self._frames: list[FrameType] = []
+        self.sought: Position | None = None
+        self.is_set = False
+        """It will spring at the next instruction."""
+
+    def set(self, frame: FrameType) -> None:
+        self.clear()
+        self.is_set = self._tracer is not None and self._tracer.start(self._spring, False)
+        self._watch(frame)
+
+    def seek(self, position: Position) -> None:
+        """Sets itself once its thread has come to this."""
+        self.clear()
+        if self._tracer and self._tracer.start(self._compare, True):
+            self.sought = position
+            frames = users_frames(sys._getframe())
+            if frames and position_of(frames) == position:
+                return self.set(frames[0])
+            for frame in reversed(frames):
+                self._compare(frame, True)
+
+    def clear(self) -> None:
+        if self._tracer and (self._frames or self.sought):
+            self._tracer.stop()
+        for frame in self._frames:
+            frame.f_trace_opcodes = False
+        self._frames, self.sought, self.is_set = [], None, False
+
+    def _watch(self, frame: FrameType) -> None:
+        frame.f_trace_opcodes = True
+        self._frames[:] = [frame]
+
+    def _compare(self, frame: FrameType, is_entered: bool) -> None:
+        if (sought := self.sought) is None:
+            return
+        if is_entered:
+            if frame.f_code.co_firstlineno == sought[1] and frame.f_code.co_name == sought[0]:
+                self._watch(frame)
+        elif frame.f_lasti == sought[2] and position_of(users_frames(frame)) == sought:
+            self.set(frame)
+
+    def _spring(self, _frame: FrameType, _is_entered: bool) -> None:
+        self.clear()
+        self._on_sprung()

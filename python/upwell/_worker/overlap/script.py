@@ -1,0 +1,153 @@
+"""The record of an actor's turns: how it is written, and the script that a replay makes of it."""
+
+from __future__ import annotations
+
+import collections
+import io
+import marshal
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell._native import Recorder
+
+if TYPE_CHECKING:
+    from upwell._native import PastTurns, Performer
+
+# Some five million turns.
+_MAX_RECORD_BYTES = 256 << 20
+
+TURN = 0
+"""A strand took a turn at a synchronisation point."""
+PREEMPTION = 1
+"""Its turn was taken from it after that point."""
+RETURN = 2
+"""It took a turn again after that."""
+READING = 3
+"""It read something that depends on timing, such as its event loop's clock."""
+MAIL = 4
+"""Its event loop took in calls and callbacks from outside."""
+INPUTS = 5
+"""It read clocks, entropy or files for the background. The point is the one from which it has had that tape."""
+_ANCHOR = 6
+"""From this the actor's clock can go on on another machine."""
+_OVERFLOW = 7
+"""The record ends here, although the actor went on."""
+_RESTART = 8
+"""A replay kept only this many of the entries before."""
+
+Point = tuple[int, int]
+"""How often a strand's own code has asked to synchronise, and how far into the latest request the strand is."""
+
+
+class Entry(NamedTuple):
+    kind: int
+    strand: bytes
+    point: Point
+    at: float
+    detail: Any
+    place: int = 0
+    """Among the entries that a replay keeps."""
+
+
+class Part:
+    """What one strand has yet to repeat."""
+
+    def __init__(self) -> None:
+        self.turns: collections.deque[Entry] = collections.deque()
+        self.readings: collections.deque[Any] = collections.deque()
+        self.tapes: dict[Point, bytearray] = {}
+        """By the point at which each begins. A checkpoint begins a new one, since it cuts off the old one's start."""
+
+
+class Script:
+    def __init__(
+        self, performer: Performer, past: list[PastTurns], on_overflow: Callable[[], None], *, is_recorded: bool
+    ) -> None:
+        self._is_recorded = is_recorded
+        self._note = performer.note_turn
+        self._on_overflow = on_overflow
+        self.recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
+        self._clock_offset_s = 0.0
+        self._is_anchored = False
+        self.turns: collections.deque[Entry] = collections.deque()
+        """Those of earlier runs that are still to be repeated."""
+        self.parts: dict[bytes, Part] = collections.defaultdict(Part)
+        self.mail: set[Any] = set()
+        self.has_overflowed = False
+        self.is_abandoned = False
+        self.has_gaps = False
+        """Calls that took turns have failed since, and are left out."""
+        self._load(list(_entries(past)), {step for order in past for step in order.skipped})
+
+    def _load(self, recorded: list[Entry], skipped: set[bytes]) -> None:
+        entries: list[Entry] = []
+        for entry in recorded:
+            if entry.kind == _RESTART:
+                del entries[entry.detail :]
+                self.has_gaps = True
+            else:
+                entries.append(entry._replace(place=len(entries)))
+        self.has_overflowed = any(entry.kind == _OVERFLOW for entry in entries)
+        for anchor in [entry.detail for entry in entries if entry.kind == _ANCHOR][-1:]:
+            Recorder.restore_timeline(anchor)
+        if entries:
+            self.resume_clock(max(entry.at for entry in entries))
+        for entry in entries:
+            if entry.kind == MAIL and not skipped.isdisjoint(entry.detail[0]):
+                # Without that call the loop goes another way, of which the rest says nothing.
+                self.has_gaps = True
+                self.record(_RESTART, b"", (0, 0), entry.place)
+                return
+            if entry.strand in skipped:
+                self.has_gaps = True
+            elif entry.kind in (READING, MAIL):
+                self.parts[entry.strand].readings.append(entry.detail)
+                self.mail.update(entry.detail[0] if entry.kind == MAIL else ())
+            elif entry.kind == INPUTS:
+                self.parts[entry.strand].tapes.setdefault(entry.point, bytearray()).extend(entry.detail)
+            elif entry.kind in (TURN, PREEMPTION, RETURN):
+                self.parts[entry.strand].turns.append(entry)
+                self.turns.extend([entry] if entry.kind != PREEMPTION else [])
+
+    def abandon(self, parts: list[Part]) -> None:
+        """What is left is not repeated, by this replay or a later one. `parts` are those that strands have taken."""
+        if self.turns:
+            self.record(_RESTART, b"", (0, 0), self.turns[0].place)
+        self.is_abandoned = True
+        for left in self.turns, self.parts, *(each for part in parts for each in (part.turns, part.readings)):
+            left.clear()
+
+    def now(self) -> float:
+        """The actor's clock, which goes on from where its last worker left it."""
+        return Recorder.monotonic_ns(None) / 1e9 + self._clock_offset_s
+
+    def resume_clock(self, at: float) -> None:
+        self._clock_offset_s += max(at - self.now(), 0.0)
+
+    def record(self, kind: int, strand: bytes, point: Point, detail: Any = None) -> float:
+        """Returns the time. The entry goes ahead of whatever the worker sends next."""
+        if not self._is_anchored:
+            self._is_anchored = True
+            self.record(_ANCHOR, b"", (0, 0), Recorder.save_timeline())
+        at = self.now()
+        if self._is_recorded and not self.has_overflowed:
+            encoded = marshal.dumps((kind, strand, point, at, detail))
+            self._note(encoded, False)
+            self.recorded_bytes += len(encoded)
+            if self.recorded_bytes > _MAX_RECORD_BYTES:
+                self.has_overflowed = True
+                self._note(marshal.dumps((_OVERFLOW, b"", point, at, None)), True)
+                self._on_overflow()
+        return at
+
+    def start_afresh(self) -> None:
+        """A checkpoint has been taken, so nothing before it needs replaying."""
+        self.recorded_bytes, self.has_overflowed, self._is_anchored = 0, False, False
+        self.mail.clear()
+
+
+def _entries(past: list[PastTurns]) -> Iterator[Entry]:
+    for piece in (piece for order in past for piece in order.pieces):
+        stream = io.BytesIO(piece)
+        while stream.tell() < len(piece):
+            yield Entry(*marshal.load(stream))

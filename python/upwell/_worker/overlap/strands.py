@@ -1,0 +1,296 @@
+"""One thread's part in an actor's turns: the synchronisation points at which it hands over, and how it waits."""
+
+from __future__ import annotations
+
+import _thread
+import hashlib
+import threading
+from collections.abc import Callable
+from types import FrameType
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from upwell._native import Recorder, Tape
+from upwell._worker.overlap.positions import Trap
+from upwell._worker.overlap.script import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Part, Point
+from upwell._worker.overlap.spawning import here
+
+if TYPE_CHECKING:
+    from upwell._worker.overlap.eventloop import Loop
+    from upwell._worker.overlap.turns import Turns
+
+T = TypeVar("T")
+
+# How long a replay waits for what an earlier run found ready, beyond twice the time that that waited for it.
+PATIENCE_S = 5.0
+# How often a strand looks at what it waits for, in case that was freed by a means that tells nobody.
+_LOOK_S = 1.0
+_NAME_BYTES = 8
+
+lock_for_real, unlock_for_real = _thread.LockType.acquire, _thread.LockType.release
+
+
+class Strand:
+    """Its name is the same in every run: a step's ID, or else derived from the strand that started it."""
+
+    trap: Trap
+    thread: Any = None
+    """If the user's code started it."""
+    loop: Loop | None = None
+    resume: Callable[[], None] | None = None
+    """Set while it is being restored from a checkpoint, and called when it has come back to its wait."""
+    is_finished = False
+    """It is a step that an earlier run has finished."""
+    blocked_at = 0.0
+    tape: Tape | None = None
+    """Has its inputs, unless it is a step, which has a tape of its own."""
+    _tape_since: Point = 0, 0
+
+    def __init__(self, turns: Turns, name: bytes, label: str, *, is_pooled: bool = False) -> None:
+        self.turns = turns
+        self.name = name
+        self.label = label
+        """For the user."""
+        self.is_pooled = is_pooled
+        """It is one of several that are meant to run side by side."""
+        self.part = turns.script.parts.pop(name, Part())
+        self.point: Point = 0, 0
+        self.turn_at = 0.0
+        self.ident = 0
+        self.is_background = False
+        """What it asks of the engine just now, it asks for no step."""
+        self.is_over = False
+        self.is_pinned = False
+        """It cannot be preempted."""
+        self.is_outside = True
+        """It has no turn, and is busy with something that needs none."""
+        self.preempted_at: list[Any] = []
+        """Since its last synchronisation point."""
+        self.waited_s = 0.0
+        """The clock by which it keeps to timeouts. It runs only in waits, so a replay reads it alike."""
+        self.deadline: float | None = None
+        self.is_ready: Callable[[], bool] | None = None
+        """Set while it waits for a lock, a queue or the time."""
+        self.made = 0
+        """Counts the things that must have the same hash in every run."""
+        self.open_batches = 0
+        self.request: FrameType | bool = False
+        self._gate = _thread.allocate_lock()
+        lock_for_real(self._gate)
+        turns.strands[name] = self
+
+    def begin(self) -> None:
+        """Makes this the calling thread's strand, and waits for its first turn."""
+        self.ident, self.trap = threading.get_ident(), Trap(self._catch_up)
+        here.strand = self
+        self.is_pinned = True
+        self.turns.take(self, TURN)
+        self.go_on()
+
+    def begin_in_background(self) -> None:
+        self.turns.performer.act_for(self.turns.background)
+        Recorder.enter(None)
+        if self.turns.is_recorded:
+            self.part.tapes = {self.point: bytearray()} | self.part.tapes
+        self.is_background = True
+        self.begin()
+
+    def enter_background(self) -> None:
+        self.is_background = True
+        Recorder.mount(self.tape)
+
+    def leave_background(self) -> None:
+        self.is_background = False
+        Recorder.mount(None)
+
+    def change_tape(self) -> None:
+        """If the next one has become due, as a turn begins."""
+        while (since := next(iter(self.part.tapes), None)) is not None and since <= self.point:
+            self.tape, self._tape_since = Tape(bytes(self.part.tapes.pop(since))), since
+        if self.is_background:
+            Recorder.mount(self.tape)
+
+    def record_inputs(self) -> None:
+        """Before anything that it has done can be seen."""
+        if self.tape and (inputs := self.tape.take()):
+            self.turns.script.record(INPUTS, self.name, self._tape_since, inputs)
+
+    def is_alone(self) -> bool:
+        """Whether no other strand can come between two of its turns."""
+        return self.loop is not None and len(self.turns.strands) == 1
+
+    def end(self) -> None:
+        if not self.is_pinned:
+            self.pin()
+        if self.part.turns:
+            self.turns.diverge(self, "ended sooner than before")
+        self.trap.clear()
+        here.strand, self.is_over, self.request = None, True, False
+        del self.turns.strands[self.name]
+        self.turns.wake_waiters(self)
+        self.turns.release(self)
+
+    def child(self, label: str, *, is_pooled: bool = False) -> Strand:
+        self.reach()
+        name = hashlib.blake2b(b"%s %d" % (self.name, self.point[0]), digest_size=_NAME_BYTES).digest()
+        return Strand(self.turns, name, label, is_pooled=is_pooled)
+
+    def reach(self, request: FrameType | bool = True) -> None:
+        """Comes to its next synchronisation point, with a turn. It stays pinned until `go_on`.
+
+        The points within one `request` are counted apart, so that a library's thread which answers it sooner or later
+        than before does not shift the rest.
+        """
+        count, depth = self.point
+        point = (count, depth + 1) if request is self.request and request is not True else (count + 1, 0)
+        self.is_pinned, self.request = True, request
+        if self.part.turns or self.turns.holder is not self:
+            self._catch_up(point)
+        self.point = point
+        if self.preempted_at:
+            self.preempted_at = []
+
+    def go_on(self) -> None:
+        """Back to the user's code."""
+        if self.part.turns and (position := self.due_preemption()) and position.detail[0]:
+            self.trap.seek(position.detail[0])
+        self.is_pinned = False
+
+    def due_preemption(self) -> Entry | None:
+        due = self.part.turns[0] if self.part.turns else None
+        return due if due and due.kind == PREEMPTION and due.point <= self.point else None
+
+    def _catch_up(self, before: Point | None = None) -> None:
+        """Takes the turns that it took before that point in an earlier run, or the next one, and at least has one."""
+        self.is_pinned, due, turns = True, self.part.turns, self.turns
+        with turns.mutex:  # It may be in the middle of being preempted.
+            self.trap.clear()
+        while due and (due[0].point < before if before else due[0].kind != TURN and turns.holder is self):
+            turns.release(self)
+            if due[0].kind != PREEMPTION:
+                turns.take(self, RETURN)
+            elif due.popleft().detail[1] and not before:
+                self.is_outside, self.is_pinned = True, False
+                return
+        if turns.holder is not self:
+            turns.take(self, RETURN)
+        if not before:
+            self.go_on()
+
+    def _handed_over_here(self) -> bool:
+        return bool(self.part.turns) and self.part.turns[0].kind == TURN and self.part.turns[0].point == self.point
+
+    def _hand_over(self) -> Any:
+        self.turns.release(self)
+        return self.turns.take(self, TURN)
+
+    def pin(self) -> None:
+        """Before showing anything. A replay comes at least this far before it lets any new turn in."""
+        self.reach()
+        self.record_inputs()
+        if self._handed_over_here():
+            self._hand_over()
+        elif not self.part.turns and not self.is_alone() and not self.turns.script.turns:
+            self.turns.script.record(TURN, self.name, self.point)
+
+    def read(self, value: float) -> float:
+        """What an earlier run read here, if it did."""
+        if (before := self.recall(float)) is not None:
+            return before
+        self.turns.script.record(READING, self.name, self.point, value)
+        return value
+
+    def recall(self, kind: type[T]) -> T | None:
+        if not self.part.readings:
+            return None
+        if isinstance(reading := self.part.readings.popleft(), kind):
+            return reading
+        self.turns.diverge(self, "went another way than before")
+        return None
+
+    def step_out(self, work: Callable[[], T], again: Callable[[Any], T] | None = None, note: Any = None) -> T:
+        """Does something that may block, beside the other strands. After `reach`.
+
+        If it is to be done otherwise in a replay, `again` is given what `note` made of its result.
+        """
+        is_replay, detail = self._handed_over_here(), None
+        if self.part.turns and not is_replay:
+            self.turns.diverge(self, "waited where it had not before")
+        self.is_outside = True
+        self.turns.release(self)
+        try:
+            result = again(self.part.turns[0].detail) if is_replay and again else work()
+            detail = note(result) if note and not is_replay else None
+            return result
+        finally:
+            self.turns.take(self, TURN, detail)
+
+    def yield_if_wanted(self) -> None:
+        """After `reach`, at a point where it need not wait."""
+        while self._handed_over_here():
+            self._hand_over()
+        if self.turns.is_wanted and not self.part.turns:
+            self._hand_over()
+
+    def wait(
+        self, thing: object, take: Callable[[], bool], is_ready: Callable[[], bool], timeout: float | None
+    ) -> bool:
+        """Takes a lock or the like, unless the time runs out. After `reach`."""
+        turns, until_s, patience_s = self.turns, None if timeout is None else self.waited_s + timeout, PATIENCE_S
+        if turns.is_wanted and not self.part.turns:
+            self._hand_over()
+        while True:
+            if self._handed_over_here():
+                waited_s = self._hand_over() or 0.0
+                patience_s += 2 * abs(waited_s)
+            elif take():
+                return True
+            elif timeout == 0:
+                return False
+            elif self.part.turns or self.is_finished:
+                self._insist(is_ready, patience_s)
+                continue
+            else:
+                waited_s = self._block(thing, is_ready, None if until_s is None else until_s - self.waited_s)
+            self.waited_s += abs(waited_s)
+            if waited_s < 0:
+                # A little more, since the standard library subtracts to see whether any time is left.
+                self.waited_s = max(self.waited_s, until_s or 0.0) + 1e-6
+                return False
+
+    def _block(self, thing: object, is_ready: Callable[[], bool], timeout: float | None) -> float:
+        """Returns how long it waited, which is negative if the time ran out."""
+        turns, now = self.turns, self.turns.script.now
+        began = self.turn_at if turns.script.turns else now()
+        self.deadline, self.is_ready = None if timeout is None else began + timeout, is_ready
+        self.blocked_at = began
+        if self.resume:
+            self.resume()
+        turns.enlist(self, thing)
+        turns.release(self)
+        is_late = False
+        while not (self.part.turns or is_ready() or is_late):
+            left_s = _LOOK_S if self.deadline is None else min(self.deadline - now(), _LOOK_S)
+            self.doze(max(left_s, 0.0))
+            is_late = self.deadline is not None and self.deadline <= now()
+        turns.delist(self, thing)
+        waited_s = max(now() - began, 1e-9)
+        waited_s = turns.take(self, TURN, -waited_s if is_late and not is_ready() else waited_s)
+        self.is_ready = None
+        return waited_s or 0.0
+
+    def _insist(self, is_ready: Callable[[], bool], patience_s: float) -> None:
+        """An earlier run did not wait here, so whatever is in the way must be outside the turns, and about to go."""
+        deadline, pause_s = self.turns.script.now() + patience_s, 1e-5
+        while not is_ready():
+            if self.turns.script.now() > deadline:
+                return self.turns.diverge(self, "waited where it had not before")
+            self.doze(pause_s := min(2 * pause_s, 0.01))
+
+    def doze(self, timeout: float = -1) -> None:
+        """Until it is woken, which may be for no reason."""
+        lock_for_real(self._gate, True, timeout)
+
+    def wake(self) -> None:
+        """Under the mutex."""
+        if self._gate.locked():
+            unlock_for_real(self._gate)

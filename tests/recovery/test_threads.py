@@ -1,0 +1,273 @@
+"""Actors with threads, through the loss of their node: the same state, each call made once, and threads that go on."""
+
+import collections
+import itertools
+import os
+import queue
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
+
+import numpy as np
+import pytest
+
+import upwell
+from support import attempt, until
+from upwell import get, method, remote
+from upwell.exceptions import ActorDiedError
+
+
+@remote
+class Sink:
+    def __init__(self):
+        self.items = []
+
+    def add(self, item):
+        self.items.append(item)
+        return len(self.items)
+
+    def read(self):
+        return self.items
+
+
+@remote
+def echo(value):
+    return value
+
+
+class Replayed:
+    """It cannot rest in a checkpoint, so all that it does is replayed."""
+
+    def never_rest(self):
+        def wait_for_ever():
+            for _ in itertools.count():
+                time.sleep(3600)
+
+        threading.Thread(target=wait_for_ever, daemon=True).start()
+
+
+@pytest.mark.parametrize("has_lock", [True, False])
+def test_overlapping_calls_are_replayed_in_the_order_in_which_they_took_effect(testbed, has_lock):
+    @remote(max_concurrency=4, concurrency_groups={"reads": 2})
+    class Server(Replayed):
+        def __init__(self):
+            self.lock, self.order, self.weights = threading.Lock(), [], np.zeros(100_000)
+            self.never_rest()
+
+        def apply(self, number):
+            gradient = np.sin(np.full(100_000, float(number)))
+            if has_lock:
+                with self.lock:
+                    self.weights += gradient
+                    self.order.append(number)
+                    return len(self.order)
+            self.order.append(number)
+            return len(self.order)
+
+        @method(concurrency_group="reads")
+        def read(self):
+            with self.lock:
+                return list(self.order), self.weights.sum()
+
+    server = Server.remote()
+    get([server.apply.remote(number) if number % 9 else server.read.remote() for number in range(300)])
+    before = get(server.read.remote())
+    testbed.kill_node_of("Server")
+    assert get(server.read.remote()) == before
+
+
+class Loader:
+    """Counts how often it is constructed, which a checkpoint spares it."""
+
+    def __init__(self, folder, kind):
+        attempt(folder / "constructed")
+        self.ready, self.queue, self.made = collections.deque(), queue.Queue(3), 0
+        self.stop, self.kind = threading.Event(), kind
+        thread = threading.Thread(target=getattr(self, kind), daemon=True)
+        thread.start()
+        self.thread = thread if kind == "produce" else None
+
+    def poll(self):
+        while True:
+            if len(self.ready) < 4:
+                self.ready.append(self.made)
+                self.made += 1
+            time.sleep(0.001)
+
+    def produce(self):
+        number = 0
+        while not self.stop.is_set():
+            self.offer(number)
+            number += 1
+
+    def offer(self, item):
+        self.queue.put(item)
+
+    def iterate(self):
+        for number in itertools.count():
+            self.queue.put(number)
+
+    def take(self):
+        while self.kind == "poll" and not self.ready:
+            time.sleep(0.001)
+        return self.ready.popleft() if self.kind == "poll" else self.queue.get(timeout=30)
+
+
+def await_checkpoint(testbed, name):
+    until(lambda: testbed.listed(name)[0]["replay_steps"] == 0)
+
+
+@pytest.mark.parametrize("kind", ["poll", "produce", "iterate"])
+def test_a_prefetch_thread_goes_on_where_it_was(testbed, tmp_path, kind):
+    loader = remote(Loader).remote(tmp_path, kind)
+    taken = [get(loader.take.remote()) for _ in range(20)]
+    if kind != "iterate":
+        await_checkpoint(testbed, "Loader")
+    for kill in testbed.kill_worker_of, testbed.kill_node_of:
+        taken += [get(loader.take.remote()) for _ in range(20)]
+        kill("Loader")
+    taken += [get(loader.take.remote()) for _ in range(20)]
+    assert taken == list(range(80))
+    assert (tmp_path / "constructed").read_text() == ("..." if kind == "iterate" else ".")
+
+
+@pytest.mark.parametrize("rests", [True, False])
+def test_each_call_of_a_polling_thread_takes_effect_once(testbed, rests):
+    @remote
+    class Reporter(Replayed):
+        def start(self, sink):
+            self.stop, self.acknowledged = threading.Event(), []
+            self.thread = threading.Thread(target=self.report, args=(sink,))
+            self.thread.start()
+            if not rests:
+                self.never_rest()
+
+        def report(self, sink):
+            while not self.stop.wait(0.01):
+                ref = sink.add.remote(len(self.acknowledged))
+                self.acknowledged.append((bool(upwell.wait([ref], timeout=0.0005)[0]), get(ref)))
+
+        def read(self):
+            return self.acknowledged
+
+        def finish(self):
+            self.stop.set()
+            self.thread.join()
+            return self.acknowledged, self.thread.is_alive()
+
+    sink, reporter = Sink.remote(), Reporter.remote()
+    get(reporter.start.remote(sink))
+    if rests:
+        await_checkpoint(testbed, "Reporter")
+    for kill in testbed.kill_node_of, testbed.kill_worker_of:
+        goal = len(get(sink.read.remote())) + 20
+        until(lambda goal=goal: len(get(sink.read.remote())) > goal)
+        before = get(reporter.read.remote())
+        kill("Reporter")
+    acknowledged, is_alive = get(reporter.finish.remote())
+    assert acknowledged[: len(before)] == before
+    assert get(sink.read.remote()) == [count - 1 for _, count in acknowledged] == list(range(len(acknowledged)))
+    assert not is_alive
+
+
+def test_an_executor_and_timers_survive(testbed):
+    @remote
+    class Mapper:
+        def __init__(self, sink):
+            self.pool, self.sink, self.order, self.ticks = ThreadPoolExecutor(4), sink, [], 0
+            self.tick()
+
+        def tick(self):
+            self.ticks += 1
+            self.timer = threading.Timer(0.02, self.tick)
+            self.timer.start()
+
+        def work(self, number):
+            time.sleep(number % 3 / 1000)
+            return get(self.sink.add.remote(number))
+
+        def map(self, numbers):
+            futures = [self.pool.submit(self.work, number) for number in numbers]
+            futures += [echo.remote(-number).future() for number in numbers]
+            self.order += [future.result() for future in as_completed(futures)]
+            return self.order, self.ticks
+
+    sink = Sink.remote()
+    mapper = Mapper.remote(sink)
+    get(mapper.map.remote(range(20)))
+    await_checkpoint(testbed, "Mapper")
+    before, ticks = get(mapper.map.remote(range(20, 40)))
+    testbed.kill_node_of("Mapper")
+    assert get(mapper.map.remote(range(40, 60)))[0][:80] == before
+    assert sorted(get(sink.read.remote())) == list(range(60))
+    until(lambda: get(mapper.map.remote([]))[1] > ticks + 3)
+
+
+def test_a_thread_that_never_waits_is_preempted_at_the_same_places(testbed):
+    @remote
+    class Learner:
+        def __init__(self):
+            self.steps, self.seen, self.is_running = 0, [], True
+            threading.Thread(target=self.learn, daemon=True).start()
+
+        def learn(self):
+            while self.is_running:
+                np.sin(np.arange(200_000))
+                self.steps += 1
+
+        def look(self):
+            self.seen.append(self.steps)
+            return self.seen
+
+    learner = Learner.remote()
+    before = [get(learner.look.remote()) for _ in range(30)][-1]
+    testbed.kill_node_of("Learner")
+    assert get(learner.look.remote())[:-1] == before
+
+
+def test_threads_that_block_on_each_other_outside_python_do_not_deadlock(testbed):
+    @remote(max_concurrency=2)
+    class Relay(Replayed):
+        def __init__(self):
+            self.pipes, self.heard = {}, []
+            self.never_rest()
+
+        def pipe(self, number):
+            return self.pipes.setdefault(number, os.pipe())
+
+        def listen(self, number):
+            self.heard.append(os.read(self.pipe(number)[0], 1))
+            return self.heard
+
+        def speak(self, number):
+            os.write(self.pipe(number)[1], b"%d" % number)
+
+    relay = Relay.remote()
+    for number in range(5):
+        heard = relay.listen.remote(number)
+        relay.speak.remote(number)
+        assert get(heard) == [b"%d" % each for each in range(number + 1)]
+        if number == 3:
+            testbed.kill_node_of("Relay")
+
+
+@pytest.mark.parametrize("on_divergence", ["fail", "warn"])
+def test_a_replay_that_cannot_follow_its_turns_names_the_method(testbed, on_divergence):
+    @remote(max_concurrency=2, on_divergence=on_divergence)
+    class Moody(Replayed):
+        def __init__(self):
+            self.never_rest()
+
+        def nap(self):
+            for _ in range(3 if not upwell.get_runtime_context().was_current_actor_reconstructed else 1):
+                time.sleep(0.001)
+
+    moody = Moody.remote()
+    get(moody.nap.remote())
+    testbed.kill_node_of("Moody")
+    if on_divergence == "warn":
+        assert get(moody.__ray_ready__.remote())
+    else:
+        with pytest.raises(ActorDiedError, match="share state only under a lock"):
+            get(moody.__ray_ready__.remote())
+    assert "nap ended sooner than before" in until(testbed.warnings)[0]
