@@ -392,6 +392,10 @@ class Recorder:
         """Has the thread use this tape, whatever step it acts for. Returns the one that it had."""
 
     @staticmethod
+    def engines_reads() -> tuple[int, int]:
+        """How many bytes of `/proc` the engine has read on this thread, and in how many reads."""
+
+    @staticmethod
     def save_timeline() -> bytes | None: ...
     @staticmethod
     def restore_timeline(saved: bytes) -> None: ...

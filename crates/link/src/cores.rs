@@ -1,6 +1,7 @@
 //! What a thread can learn of the machine's cores, and ask of the kernel's scheduler. All of it is advice: where a
 //! request is refused, things are only slower.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -13,6 +14,21 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity}
 pub const TASK_SLICE: Duration = Duration::from_micros(700);
 pub const ACTOR_SLICE: Duration = Duration::from_millis(3);
 
+thread_local! {
+    static READS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+}
+
+/// How many bytes the calling thread has read here, and in how many reads. The kernel counts them with all its others.
+pub fn own_reads() -> (u64, u64) {
+    READS.get()
+}
+
+fn read(file: &File, line: &mut [u8]) -> Option<usize> {
+    let (length, (bytes, reads)) = (file.read_at(line, 0).ok()?, READS.get());
+    READS.set((bytes + length as u64, reads + 1));
+    Some(length)
+}
+
 /// Counts the threads on the whole machine that are running or waiting to.
 pub struct RunQueues(Option<File>);
 
@@ -24,7 +40,7 @@ impl RunQueues {
     /// This thread is one of them.
     pub fn length(&self) -> Option<usize> {
         let mut line = [0; 64];
-        let length = self.0.as_ref()?.read_at(&mut line, 0).ok()?;
+        let length = read(self.0.as_ref()?, &mut line)?;
         str::from_utf8(&line[..length]).ok()?.split_once('/')?.0.rsplit_once(' ')?.1.parse().ok()
     }
 }
@@ -46,7 +62,7 @@ impl ThreadTimer {
 
     pub fn read(&self) -> Option<ThreadTimes> {
         let mut line = [0; 64];
-        let length = self.0.as_ref()?.read_at(&mut line, 0).ok()?;
+        let length = read(self.0.as_ref()?, &mut line)?;
         let mut fields_us =
             str::from_utf8(&line[..length]).ok()?.split(' ').map(|ns| Some(ns.parse::<u64>().ok()? / 1000));
         Some(ThreadTimes { ran_us: fields_us.next()??, queued_us: fields_us.next()?? })

@@ -161,6 +161,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn engines_reads() -> (u64, u64) {
+        upwell_link::cores::own_reads()
+    }
+
+    #[staticmethod]
     fn save_timeline(py: Python<'_>) -> Option<Bound<'_, PyBytes>> {
         Some(PyBytes::new(py, &recorder()?.save_timeline()?))
     }

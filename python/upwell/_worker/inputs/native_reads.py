@@ -8,6 +8,8 @@ from __future__ import annotations
 import os
 import sys
 
+
+from upwell._native import Recorder
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
 
@@ -29,7 +31,8 @@ class NativeReads:
         try:
             text = os.pread(self._counters, 256, 0)
             _, total_bytes, _, _, _, reads, *_ = text.split()
-            counted_bytes = int(total_bytes) - _WAKE_UP_BYTES * int(reads)
+            own_bytes, own_reads = Recorder.engines_reads()
+            counted_bytes = int(total_bytes) - own_bytes - _WAKE_UP_BYTES * (int(reads) - own_reads)
         except (OSError, ValueError):  # User code has closed it.
             self._counters = None
             return 0
