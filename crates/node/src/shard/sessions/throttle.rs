@@ -48,6 +48,8 @@ struct Period {
 #[derive(Clone, Copy)]
 struct Cap {
     unfinished: u64,
+    /// What that was at first. A raise is taken back by halves once the work is late again.
+    first: u64,
     /// How fast submissions came before any was held back.
     natural_per_s: f64,
     /// How many reviews in a row have raised it.
@@ -113,17 +115,16 @@ impl Throttle {
         let finished_per_s = per_s((unfinished_before + submitted).saturating_sub(unfinished));
         let keeps_up_with = |natural_per_s: f64| finished_per_s * MAX_SLOWDOWN >= natural_per_s;
         self.cap = match self.cap {
-            None => keeps_up_with(per_s(submitted)).then(|| Cap {
-                unfinished: unfinished + (per_s(submitted) * HEADROOM_S) as u64,
-                natural_per_s: per_s(submitted),
-                raises: 0,
+            None => keeps_up_with(per_s(submitted)).then(|| {
+                let first = unfinished + (per_s(submitted) * HEADROOM_S) as u64;
+                Cap { unfinished: first, first, natural_per_s: per_s(submitted), raises: 0 }
             }),
             Some(cap) if keeps_up_with(cap.natural_per_s) && now - self.reported_at < MEMORY => {
-                Some(Cap { raises: 0, ..cap })
+                Some(Cap { unfinished: cap.unfinished.midpoint(cap.first), raises: 0, ..cap })
             }
-            Some(Cap { unfinished, natural_per_s, raises }) => {
+            Some(cap @ Cap { unfinished, natural_per_s, raises, .. }) => {
                 let raise = (natural_per_s * HEADROOM_S * RAISE_GROWTH.powi(raises)).ceil() as u64;
-                Some(Cap { unfinished: unfinished.saturating_add(raise), natural_per_s, raises: raises + 1 })
+                Some(Cap { unfinished: unfinished.saturating_add(raise), raises: raises + 1, ..cap })
             }
         };
         self.period = Period { began: now, unfinished_before: unfinished, submitted: 0 };
