@@ -123,6 +123,8 @@ pub enum Output {
     Close(SessionId),
     /// Kills a worker, but hears it out: all that it has written follows, and then [`Input::Closed`], not for good.
     Dismiss(SessionId),
+    /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
+    Favour(SessionId),
     /// Gives two workers the ends of a new hotline, if it can. Replies that say what it is for follow.
     Hotline([SessionId; 2]),
 

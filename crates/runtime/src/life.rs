@@ -370,6 +370,7 @@ impl<C: Core> Life<C> {
                 self.sessions.close(session);
                 inbox.forget(session);
             }
+            Output::Favour(session) => self.sessions.favour(now, session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Hotline(workers) => self.sessions.join(now, workers, &self.blobs),
             Output::Log(line) | Output::Panicked(line) => log!("{line}"),

@@ -26,11 +26,14 @@ fn is_of_a_replay(reply: &Reply) -> bool {
 }
 
 impl Favours {
-    /// Only a privileged node can grant one.
     pub fn handle_reply(&mut self, now: Time, id: SessionId, reply: &Reply, worker: &Process) {
-        if !is_of_a_replay(reply) {
-            return;
+        if is_of_a_replay(reply) {
+            self.grant(now, id, worker);
         }
+    }
+
+    /// Only a privileged node can.
+    pub fn grant(&mut self, now: Time, id: SessionId, worker: &Process) {
         if let Some((until, _)) = self.0.get_mut(&id) {
             *until = now + AFTERGLOW;
         } else if let Some(usual) = worker.niceness() {

@@ -242,6 +242,12 @@ impl Sessions {
     }
 
     /// Kills a worker. Its session ends once all that it wrote has been read.
+    pub fn favour(&mut self, now: Time, id: SessionId) {
+        if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
+            self.favours.grant(now, id, worker);
+        }
+    }
+
     pub fn dismiss(&mut self, id: SessionId) {
         if let Some(line) = self.lines.get(id.0) {
             line.state.is_dismissed = true;

@@ -263,6 +263,7 @@ impl Runtime {
             }
             Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
             Output::StartWorker => self.sessions.fork(now, cx),
+            Output::Favour(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
             Output::Hotline(workers) => self.sessions.join(workers),
             Output::Log(_) => {}

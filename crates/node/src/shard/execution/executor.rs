@@ -37,6 +37,8 @@ pub(crate) struct Executor {
     pub lateness: Lateness,
     /// Workers that may be running kept children, which the node does not see.
     nurseries: Set<SessionId>,
+    /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
+    pub redone: Map<SessionId, TaskId>,
     /// Kept children that have only just been submitted, and need no placing.
     pub adopted: Set<TaskId>,
     /// When to look at a job again, for the sake of an actor's checkpoint or hotline, or a task's booking.
@@ -61,6 +63,7 @@ impl Executor {
             checkpoints: Pacer::default(),
             lateness: Lateness::default(),
             nurseries: Set::default(),
+            redone: Map::default(),
             adopted: Set::default(),
             alarms: BTreeSet::new(),
             is_draining: false,
@@ -201,6 +204,9 @@ impl Executor {
             return true;
         };
         let Some(session) = self.staffing.claim_for_task(cx.now, &gpus, tenant) else { return false };
+        if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
+            cx.outbox.push(Output::Favour(session));
+        }
         let step = StepId { job: id, index: 0 };
         bundle::prepare_replay(cx, ledger, session, step);
         let run = bundle::order(ledger, step, values, gpus);
@@ -408,6 +414,7 @@ impl Executor {
         crashed: bool,
     ) {
         self.staffing.withhold(session);
+        self.redone.remove(&session);
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
         let blame = Blame::new(ledger, on_worker, self.nurseries.remove(&session));

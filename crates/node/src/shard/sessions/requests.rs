@@ -280,6 +280,9 @@ impl Desk<'_> {
         self.push_back_if_overloaded(cx, asker, &spec);
         if callee.is_none() {
             self.prepare_for(cx, asker, &spec);
+            if self.executor.attempt(asker.id.session, asker.reader.task).is_some_and(|attempt| attempt.replaying) {
+                self.executor.redone.insert(asker.id.session, proposed);
+            }
         }
         if matches!(spec.kind, Kind::Lookup(_) | Kind::LookupOrClaim(_)) {
             name_route::review(cx, self.ledger);
