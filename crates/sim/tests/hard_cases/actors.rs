@@ -222,3 +222,23 @@ fn a_replay_of_overlapping_calls_that_stalls_half_way_keeps_the_order_of_the_res
         Ok(())
     });
 }
+
+#[test]
+fn a_driver_is_warned_only_if_a_checkpoint_is_held_up_for_long() {
+    let write = |library: &mut Library| {
+        let class = library.add(Function { large: true, ..Function::default() });
+        let star = library.add(Function::of([Compute(Duration::from_secs(1))]));
+        let calls = (1..=40).flat_map(|reply| [Call(0, star.with(&[], &[])), Get(vec![reply])]);
+        let body = [Actor(class.with(&[], &[]), GO_AWAY, None)].into_iter().chain(calls);
+        Scene { script: library.add(Function::of(body)), star }
+    };
+    for (stall, is_warned) in [(PAUSE, false), (4 * PAUSE, true)] {
+        stage(write, |sim, step| {
+            run_until_started(sim, step, 2)?;
+            sim.strike(Fault::StallBlobs(stall));
+            finish_work(sim)?;
+            assert_eq!(sim.trace().story().contains("are falling behind"), is_warned);
+            Ok(())
+        });
+    }
+}
