@@ -33,7 +33,9 @@ def _watch(rig: Rig, module: str, flags: list[str], limit_s: float) -> dict:
         while not running.done():
             most_threads = max(most_threads, rig.threads())
             time.sleep(CENSUS_PERIOD_S)
-    sent_mb_s = (rig.sent_bytes() - sent_before) / 1e6 / (time.monotonic() - began_s) / len(rig.hosts)
+    sent_bytes = rig.sent_bytes() - sent_before
+    sent_mb_s = sent_bytes / 1e6 / (time.monotonic() - began_s) / len(rig.hosts)
     counts = {"false_deaths": rig.false_deaths(), "evictions": rig.evictions(), "most_threads": most_threads}
     counts["held_back"] = sum(rig.metric("held_back_total").values())
+    counts["repeated_share"] = round(sum(rig.metric("blob_repeated_bytes_total").values()) / sent_bytes, 4)
     return {**running.result(), **counts, "mb_s_each_machine": round(sent_mb_s, 1)}
