@@ -33,6 +33,7 @@ _FAILURES: dict[str, type[RayError]] = {
     "GroupRemoved": exceptions.TaskPlacementGroupRemoved,
     "ActorGroupRemoved": exceptions.ActorPlacementGroupRemoved,
     "NameTaken": exceptions.ActorAlreadyExistsError,
+    "OutOfDisk": exceptions.OutOfDiskError,
     "Lost": exceptions.ObjectLostError,
     "CallCrashed": exceptions.CallCrashedError,
     "StreamDiverged": exceptions.StreamingGeneratorReplayInconsistentError,

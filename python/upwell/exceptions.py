@@ -252,7 +252,7 @@ class ObjectStoreFullError(RayError):
 
 
 class OutOfDiskError(RayError):
-    """Never raised: a node that cannot write stops, and its work moves."""
+    """A value or a submission was refused, since a disk that would have had a copy of it is nearly full."""
 
 
 class ObjectFetchTimedOutError(ObjectLostError):

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 use serde::Serialize;
 use upwell_client::Viewing;
 use upwell_link::{Address, tls::Tls};
-use upwell_protocol::{Counts, Duty, NodeId, Outage, Peer, Status, UNIT, View};
+use upwell_protocol::{Counts, DiskSpace, Duty, NodeId, Outage, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
@@ -80,6 +80,9 @@ struct Row {
     alive: bool,
     state: &'static str,
     roles: Vec<&'static str>,
+    /// Both are known only of a node that answered.
+    disk_free_bytes: Option<u64>,
+    disk_is_full: bool,
     counts: Option<Counts>,
 }
 
@@ -106,17 +109,27 @@ impl Overview {
         if json {
             return say(serde_json::json!(self));
         }
-        say(table(["ID", "MACHINE", "ENDPOINT", "PID", "CPUS", "STATE", "ROLES"], self.nodes.iter().map(Row::cells)));
+        say(table(
+            ["ID", "MACHINE", "ENDPOINT", "PID", "CPUS", "FREE DISK", "STATE", "ROLES"],
+            self.nodes.iter().map(Row::cells),
+        ));
         self.shards.iter().flat_map(|shard| &shard.outage).for_each(|outage| say(format_args!("\n{outage}")));
+        let full: Vec<_> = self.nodes.iter().filter(|node| node.disk_is_full).map(|node| &node.id[..]).collect();
+        if !full.is_empty() {
+            let cure =
+                "New values that would be copied there raise OutOfDiskError, until refs are dropped or room is made.";
+            say(format_args!("\nThese nodes' disks are full: {}. {cure}", full.join(", ")));
+        }
         say(format_args!("\nAddress: {}", self.address));
     }
 }
 
 impl Row {
-    fn cells(&self) -> [String; 7] {
+    fn cells(&self) -> [String; 8] {
         let pid = self.pid.filter(|_| self.state != "down").map_or("-".to_owned(), |pid| pid.to_string());
         let (endpoint, cpus) = (self.endpoint.to_string(), self.cpus.to_string());
-        [self.id.clone(), self.machine.clone(), endpoint, pid, cpus, self.state.to_owned(), self.roles.join(", ")]
+        let disk = self.disk_free_bytes.map_or("-".to_owned(), upwell_watch::words::bytes);
+        [self.id.clone(), self.machine.clone(), endpoint, pid, cpus, disk, self.state.to_owned(), self.roles.join(", ")]
     }
 }
 
@@ -160,6 +173,8 @@ impl<'a> Account<'a> {
             alive: answer.is_some(),
             state,
             roles: self.roles(node.id, answer.is_some()),
+            disk_free_bytes: self.disk(node.id).map(|disk| disk.free_bytes),
+            disk_is_full: self.disk(node.id).is_some_and(|disk| disk.is_full()),
             counts: answer.map(|status| status.counts),
         }
     }
@@ -183,9 +198,15 @@ impl<'a> Account<'a> {
                 None => "down",
             },
             roles: self.roles(id, member.alive),
+            disk_free_bytes: self.disk(id).map(|disk| disk.free_bytes),
+            disk_is_full: self.disk(id).is_some_and(|disk| disk.is_full()),
             counts: self.answers.get(&id).map(|status| status.counts),
         });
         rows.collect()
+    }
+
+    fn disk(&self, node: NodeId) -> Option<DiskSpace> {
+        self.answers.get(&node)?.disk
     }
 
     fn shard_rows(&self) -> Vec<ShardRow> {

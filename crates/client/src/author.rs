@@ -161,7 +161,7 @@ impl Author {
             return Ok(());
         }
         let since = Instant::now();
-        self.await_save(host, made)?;
+        self.await_acceptance(host, made)?;
         self.exchange.lock().map(|mut state| state.note_lone_save(since))
     }
 
@@ -175,6 +175,17 @@ impl Author {
             state.work.confirm(step);
         }
         Ok(())
+    }
+
+    /// Waits for the save, and fails if what was made was refused.
+    pub fn await_acceptance(&self, host: &impl Host, made: &Made) -> Result<(), Error> {
+        self.await_save(host, made)?;
+        self.check_acceptance(made.id)
+    }
+
+    /// For what is known to be saved.
+    pub fn check_acceptance(&self, id: TaskId) -> Result<(), Error> {
+        self.exchange.lock()?.ledger.refusal_of(id).map_or(Ok(()), |failure| Err(Error::Refused(failure)))
     }
 }
 

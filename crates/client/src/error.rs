@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use upwell_protocol::{Invalid, NodeId, ObjectId};
+use upwell_protocol::{Failure, Invalid, NodeId, ObjectId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -26,6 +26,8 @@ pub enum Error {
     Invalid(#[from] Invalid),
     #[error("this depends on a shard that is not running. {0}")]
     Stuck(String),
+    #[error(transparent)]
+    Refused(Failure),
     #[error("the task was cancelled")]
     Cancelled,
     #[error("this thread is not running a step")]

@@ -6,7 +6,7 @@ use std::{mem, time::Instant};
 use bytes::Bytes;
 use upwell_protocol::session::{NodeReport, Op, Request};
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{BlobId, Body, Map, TaskId};
+use upwell_protocol::{BlobId, Body, Failure, Map, TaskId};
 
 use crate::transport::outbox::Outbox;
 use crate::{Delivery, Ending};
@@ -31,6 +31,8 @@ pub enum Answer {
     Stuck(String),
 }
 
+const REMEMBERED_REFUSALS: usize = 1 << 10;
+
 #[derive(Default)]
 pub struct Ledger {
     /// Only a driver that can find its shard again has any use for what it has sent.
@@ -47,6 +49,8 @@ pub struct Ledger {
     answers: Map<Ticket, Answer>,
     /// The answers to detached questions.
     arrivals: Vec<(Ticket, Answer)>,
+    /// The latest, oldest first. Nobody asks for those that were made in a batch.
+    refusals: VecDeque<(TaskId, Failure)>,
 }
 
 struct Unsaved {
@@ -173,6 +177,16 @@ impl Ledger {
         self.answers.remove(&ticket);
         let is_it = |_: &u64, question: &mut Question| question.ticket == ticket && question.replay_of.is_none();
         self.questions.extract_if(ticket.0.., is_it).next().map(|(number, _)| number)
+    }
+
+    pub fn handle_refused(&mut self, id: TaskId, failure: Failure) {
+        self.refusals.drain(..self.refusals.len().saturating_sub(REMEMBERED_REFUSALS));
+        self.refusals.push_back((id, failure));
+    }
+
+    /// Ask once the put or the submission is saved.
+    pub fn refusal_of(&self, id: TaskId) -> Option<Failure> {
+        self.refusals.iter().find(|(refused, _)| *refused == id).map(|(_, failure)| failure.clone())
     }
 
     pub fn handle_saved(&mut self, number: u64) {

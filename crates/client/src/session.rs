@@ -119,7 +119,11 @@ impl Session {
             Op::Submit { spec: Arc::new(spec), digest, child: None }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
-        self.author.settle(host, &made).map(|()| refs)
+        self.author.settle(host, &made)?;
+        match elsewhere.filter(|_| made.needs_save && self.author.contexts.get().open_batches == 0) {
+            Some(args) => self.author.check_acceptance(args.id().task).map(|()| refs),
+            None => Ok(refs),
+        }
     }
 
     pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
@@ -134,8 +138,13 @@ impl Session {
     fn put_as(&self, host: &impl Host, purpose: Purpose, payload: &Outgoing, digest: Digest) -> Result<Ref, Error> {
         let mut blobs = Vec::new();
         let value = self.author.stage(host, payload, || digest, &mut blobs)?;
-        let made = self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest })?;
+        let (is_code, is_large) = (purpose == Purpose::Code, value.blob().is_some());
+        let made = self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, is_code })?;
         let object = self.own(&made, made.id.result(0));
+        // It may be refused, and must then not be remembered as stored.
+        if is_code && is_large && self.author.saves {
+            self.author.await_acceptance(host, &made)?;
+        }
         self.author.settle(host, &made).map(|()| object)
     }
 

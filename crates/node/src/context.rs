@@ -13,6 +13,7 @@ use upwell_store::copies::Copies;
 use crate::blobs::Blobs;
 use crate::bypasses::Bypasses;
 use crate::chronicle::Chronicle;
+use crate::disks::Disks;
 use crate::{Hook, Output};
 
 /// The parts of a node that all its shards share.
@@ -21,6 +22,7 @@ pub(crate) struct Commons {
     pub view: Option<Arc<View>>,
     pub copies: Copies,
     pub blobs: Blobs,
+    pub disks: Disks,
     pub outbox: Outbox,
     pub chronicle: Chronicle,
     pub replays_go_first: bool,
@@ -29,12 +31,13 @@ pub(crate) struct Commons {
 
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, outbox, chronicle, hook, replays_go_first } = self;
+        let Commons { view, copies, blobs, disks, outbox, chronicle, hook, replays_go_first } = self;
         Some(Context {
             now,
             view: view.as_deref()?,
             copies,
             blobs,
+            disks,
             outbox,
             chronicle,
             hook,
@@ -52,6 +55,7 @@ pub(crate) struct Context<'a> {
     pub view: &'a View,
     pub copies: &'a mut Copies,
     pub blobs: &'a mut Blobs,
+    pub disks: &'a Disks,
     pub outbox: &'a mut Outbox,
     pub chronicle: &'a mut Chronicle,
     pub replays_go_first: bool,

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Charter, Command, DiskOp, Incarnation, Message, NodeInfo, PartialBlob, Peer, Piece, SessionId,
-    Volume,
+    BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Incarnation, Message, NodeInfo, PartialBlob, Peer, Piece,
+    SessionId, Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -45,6 +45,8 @@ pub enum Input {
         ticket: u64,
     },
     Replayed(Replayed),
+    /// At the start, and whenever it differs from what the node was last told. Until then, the disk has no limit.
+    DiskSpace(DiskSpace),
 
     /// This many bytes are now on this node, from a client or a copy. They stay until they are removed. If the blob was
     /// here already, it keeps the bytes that it had.

@@ -5,6 +5,7 @@ mod bypasses;
 mod chronicle;
 mod context;
 mod departure;
+mod disks;
 mod io;
 mod node;
 mod panics;

@@ -15,6 +15,7 @@ use crate::blobs::{BlobEvent, Blobs};
 use crate::chronicle::Chronicle;
 use crate::context::{Commons, Context, Outbox};
 use crate::departure::{Departure, Step};
+use crate::disks::Disks;
 use crate::retirement::{Stage, write_down};
 use crate::shard::{Shard, Ticket};
 use crate::shards::Shards;
@@ -45,6 +46,7 @@ impl Node {
                 view: None,
                 copies,
                 blobs: Blobs::new(me, &disk.blobs),
+                disks: Disks::default(),
                 outbox: Outbox::new(me),
                 chronicle: Chronicle::default(),
                 replays_go_first,
@@ -76,6 +78,7 @@ impl Node {
             }
             Input::Synced { volume: Volume::Log, ticket } => self.commons.copies.handle_synced(now, ticket),
             Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
+            Input::DiskSpace(space) => self.commons.disks.handle_measured(now, self.commons.outbox.me, space),
             Input::Replayed(replayed) => self.shards.handle_replayed(now, &mut self.commons, replayed),
 
             Input::BlobStored(blob, size_bytes) => {
@@ -157,7 +160,8 @@ impl Node {
         let parts = [
             self.coordinator.deadline(),
             self.commons.copies.deadline(),
-            view.as_ref().and_then(|_| earliest([blobs.deadline(), outbox.bypasses.deadline()])),
+            view.as_ref()
+                .and_then(|_| earliest([blobs.deadline(), outbox.bypasses.deadline(), self.commons.disks.deadline()])),
             self.departure.as_ref().map(Departure::deadline),
             self.shards.deadline(),
         ];
@@ -177,7 +181,14 @@ impl Node {
         self.shards.iter().for_each(|shard| shard.count(&mut counts));
         let node = self.id();
         let ready = self.departure.is_none() && self.shards.get(node.shard()).is_some_and(Shard::is_saving);
-        Status { node, view: self.commons.view.as_deref().cloned(), leader: self.coordinator.leader(), ready, counts }
+        Status {
+            node,
+            view: self.commons.view.as_deref().cloned(),
+            leader: self.coordinator.leader(),
+            ready,
+            disk: self.commons.disks.of(node),
+            counts,
+        }
     }
 
     pub fn account(&self, now: Time, query: &Query) -> Account {
@@ -215,6 +226,7 @@ impl Node {
             Message::Dependency(probe) => {
                 self.with_shard(now, probe.destination(), |shard, cx| shard.reception().handle_probe(cx, *probe))
             }
+            Message::DiskSpace(space) => self.commons.disks.handle_report(from, space),
             Message::Probe => self.commons.outbox.send(from.address, Message::Echo),
             Message::Echo => self.commons.outbox.bypasses.handle_direct_echo(from),
             Message::Relayed(relayed) => {
@@ -284,6 +296,9 @@ impl Node {
         }
         self.commons.blobs.poll_suspects(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
         relaying::probe(now, &mut self.commons);
+        if let Commons { view: Some(view), disks, copies, outbox, .. } = &mut self.commons {
+            disks.poll(now, view, copies.shards(), outbox);
+        }
         stirred || !self.commons.outbox.loopback.is_empty()
     }
 

@@ -6,7 +6,7 @@ use std::{net::SocketAddr, sync::Arc};
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Epoch, Incarnation, Lsn, NodeId, Resources, Set, ShardId};
+use crate::{DiskSpace, Epoch, Incarnation, Lsn, NodeId, Resources, Set, ShardId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Durability {
@@ -290,6 +290,8 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// The node's own shard is at home and saving, and the node is not draining.
     pub ready: bool,
+    /// `None` if the node has no disk.
+    pub disk: Option<DiskSpace>,
     pub counts: Counts,
 }
 

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::BlobId;
+
+/// A change in a disk's room is worth reporting once it is this small a part of it.
+const NOTICEABLE_RATIO: i128 = 32;
 
 /// Files are divided between two users. Each has its own queue of operations, so neither waits for the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,4 +50,57 @@ pub struct DiskImage {
     pub coordinator: Files,
     /// Persisted blobs.
     pub blobs: Vec<BlobId>,
+}
+
+/// How much room a node's disk has. The last of it is a *reserve* for the log, without which the node would stop, and
+/// nothing could be freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    /// The same for nodes that share a file system.
+    pub disk: u64,
+    pub free_bytes: u64,
+    /// Of blobs that wait to be written.
+    pub queued_bytes: u64,
+    pub reserve_bytes: u64,
+}
+
+/// How badly something needs room. Each may use room that those before it may not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// New values and arguments.
+    Data,
+    /// Checkpoints, which replace older data, and copies of what has been accepted already.
+    Upkeep,
+    /// Submissions that carry next to nothing. A program may need them to let go of what it holds.
+    Control,
+}
+
+impl DiskSpace {
+    /// What is left for this need, which may be less than nothing.
+    pub fn room_bytes(&self, need: Need) -> i128 {
+        let reserve_bytes = i128::from(self.reserve_bytes);
+        let kept_bytes = match need {
+            Need::Data => 2 * reserve_bytes + i128::from(self.queued_bytes),
+            Need::Upkeep => reserve_bytes + i128::from(self.queued_bytes),
+            // Queued blobs wait rather than use the reserve.
+            Need::Control => reserve_bytes / 2,
+        };
+        i128::from(self.free_bytes) - kept_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room_bytes(Need::Data) <= 0
+    }
+
+    /// Something else has taken the reserve, so the node may be about to stop.
+    pub fn is_overrun(&self) -> bool {
+        self.free_bytes < self.reserve_bytes / 4
+    }
+
+    /// Whether the difference could change an answer by much.
+    pub fn differs_from(&self, earlier: &DiskSpace) -> bool {
+        let (room_bytes, before_bytes) = (self.room_bytes(Need::Upkeep), earlier.room_bytes(Need::Upkeep));
+        let noticeable_bytes = before_bytes.max(self.reserve_bytes.into()) / NOTICEABLE_RATIO;
+        (room_bytes - before_bytes).abs() > noticeable_bytes || self.is_overrun() != earlier.is_overrun()
+    }
 }

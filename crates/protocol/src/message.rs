@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobMessage, CallerId, DependencyProbe, Duration, GroupId, NodeId, Peer, Resources, ShardId, Terms, coordination,
-    replication, session::Notice,
+    BlobMessage, CallerId, DependencyProbe, DiskSpace, Duration, GroupId, NodeId, Peer, Resources, ShardId, Terms,
+    coordination, replication, session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum Message {
     Echo,
     Relayed(Box<Relayed>),
     Dependency(Box<DependencyProbe>),
+    /// To the primaries of the shards of which the sender has a copy.
+    DiskSpace(DiskSpace),
 }
 
 /// A message on its way through a third node. It is the same on both hops.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::watch::Remark;
 use crate::{
-    ActorId, CallerId, Cancel, Digest, Duration, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId, Value,
-    Yield,
+    ActorId, CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId,
+    Value, Yield,
 };
 
 /// No [`Reply::Values`] has more, so that none is too large for a frame.
@@ -70,6 +70,8 @@ pub enum Op {
         id: TaskId,
         value: Value,
         digest: Digest,
+        /// Its process will go on using it whether or not it was refused, so it is not refused if it is inline.
+        is_code: bool,
     },
     /// Takes a hold on objects whose IDs came from inside a value, or from outside the engine. A step need not do this
     /// for refs inside its arguments or inside values that it reads, since those outlive it anyway.
@@ -288,6 +290,12 @@ pub enum Reply {
     /// The session ends, for this reason, and its caller is not to come back.
     Terminated(String),
 
+    /// The put or submission with this ID has taken no effect, and its results are this failure. It comes before the
+    /// confirmation, and only for what no step asked for.
+    Refused {
+        id: TaskId,
+        failure: Failure,
+    },
     /// Every request up to this number is saved.
     Saved(u64),
     /// Answers each submit and put of a step that is replaying: use `id` in place of the proposed one, and treat it as

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, ObjectId};
+use crate::{BlobId, NodeId, ObjectId};
 
 /// Anything larger travels as a [`Blob`], outside the log.
 pub const INLINE_LIMIT_BYTES: usize = 32 << 10;
@@ -72,6 +72,11 @@ pub enum Failure {
     ActorRestarted { class: String, function: String },
     #[error("{function} was run again after a failure, and {difference}")]
     ReplayDiffered { function: String, difference: String },
+    #[error(
+        "there is no room for {size_bytes} more bytes: the disk of node {node} has {free_mb} MB free, which it keeps for \
+         checkpoints and its log. Drop refs that are no longer needed, or give it a larger disk"
+    )]
+    OutOfDisk { node: NodeId, size_bytes: u64, free_mb: u64 },
 }
 
 impl Value {

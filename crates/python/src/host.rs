@@ -18,6 +18,8 @@ pyo3::create_exception!(
     "A get or a wait depends on a shard that a bug in Upwell has stopped. It may succeed once the shard runs again."
 );
 
+pyo3::import_exception!(upwell.exceptions, OutOfDiskError);
+
 pub struct Interpreter<'a> {
     pub py: Python<'a>,
     pub need_thread: Option<&'a Py<PyAny>>,
@@ -71,6 +73,7 @@ impl<T> OrRaise<T> for Result<T, Error> {
                     PyConnectionError::new_err(message)
                 }
                 Error::Stuck(_) => ShardQuarantinedError::new_err(message),
+                Error::Refused(_) => OutOfDiskError::new_err(message),
                 Error::Cancelled => PyKeyboardInterrupt::new_err(()),
                 Error::NoStep | Error::BadPayload => PyRuntimeError::new_err(message),
                 Error::System(error) => error.into(),

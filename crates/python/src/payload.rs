@@ -127,6 +127,7 @@ impl Failure {
             NameTaken(_) => "NameTaken",
             NameUnknown(_) => "NameUnknown",
             Lost => "Lost",
+            OutOfDisk { .. } => "OutOfDisk",
             CallCrashed { .. } => "CallCrashed",
             Cancelled { .. } => "Cancelled",
             Aborted { .. } => "Aborted",

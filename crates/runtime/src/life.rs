@@ -392,6 +392,7 @@ impl<C: Core> Life<C> {
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
         self.blobs.scrub(now);
         self.blobs.trim(now);
+        self.blobs.measure(now, &mut self.inbox);
         self.heap.poll(now, || self.blobs.janitor());
     }
 }

@@ -1,6 +1,6 @@
 //! Everything that can be done to a cluster.
 
-use upwell_protocol::Duration;
+use upwell_protocol::{DiskSpace, Duration};
 
 use crate::cluster::{Congestion, Cut, Damage, Noise};
 use crate::context::{DriverId, HostId};
@@ -36,6 +36,8 @@ pub enum Fault {
         room_bytes: usize,
         span: Duration,
     },
+    /// The node is told that its disk has this much room, until it is told otherwise. Its writes go on succeeding.
+    MeasureDisk(HostId, DiskSpace),
     StallDisk(HostId, Duration),
     /// Every blob on the node's disk goes bad, and the node finds that out at once.
     RotBlobs(HostId),

@@ -227,6 +227,10 @@ impl Simulation {
                 }
             }
             Fault::FillDisk { host, room_bytes, span } => self.hosts[host].fill_disk(room_bytes, lasting(span)),
+            Fault::MeasureDisk(host, space) => {
+                cx.oracle.note_disk(&space);
+                self.hosts[host].measure_disk(space, cx);
+            }
             Fault::StallDisk(host, span) => {
                 if let Some(process) = &mut self.hosts[host].process {
                     process.writer.stall(lasting(span));

@@ -16,7 +16,8 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, NodeId, Resources, SessionId, TaskId, Time, earliest,
+    BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, Need, NodeId, Resources, SessionId, TaskId, Time,
+    earliest,
 };
 use upwell_store::tables::{Effect, Record};
 
@@ -26,7 +27,7 @@ use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, r
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
-use self::sessions::{Callers, Census, Desk, Pairing, Reads, Reception, Throttle};
+use self::sessions::{Callers, Census, Desk, Pairing, QuotaTimer, Reads, Reception, Throttle};
 use self::upkeep::Keeper;
 use crate::blobs::Blobs;
 use crate::context::Context;
@@ -45,6 +46,7 @@ pub(crate) struct Shard {
     pairing: Pairing,
     placer: Placer,
     planner: Planner,
+    quota_timer: QuotaTimer,
     reads: Reads,
     seats: Seats,
     surveys: Surveys,
@@ -93,6 +95,7 @@ impl Shard {
             pairing: Pairing::default(),
             placer: Placer::default(),
             planner: Planner::default(),
+            quota_timer: QuotaTimer::default(),
             reads: Reads::default(),
             seats: Seats::default(),
             surveys: Surveys::default(),
@@ -110,8 +113,24 @@ impl Shard {
     }
 
     pub fn reception(&mut self) -> Reception<'_> {
-        let Shard { callers, ledger, executor, interruptions, keeper, pairing, reads, surveys, throttle, .. } = self;
-        Reception { callers, desk: Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys, throttle } }
+        let Shard {
+            callers,
+            quota_timer,
+            ledger,
+            executor,
+            interruptions,
+            keeper,
+            pairing,
+            reads,
+            surveys,
+            throttle,
+            ..
+        } = self;
+        Reception {
+            callers,
+            quota_timer,
+            desk: Desk { ledger, executor, interruptions, keeper, pairing, reads, surveys, throttle },
+        }
     }
 
     fn follow_up(&mut self, cx: &mut Context) -> bool {
@@ -234,6 +253,12 @@ impl Shard {
     pub fn poll(&mut self, cx: &mut Context) {
         self.collect(cx);
         self.poll_suspension(cx);
+        if cx.disks.shortage(cx.view, self.ledger.shard, 0, Need::Upkeep).is_some() {
+            self.executor.give_up_a_checkpoint(cx, &mut self.ledger, &mut self.keeper);
+        }
+        for session in self.quota_timer.poll(cx.now, &self.callers) {
+            self.reception().serve_backlog(cx, session);
+        }
         self.mailer.take_early_mail(cx, &mut self.ledger);
         self.follow_up(cx);
         if self.lookout.poll(cx, &mut self.ledger, &self.callers, &self.reads) {
@@ -268,6 +293,7 @@ impl Shard {
         self.ledger.poll(cx);
         self.reads.arm(cx.now, &self.ledger);
         self.lookout.arm(cx.now, &self.ledger);
+        self.quota_timer.arm(cx, &self.callers);
         self.sweeper.arm(cx, &self.ledger);
     }
 
@@ -325,6 +351,7 @@ impl Shard {
             self.pairing.deadline(),
             self.placer.deadline(self.ledger.shard, &self.executor),
             self.planner.deadline(),
+            self.quota_timer.deadline(),
             self.reads.deadline(),
             self.surveys.deadline(),
             self.drain.as_ref().and_then(Drain::deadline),

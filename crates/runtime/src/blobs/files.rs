@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use upwell_protocol::Need;
 use upwell_protocol::codec::FORMAT_VERSION;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
+use super::space::Space;
 use super::{BlobFile, Buffer};
 use crate::disk::direct;
 use crate::log::log;
@@ -121,16 +123,21 @@ fn seed_of(path: &Path) -> u64 {
 
 pub struct SpillFiles {
     folder: PathBuf,
+    /// `None` if no log needs that disk.
+    space: Option<Arc<Space>>,
     janitor: Chores,
     current: Option<(Arc<File>, u64)>,
 }
 
 impl SpillFiles {
-    pub fn new(folder: PathBuf, janitor: Chores) -> Self {
-        SpillFiles { folder, janitor, current: None }
+    pub fn new(folder: PathBuf, space: Option<Arc<Space>>, janitor: Chores) -> Self {
+        SpillFiles { folder, space, janitor, current: None }
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<Spilled> {
+        if self.space.as_ref().is_some_and(|space| !space.has_room(bytes.len() as i128, Need::Data)) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let (file, offset) = match self.current.take() {
             Some((file, offset)) if offset < SPILL_FILE_BYTES => (file, offset),
             _ => (Arc::new(tempfile::tempfile_in(&self.folder)?), 0),

@@ -7,21 +7,23 @@ mod partial;
 mod persister;
 mod scrub;
 mod shelf;
+mod space;
 mod store;
 
 use std::collections::hash_map::Entry;
 use std::{env, io, sync::Arc};
 
 pub use arena::Buffer;
-use files::OnDisk;
+use files::{OnDisk, SpillFiles};
 pub use partial::{Partial, Partials};
 use persister::Persister;
 use scrub::Rounds;
 pub use shelf::BlobFile;
 use shelf::Shelf;
+use space::Space;
 pub use store::{Content, Store};
 use upwell_node::Input;
-use upwell_protocol::{BlobId, Duration, Map, SessionId, Time, earliest};
+use upwell_protocol::{BlobId, DiskSpace, Duration, Map, SessionId, Time, earliest};
 
 use crate::Error;
 use crate::disk::{At, Folder};
@@ -31,6 +33,9 @@ use crate::os::threads::{ChoreThread, Chores, Priority};
 
 /// Shared memory and spare files that have gone unused for between one and two of these are given back.
 const TRIM_GAP: Duration = Duration::from_secs(5);
+/// The disk's room is measured in any turn, but not more often than the first of these or less often than the second.
+const MIN_MEASURING_GAP: Duration = Duration::from_millis(10);
+const MAX_MEASURING_GAP: Duration = Duration::from_millis(500);
 
 pub struct Blobs {
     /// It stops before `table` is dropped, so that the end of a life removes no files.
@@ -49,6 +54,9 @@ struct Persistence {
     small: Persister,
     large: Persister,
     rounds: Rounds,
+    measured_at: Option<Time>,
+    /// What the node was last told.
+    reported: Option<DiskSpace>,
 }
 
 struct Stored {
@@ -67,11 +75,13 @@ impl Blobs {
         let janitor = ChoreThread::start("janitor", Priority::Normal)?;
         let mover = ChoreThread::start("mover", Priority::Normal)?;
         let spill_folder = folder.map_or_else(env::temp_dir, |folder| folder.path.clone());
-        let store = Arc::new(Store::new(size_bytes, spill_folder, janitor.chores.clone(), mailbox.clone())?);
+        let space = folder.map(|folder| Space::new(folder.path.clone()).at(&folder.path)).transpose()?.map(Arc::new);
+        let spill_files = SpillFiles::new(spill_folder, space.clone(), janitor.chores.clone());
+        let store = Arc::new(Store::new(size_bytes, spill_files, mailbox.clone())?);
         let mut blobs =
             Blobs { janitor, mover, persistence: None, table: Map::default(), store, trim_at: None, mailbox };
-        if let Some(folder) = folder.map(Folder::blobs) {
-            let shelf = Shelf::new(folder, blobs.janitor());
+        if let Some((folder, space)) = folder.map(Folder::blobs).zip(space) {
+            let shelf = Shelf::new(folder, space, blobs.janitor());
             for (blob, file) in shelf.find().at(&shelf.folder)? {
                 let (size_bytes, disk) = (file.size_bytes, Arc::new(OnDisk::Persisted(file)));
                 // A power cut can leave a damaged file beside the good one. To fail here would drop all that are still to come.
@@ -84,7 +94,8 @@ impl Blobs {
             let start =
                 |priority| Persister::start(priority, shelf.clone(), blobs.store.clone(), blobs.mailbox.clone());
             let (small, large) = (start(Priority::Urgent)?, start(Priority::Normal)?);
-            blobs.persistence = Some(Persistence { shelf, small, large, rounds: Rounds::default() });
+            blobs.persistence =
+                Some(Persistence { shelf, small, large, rounds: Rounds::default(), measured_at: None, reported: None });
         }
         Ok(blobs)
     }
@@ -207,6 +218,23 @@ impl Blobs {
         }
     }
 
+    /// Tells the node how much room the disk has, if it is time to look and that has changed.
+    pub fn measure(&mut self, now: Time, inbox: &mut Inbox) {
+        let Some(Persistence { shelf, measured_at, reported, .. }) = &mut self.persistence else { return };
+        if measured_at.is_some_and(|at| now - at < MIN_MEASURING_GAP) {
+            return;
+        }
+        *measured_at = Some(now);
+        if let Some(space) = shelf.space.measure().filter(|space| reported.is_none_or(|it| space.differs_from(&it))) {
+            *reported = Some(space);
+            inbox.push(Input::DiskSpace(space));
+        }
+        if shelf.space.is_tight() && shelf.has_spares() {
+            let shelf = shelf.clone();
+            self.janitor.chores.add(move || shelf.trim());
+        }
+    }
+
     /// Replaces a damaged file from memory. If the bytes are not there, this ends in [`News::Damaged`].
     pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
         if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
@@ -216,7 +244,12 @@ impl Blobs {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.trim_at, self.persistence.as_ref().and_then(|persistence| persistence.rounds.deadline())])
+        let measured_at = self.persistence.as_ref().and_then(|persistence| persistence.measured_at);
+        earliest([
+            self.trim_at,
+            measured_at.map(|at| at + MAX_MEASURING_GAP),
+            self.persistence.as_ref().and_then(|persistence| persistence.rounds.deadline()),
+        ])
     }
 
     /// Answered by [`Event::Room`].

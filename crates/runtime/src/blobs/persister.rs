@@ -1,12 +1,15 @@
 //! A thread that puts blobs on the shelf. Those that have queued up meanwhile go together.
 
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
-use std::{io, iter};
+use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use upwell_protocol::BlobId;
 
 use super::shelf::Shelf;
+use super::space::Space;
 use super::{Content, Store};
 use crate::disk::At;
 use crate::mailbox::{Event, Mailbox, News};
@@ -17,47 +20,90 @@ const GROUP_BYTES: u64 = 2 << 20;
 /// Each of a group's files is open until it ends.
 const GROUP_BLOBS: usize = 32;
 
-type Order = (BlobId, Weak<Content>);
+/// How often a blob for which there is no room is tried again.
+const ROOM_RETRY_GAP: Duration = Duration::from_millis(50);
+
+struct Order {
+    blob: BlobId,
+    content: Weak<Content>,
+    size_bytes: u64,
+    space: Arc<Space>,
+}
+
+impl Drop for Order {
+    fn drop(&mut self) {
+        self.space.queued_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}
 
 /// Dropping it waits for the thread, which skips what is left once the store is closed.
 pub struct Persister {
     orders: Sender<Order>,
+    space: Arc<Space>,
     _thread: Joined,
 }
 
 impl Persister {
     pub fn start(priority: Priority, shelf: Arc<Shelf>, store: Arc<Store>, mailbox: Mailbox) -> io::Result<Self> {
-        let (orders, queue) = mpsc::channel();
+        let ((orders, queue), space) = (mpsc::channel(), shelf.space.clone());
         let thread = threads::spawn("persist", priority, move || {
-            while let Ok(first) = queue.recv() {
-                if let Err(error) = persist_group(first, &queue, &shelf, &store, &mailbox).at(&shelf.folder) {
-                    mailbox.post(Event::Failed(error));
+            let (mut waiting, mut retried_at) = (Vec::new(), Instant::now());
+            loop {
+                let first = match waiting.is_empty() {
+                    true => queue.recv().map_err(RecvTimeoutError::from),
+                    false => queue.recv_timeout(ROOM_RETRY_GAP),
+                };
+                if matches!(first, Err(RecvTimeoutError::Disconnected)) {
+                    return;
+                }
+                let mut retries = Vec::new();
+                if retried_at.elapsed() >= ROOM_RETRY_GAP {
+                    (retries, retried_at) = (mem::take(&mut waiting), Instant::now());
+                }
+                let mut orders = retries.into_iter().chain(first.ok()).chain(queue.try_iter()).peekable();
+                while orders.peek().is_some() {
+                    if let Err(error) =
+                        persist_group(&mut orders, &mut waiting, &shelf, &store, &mailbox).at(&shelf.folder)
+                    {
+                        mailbox.post(Event::Failed(error));
+                    }
                 }
             }
         })?;
-        Ok(Persister { orders, _thread: thread.into() })
+        Ok(Persister { orders, space, _thread: thread.into() })
     }
 
-    /// Answered by [`News::Persisted`], unless the content is dropped first.
+    /// Answered by [`News::Persisted`] once there is room, unless the content is dropped first.
     pub fn add(&self, blob: BlobId, content: &Arc<Content>) {
-        let _ = self.orders.send((blob, Arc::downgrade(content)));
+        let (size_bytes, space) = (content.size_bytes, self.space.clone());
+        space.queued_bytes.fetch_add(size_bytes, Relaxed);
+        let _ = self.orders.send(Order { blob, content: Arc::downgrade(content), size_bytes, space });
     }
 }
 
+/// Those for which there is no room are added to `waiting`.
 fn persist_group(
-    first: Order,
-    queue: &Receiver<Order>,
+    orders: &mut impl Iterator<Item = Order>,
+    waiting: &mut Vec<Order>,
     shelf: &Arc<Shelf>,
     store: &Store,
     mailbox: &Mailbox,
 ) -> io::Result<()> {
     let (mut blobs, mut drafts, mut size_bytes) = (Vec::new(), Vec::new(), 0);
-    for (blob, content) in iter::once(first).chain(queue.try_iter()).take(GROUP_BLOBS) {
-        let Some(content) = content.upgrade().filter(|_| !store.is_closed()) else { continue };
+    for order in orders.take(GROUP_BLOBS) {
+        let Some(content) = order.content.upgrade().filter(|_| !store.is_closed()) else { continue };
+        if !shelf.space.may_claim(order.size_bytes) {
+            waiting.push(order);
+            continue;
+        }
         let Some(buffer) = store.load(&content) else { continue };
-        drafts.push(shelf.draft(blob, buffer.bytes())?);
+        let Some(draft) = shelf.draft(order.blob, buffer.bytes())? else {
+            waiting.push(order);
+            continue;
+        };
+        drafts.push(draft);
         size_bytes += content.size_bytes;
-        blobs.push((blob, content));
+        blobs.push((order.blob, content));
         if size_bytes >= GROUP_BYTES {
             break;
         }

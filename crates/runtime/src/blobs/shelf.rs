@@ -13,6 +13,7 @@ use std::{io, mem};
 use upwell_protocol::{BlobId, ObjectId};
 
 use super::files;
+use super::space::Space;
 use crate::disk::{self, DRAFT_SUFFIX, direct};
 use crate::os::{self, threads::Chores};
 
@@ -22,6 +23,7 @@ const FIT_RATIO: u64 = 2;
 
 pub struct Shelf {
     pub folder: PathBuf,
+    pub space: Arc<Space>,
     janitor: Chores,
     /// By size, each with whether it was already here at the last trim. They are named as drafts, so no life finds them.
     spares: Mutex<BTreeMap<(u64, PathBuf), bool>>,
@@ -46,8 +48,8 @@ pub struct Draft {
 }
 
 impl Shelf {
-    pub fn new(folder: PathBuf, janitor: Chores) -> Arc<Self> {
-        Arc::new(Shelf { folder, janitor, spares: Mutex::default(), spare_bytes: AtomicU64::default() })
+    pub fn new(folder: PathBuf, space: Arc<Space>, janitor: Chores) -> Arc<Self> {
+        Arc::new(Shelf { folder, space, janitor, spares: Mutex::default(), spare_bytes: AtomicU64::default() })
     }
 
     /// Every blob in the folder.
@@ -63,15 +65,18 @@ impl Shelf {
         Ok(found.into_iter().map(|(blob, size_bytes, path)| (blob, self.file(path, size_bytes))).collect())
     }
 
-    /// Blocks.
-    pub fn draft(&self, blob: BlobId, bytes: &[u8]) -> io::Result<Draft> {
+    /// Blocks. `None` if there is no room for it just now.
+    pub fn draft(&self, blob: BlobId, bytes: &[u8]) -> io::Result<Option<Draft>> {
         let path = self.folder.join(format!("{blob}-{:016x}", os::random()?));
         let header = files::header(&path, bytes);
         let end = direct::whole_blocks((header.len() + bytes.len()) as u64);
         let (old_bytes, written_as) = self.take_spare(end).unwrap_or_else(|| (0, as_draft(&path)));
         let file = direct::open(&written_as)?;
+        if !self.space.claim(&file, old_bytes, end) {
+            return fs::remove_file(written_as).map(|()| None);
+        }
         direct::write(&file, 0, end, [&header, bytes])?;
-        Ok(Draft { file, written_as, path, size_bytes: end.max(old_bytes) })
+        Ok(Some(Draft { file, written_as, path, size_bytes: end.max(old_bytes) }))
     }
 
     /// Blocks. Drafts that are committed together share the writing of the file system's own records.
@@ -116,7 +121,7 @@ impl Drop for BlobFile {
         let has_room = shelf.spare_bytes.fetch_add(size_bytes, Relaxed) + size_bytes <= SPARES_LIMIT_BYTES;
         self.shelf.janitor.add(move || {
             let spare = as_draft(&path);
-            if has_room && fs::rename(&path, &spare).is_ok() {
+            if has_room && !shelf.space.is_tight() && fs::rename(&path, &spare).is_ok() {
                 shelf.spares.lock().unwrap().insert((size_bytes, spare), false);
             } else {
                 let _ = fs::remove_file(path);

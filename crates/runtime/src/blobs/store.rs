@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::io;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
@@ -15,7 +14,7 @@ use super::arena::{Arena, Buffer};
 use super::files::{OnDisk, SpillFiles, is_damage};
 use crate::log::{Throttle, log};
 use crate::mailbox::{Event, Mailbox, News};
-use crate::os::threads::{Chores, Priority};
+use crate::os::threads::Priority;
 
 /// Larger blobs are persisted by a thread of their own, so that they never delay the small ones.
 const SMALL_LIMIT_BYTES: u64 = 2 << 20;
@@ -57,8 +56,7 @@ struct Evictor {
 }
 
 impl Store {
-    pub fn new(size_bytes: u64, spill_folder: PathBuf, janitor: Chores, mailbox: Mailbox) -> io::Result<Self> {
-        let files = SpillFiles::new(spill_folder, janitor);
+    pub fn new(size_bytes: u64, files: SpillFiles, mailbox: Mailbox) -> io::Result<Self> {
         Ok(Store {
             arena: Arena::new(size_bytes)?,
             contents: Arc::default(),

@@ -30,7 +30,10 @@ struct Puppet {
 
 impl Core for Puppet {
     fn handle(&mut self, _: Time, input: Input) {
-        let _ = self.inputs.send(input);
+        // That comes whenever anything else on the machine writes.
+        if !matches!(input, Input::DiskSpace(_)) {
+            let _ = self.inputs.send(input);
+        }
     }
 
     fn poll(&mut self, _: Time, outputs: &mut Vec<Output>) {
@@ -42,7 +45,7 @@ impl Core for Puppet {
     }
 
     fn status(&self) -> Status {
-        Status { node: self.node, view: None, leader: None, ready: false, counts: Counts::default() }
+        Status { node: self.node, view: None, leader: None, ready: false, disk: None, counts: Counts::default() }
     }
 
     fn account(&self, _: Time, _: &Query) -> Account {

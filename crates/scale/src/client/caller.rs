@@ -139,7 +139,7 @@ impl Caller {
             return *object;
         }
         let (id, value) = (self.name(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
-        self.send(None, Op::Put { id, value, digest: Digest::default() }, cx);
+        self.send(None, Op::Put { id, value, digest: Digest::default(), is_code: true }, cx);
         self.code.insert(function.label(), id.result(0));
         id.result(0)
     }

@@ -105,7 +105,7 @@ impl Thread {
             Want::Put(datum) => {
                 let (id, digest) = (caller.name(), digest_of(&datum.word.to_le_bytes()));
                 let value = caller.pack(datum, cx);
-                return self.propose(id, Op::Put { id, value, digest }, caller, cx);
+                return self.propose(id, Op::Put { id, value, digest, is_code: false }, caller, cx);
             }
             Want::Get(objects) if objects.len() == 1 => return self.get(objects[0], caller, cx),
             Want::Get(objects) => return Awaited::Answer(caller.send(step, Op::Get(objects), cx)),

@@ -93,7 +93,7 @@ impl Caller {
         let (id, datum) = (self.name(), Datum { number: function.0 as u64, inner: None });
         let value = Value::inline(codec::encode(&datum));
         cx.oracle.put(id, None, 0, Digest::default(), datum);
-        self.send(None, Op::Put { id, value, digest: Digest::default() }, cx);
+        self.send(None, Op::Put { id, value, digest: Digest::default(), is_code: true }, cx);
         self.code.insert(function.0, id.result(0));
         id.result(0)
     }

@@ -231,7 +231,7 @@ impl Thread {
         let (id, datum) = (caller.name(), Datum { number: self.token(), inner });
         let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
         cx.oracle.put(id, self.step, self.next - 1, digest, datum);
-        self.propose(Op::Put { id, value, digest }, id, vec![id.result(0)], caller, cx);
+        self.propose(Op::Put { id, value, digest, is_code: false }, id, vec![id.result(0)], caller, cx);
     }
 
     fn yield_item(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {

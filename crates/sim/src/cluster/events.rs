@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use upwell_node::{Input, Output, Replay};
-use upwell_protocol::{BlobId, CallerId, Command, SessionId, TaskId, Volume};
+use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Volume};
 
 use super::network::Packet;
 use crate::client::{Delivery, Upload};
@@ -15,6 +15,7 @@ pub enum HostEvent {
     Poll,
     Thaw,
     Command(Command),
+    Measured(DiskSpace),
     Synced(Volume, u64),
     Replay(Box<Replay>),
     BlobWritten(BlobId, u64),

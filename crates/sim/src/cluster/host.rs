@@ -2,7 +2,8 @@
 
 use upwell_node::{Config, Legacy, Limits};
 use upwell_protocol::{
-    CallerId, Charter, Command, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status, Time, Volume,
+    CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status,
+    Time, Volume,
 };
 
 use super::disk::{Damage, Disk};
@@ -198,6 +199,12 @@ impl Host {
     pub fn command(&mut self, command: Command, cx: &mut Context) {
         if let Some(process) = &self.process {
             self.handle(process.life, HostEvent::Command(command), cx);
+        }
+    }
+
+    pub fn measure_disk(&mut self, space: DiskSpace, cx: &mut Context) {
+        if let Some(process) = &self.process {
+            self.handle(process.life, HostEvent::Measured(space), cx);
         }
     }
 

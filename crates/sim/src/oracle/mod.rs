@@ -22,8 +22,8 @@ use std::rc::Rc;
 use upwell_protocol::OnDivergence::{Fail, GoOn};
 use upwell_protocol::session::Run;
 use upwell_protocol::{
-    ActorId, CallerId, Cancel, Digest, Failure, Flow, Kind, Map, ObjectId, Placement, Set, Spec, Strategy, StreamPart,
-    TaskId, Time,
+    ActorId, CallerId, Cancel, Digest, DiskSpace, Failure, Flow, Kind, Map, Need, ObjectId, Placement, Set, Spec,
+    Strategy, StreamPart, TaskId, Time,
 };
 
 pub use actors::Applied;
@@ -31,7 +31,7 @@ pub use ledger::{Origin, Product, Reading};
 pub use violation::{Promise, Violation};
 
 use crate::context::{HostId, Life};
-use crate::workload::{Checkpoints, Datum, Function, FunctionId, Library};
+use crate::workload::{BLOB_BYTES, Checkpoints, Datum, Function, FunctionId, Library};
 use actors::Actors;
 use glimpses::Glimpses;
 use ledger::{Entry, Ledger};
@@ -40,6 +40,8 @@ use reruns::Reruns;
 use seats::{Seats, Stay};
 use shown::{Showing, Shown};
 use streams::Streams;
+
+const MOST_COPIES: i128 = 4;
 
 pub struct Oracle {
     library: Rc<Library>,
@@ -61,6 +63,8 @@ pub struct Oracle {
     has_liar: bool,
     /// Every copy of something is gone. Anything may depend on it, so from then on anything may fail as lost.
     has_loss: bool,
+    /// Some node has been told that its disk may have no room for a blob.
+    has_tight_disk: bool,
     /// The host of each start of each function.
     starts: Map<usize, Vec<HostId>>,
     failures_shown: Vec<Failure>,
@@ -85,6 +89,7 @@ impl Oracle {
             notebook: Notebook::default(),
             has_liar: false,
             has_loss: false,
+            has_tight_disk: false,
             starts: Map::default(),
             failures_shown: Vec::new(),
             violation: None,
@@ -122,6 +127,10 @@ impl Oracle {
 
     pub(crate) fn accept_loss(&mut self) {
         self.has_loss = true;
+    }
+
+    pub(crate) fn note_disk(&mut self, space: &DiskSpace) {
+        self.has_tight_disk |= space.room_bytes(Need::Data) < MOST_COPIES * i128::from(BLOB_BYTES);
     }
 
     pub(crate) fn doom_all(&mut self) {
@@ -349,6 +358,7 @@ impl Oracle {
     fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
         match (failure, self.ledger.kind(object.task)) {
             (Failure::Expired, _) => self.notebook.may_expire(object),
+            (Failure::OutOfDisk { .. }, _) => self.has_tight_disk,
             (Failure::Lost, _) => self.has_loss,
             // Declared code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || self.has_loss,

@@ -210,6 +210,11 @@ impl Copies {
         self.copies.get(&shard).is_some_and(|copy| copy.bytes() > self.limits.snapshot_after_bytes)
     }
 
+    /// Those of which this node has a copy.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.copies.keys().copied()
+    }
+
     pub fn limits(&self) -> Limits {
         self.limits
     }

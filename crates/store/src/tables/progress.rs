@@ -2,7 +2,7 @@
 
 use upwell_protocol::hotline::is_slow;
 use upwell_protocol::session::Finish;
-use upwell_protocol::{Failure, ShardId, TaskId, Value};
+use upwell_protocol::{Body, Failure, ShardId, TaskId, Value};
 
 use super::background::Extent;
 use super::delivery::Delivery;
@@ -18,7 +18,8 @@ pub(super) fn finish_step(
     id: StepId,
     Finish { mut results, digest, checkpoint: state, took_us, .. }: Finish,
 ) {
-    let is_overruled = wind_up(d, id, &mut results);
+    let was_refused = results.iter().any(|result| matches!(result.body, Body::Failure(Failure::OutOfDisk { .. })));
+    let is_overruled = wind_up(d, id, &mut results) || was_refused;
     let tables = &mut *d.tables;
     let linked_at = chains::note_finish(tables, id.job, took_us, d.lsn);
     let job = tables.jobs.named(id.job);

@@ -360,6 +360,10 @@ impl Host {
         }
     }
 
+    pub fn is_copying_checkpoint(&self) -> bool {
+        matches!(self.checkpoint, Checkpoint::Copying { .. })
+    }
+
     /// Returns the blob that was being copied, if any.
     pub fn drop_checkpoint(&mut self) -> Option<BlobId> {
         let Checkpoint::Copying { state, .. } = std::mem::replace(&mut self.checkpoint, Checkpoint::None) else {

@@ -332,6 +332,15 @@ impl Executor {
         }
     }
 
+    /// Several checkpoints may have been let in for the same room, and each would wait for the others for ever.
+    pub fn give_up_a_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
+        let copying = self.hosts.iter_mut().filter(|(_, host)| host.is_copying_checkpoint());
+        let Some((&actor, host)) = copying.min_by_key(|(actor, _)| **actor) else { return };
+        host.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+        self.checkpoints.withdraw(actor);
+        self.pump(cx, ledger, keeper, actor);
+    }
+
     /// A task that waits for other work lends out its CPU, and its process. An actor keeps both.
     pub fn block(&mut self, now: Time, session: SessionId, task: TaskId) {
         let Some(attempt) = self.attempt(session, Some(task)) else { return };

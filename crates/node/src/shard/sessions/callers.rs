@@ -24,11 +24,13 @@ pub(crate) struct Caller {
     pub backlog: VecDeque<Request>,
     /// Its session has ended, for good or not, but its backlog has results that may have been shown by a hotline.
     pub closed: Option<bool>,
+    /// Since when its backlog has been waiting for room on the disks.
+    pub short_since: Option<Time>,
 }
 
 impl Caller {
     fn new(id: CallerId) -> Self {
-        Caller { id, driver: false, welcomed_at: Lsn(0), backlog: VecDeque::new(), closed: None }
+        Caller { id, driver: false, welcomed_at: Lsn(0), backlog: VecDeque::new(), closed: None, short_since: None }
     }
 }
 

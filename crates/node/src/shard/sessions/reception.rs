@@ -9,6 +9,7 @@ use upwell_store::tables::{Record, Tables};
 
 use super::admission;
 use super::callers::Callers;
+use super::quota::{self, QuotaTimer, Ruling};
 use super::requests::{Desk, is_repeat};
 use crate::Output;
 use crate::context::Context;
@@ -18,6 +19,7 @@ use crate::shard::upkeep::price;
 
 pub(crate) struct Reception<'a> {
     pub callers: &'a mut Callers,
+    pub quota_timer: &'a mut QuotaTimer,
     pub desk: Desk<'a>,
 }
 
@@ -91,11 +93,13 @@ impl Reception<'_> {
         }
         if let Op::Put { value, .. } = &request.op
             && !caller.backlog.is_empty()
+            && !cx.disks.may_lack(value.blob().map_or(0, |blob| blob.size_bytes))
         {
             self.desk.keeper.copy_ahead(cx, self.desk.ledger, value);
         }
         caller.backlog.push_back(request);
         if caller.backlog.len() == 1 {
+            caller.short_since = None;
             self.serve_backlog(cx, session);
         }
     }
@@ -109,7 +113,7 @@ impl Reception<'_> {
 
     fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
-            let Desk { ledger, executor, keeper, .. } = &mut self.desk;
+            let Desk { ledger, executor, .. } = &mut self.desk;
             let Some(request) = caller.backlog.front_mut() else { return };
             if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
@@ -138,6 +142,13 @@ impl Reception<'_> {
             {
                 price(ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
             }
+            let refusal = match if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.desk, session, caller) }
+            {
+                Ruling::Serve => None,
+                Ruling::Wait => return self.quota_timer.set(cx.now),
+                Ruling::Refuse(failure) => Some(failure),
+            };
+            let (Desk { ledger, keeper, .. }, request) = (&mut self.desk, &caller.backlog[0]);
             // Every value is tried, so that their copies are made side by side.
             let uncopied = values_of(request)
                 .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));
@@ -145,7 +156,7 @@ impl Reception<'_> {
                 return;
             }
             let request = caller.backlog.pop_front().expect("it was looked at");
-            self.desk.serve(cx, session, caller.id, caller.driver, request);
+            self.desk.serve(cx, session, caller.id, caller.driver, request, refusal);
             blobs.into_iter().for_each(|blob| self.desk.keeper.let_go(self.desk.ledger, blob));
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
-    CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
+    Body, CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
 };
 use upwell_store::tables::{Answer, By, Job, Record, StepId, Tables, is_news};
 
@@ -51,8 +51,16 @@ pub(super) fn is_repeat(tables: &Tables, driver: CallerId, request: &Request) ->
 }
 
 impl Desk<'_> {
-    /// Every blob in the request is safe to name by now.
-    pub fn serve(&mut self, cx: &mut Context, session: SessionId, caller: CallerId, driver: bool, request: Request) {
+    /// Every blob in the request is safe to name by now. With a `refusal`, it is a submission that must not run.
+    pub fn serve(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: CallerId,
+        driver: bool,
+        request: Request,
+        refusal: Option<Failure>,
+    ) {
         let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.ledger.tables());
@@ -82,7 +90,16 @@ impl Desk<'_> {
         };
         if !is_repeat {
             self.ledger.private.note_request(&op);
-            self.carry_out(cx, asker, lease, op);
+            match (op, refusal) {
+                (Op::Submit { spec, digest, child }, Some(failure)) => {
+                    let (question, place) = ((digest, Asks::Submission(&spec)), child.map(|it| it.place as usize));
+                    let refuse =
+                        |by, _| Record::Refuse { by, spec: spec.without_arguments().into(), failure: failure.clone() };
+                    self.make(cx, asker, spec.id, question, place, refuse);
+                    self.tell_of_refusal(asker, spec.id, failure);
+                }
+                (op, _) => self.carry_out(cx, asker, lease, op),
+            }
         }
         if confirm {
             match haste {
@@ -105,8 +122,10 @@ impl Desk<'_> {
                     hotline::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
                 }
             }
-            Op::Put { id, value, digest } => {
-                _ = self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value })
+            Op::Put { id, value, digest, .. } => {
+                let refusal = if let Body::Failure(failure) = &value.body { Some(failure.clone()) } else { None };
+                self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value });
+                refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
             Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
             Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
@@ -261,6 +280,14 @@ impl Desk<'_> {
         let kills = annex.map(|annex| annex.kills_of(step.index).to_vec()).unwrap_or_default();
         self.ledger.ask_for(cx, kills.iter().copied());
         self.ledger.await_seals(Waiter::Session(session), &kills, 0).is_err()
+    }
+
+    /// A step is not told, since its replay would not be.
+    fn tell_of_refusal(&mut self, asker: Asker, id: TaskId, failure: Failure) {
+        if matches!(asker.by, By::Lease { .. }) {
+            let reply = Reply::Refused { id, failure };
+            self.ledger.after(self.ledger.appended(), Deferred::Reply(asker.id.session, reply.into()));
+        }
     }
 
     /// A step may read a ref that an earlier one left in a global variable, and that nothing here holds any more.

@@ -54,6 +54,11 @@ impl Keeper {
         copied
     }
 
+    /// Whether the copies have the blob yet, if they have been sent it.
+    pub fn progress(&self, blob: BlobId) -> Option<bool> {
+        self.copying.get(&blob).copied()
+    }
+
     /// Returns whether the copies have the blob already.
     fn start_copying(&mut self, cx: &mut Context, blob: BlobId, purpose: Purpose) -> bool {
         let copied = *self.copying.entry(blob).or_insert_with(|| {

@@ -1,0 +1,197 @@
+//! Keeps requests from filling the disks of a shard's copies. One that does not fit waits a moment for room, and is
+//! then refused: what it would have made is an error instead. A checkpoint that does not fit is left out.
+
+use upwell_protocol::session::{Op, Request, Stage, Warning};
+use upwell_protocol::{Body, Duration, Failure, Kind, Need, SessionId, Time, Value};
+use upwell_store::tables::Record;
+
+use super::callers::{Caller, Callers};
+use super::requests::Desk;
+use crate::context::Context;
+
+/// Long enough for refs that have just been dropped to free their room on every copy.
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_GAP: Duration = Duration::from_millis(100);
+/// Anything larger is data, and not just the cost of asking.
+const TRIFLE_BYTES: u64 = 1 << 10;
+
+pub(super) enum Ruling {
+    /// Its values may have been replaced by the failure.
+    Serve,
+    Wait,
+    /// For a submission.
+    Refuse(Failure),
+}
+
+/// What matters of the step that is asking, if one is.
+#[derive(Clone, Copy, Default)]
+struct Asker {
+    is_step: bool,
+    is_declared: bool,
+    is_replaying: bool,
+}
+
+/// Rules on the first request of the caller's backlog.
+pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller: &mut Caller) -> Ruling {
+    let request = caller.backlog.front_mut().expect("there is a request");
+    if !cx.disks.may_lack(size_bytes(&request.op)) {
+        caller.short_since = None;
+        return Ruling::Serve;
+    }
+    let attempt = desk.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
+    let (tables, is_replaying) = (desk.ledger.tables(), attempt.is_some_and(|(_, replaying)| replaying));
+    let step = attempt.and_then(|(step, _)| tables.step(step)).map(|step| &*step.spec);
+    let asker =
+        step.map_or(Asker::default(), |it| Asker { is_step: true, is_declared: it.deterministic, is_replaying });
+    let actor = desk.executor.actor_on(session).and_then(|actor| tables.job(actor)).map(|job| job.spec());
+    let driver = step.or(actor).map(|spec| spec.driver).or(caller.driver.then_some(caller.id));
+    let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
+
+    let refusal = shortage_for_data(cx, desk, &request.op, asker);
+    let skip = state_of(&mut request.op).and_then(|state| shortage_for(cx, desk, state.as_ref()?, Need::Upkeep));
+    if refusal.is_none() && skip.is_none() {
+        caller.short_since = None;
+        return Ruling::Serve;
+    }
+    // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
+    let is_routine = matches!(request.op, Op::Checkpoint { .. });
+    if !is_routine && cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE {
+        return Ruling::Wait;
+    }
+
+    let mut warnings = Vec::new();
+    if let Some(failure) = skip {
+        let risk =
+            if is_routine { "" } else { ", and may differ if it has read from outside or does not repeat itself" };
+        let text =
+            format!("A checkpoint of {class} was skipped, since {failure}. Its recovery would take longer{risk}.");
+        warnings.push(Warning { key: format!("no room:{class}:{is_routine}"), text });
+        let blob = state_of(&mut request.op).and_then(Option::take).and_then(|state| state.blob().copied());
+        blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
+    }
+    // Otherwise the call itself raises.
+    if let Some(failure) = refusal.as_ref().filter(|_| asker.is_step || !request.confirm) {
+        let text =
+            format!("Some puts, submissions or results were refused, and raise OutOfDiskError, since {failure}.");
+        warnings.push(Warning { key: "no room".into(), text });
+    }
+    for (driver, warning) in driver.into_iter().cycle().zip(warnings) {
+        desk.ledger.commit(cx, Record::Warn(driver, warning));
+    }
+    refusal.map_or(Ruling::Serve, |failure| refuse(desk, request, asker, failure))
+}
+
+fn bytes_of(value: &Value) -> u64 {
+    value.blob().map_or(value.inline_bytes() as u64, |blob| blob.size_bytes)
+}
+
+fn size_bytes(op: &Op) -> u64 {
+    match op {
+        Op::Submit { spec, .. } => spec.args.len() as u64,
+        Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
+        Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
+        Op::Finish(finish) => {
+            finish.results.iter().chain(&finish.checkpoint).map(bytes_of).fold(0, u64::saturating_add)
+        }
+        _ => 0,
+    }
+}
+
+/// The request's checkpoint, if that is a blob. A smaller one frees more of the log than it takes.
+fn state_of(op: &mut Op) -> Option<&mut Option<Value>> {
+    let state = match op {
+        Op::Checkpoint { state, .. } => state,
+        Op::Finish(finish) => &mut finish.checkpoint,
+        _ => return None,
+    };
+    state.as_ref().is_some_and(|state| state.blob().is_some()).then_some(state)
+}
+
+/// A small result lets its job end. One that has only lineage is not written, and a declared one that is inline may
+/// have been shown already.
+fn may_refuse(result: &Value, asker: Asker) -> bool {
+    match &result.body {
+        Body::Blob(blob) => blob.rebuild_us == 0,
+        Body::Inline(bytes) => bytes.len() as u64 > TRIFLE_BYTES && !asker.is_declared,
+        Body::Failure(_) => false,
+    }
+}
+
+fn shortage_for(cx: &Context, desk: &Desk, value: &Value, need: Need) -> Option<Failure> {
+    let lack = |size_bytes, need| cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need);
+    match value.blob().map(|blob| blob.id) {
+        Some(blob) if desk.ledger.tables().objects().contains(blob.object()) => None,
+        // It is counted already, but others may have taken the room that it was let in for.
+        Some(blob) if let Some(is_copied) = desk.keeper.progress(blob) => {
+            lack(0, Need::Upkeep).filter(|_| !is_copied).and_then(|_| lack(bytes_of(value), Need::Upkeep))
+        }
+        _ => lack(bytes_of(value), need),
+    }
+}
+
+fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option<Failure> {
+    let need_of = |size_bytes| if size_bytes > TRIFLE_BYTES { Need::Data } else { Need::Control };
+    let for_results = |results: &[Value]| {
+        results.iter().filter(|result| may_refuse(result, asker)).find_map(|it| shortage_for(cx, desk, it, Need::Data))
+    };
+    match op {
+        Op::Submit { spec, child, .. } if !asker.is_replaying => {
+            let may_refuse = match spec.kind {
+                Kind::Task(_) => child.is_none_or(|child| child.stage != Stage::Begun),
+                // Its task may be in a streak, which has no gaps.
+                Kind::Call(_) => !asker.is_declared,
+                _ => false,
+            };
+            let size_bytes = spec.args.len() as u64;
+            cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need_of(size_bytes)).filter(|_| may_refuse)
+        }
+        Op::Put { value, is_code, .. } if !is_code || value.blob().is_some() => {
+            shortage_for(cx, desk, value, need_of(bytes_of(value)))
+        }
+        Op::Yield(yielded) => for_results(yielded.item.as_slice()),
+        Op::Finish(finish) => for_results(&finish.results),
+        _ => None,
+    }
+}
+
+fn refuse(desk: &mut Desk, request: &mut Request, asker: Asker, failure: Failure) -> Ruling {
+    let mut replace = |value: &mut Value| {
+        let blob = std::mem::replace(value, failure.clone().into()).blob().copied();
+        blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
+    };
+    match &mut request.op {
+        Op::Put { value, .. } => replace(value),
+        Op::Yield(yielded) => yielded.item.iter_mut().for_each(replace),
+        Op::Finish(finish) => finish.results.iter_mut().filter(|result| may_refuse(result, asker)).for_each(replace),
+        _ => return Ruling::Refuse(failure),
+    }
+    Ruling::Serve
+}
+
+/// Has the requests that are waiting, for room or for their copies, looked at again while room is short.
+#[derive(Default)]
+pub(crate) struct QuotaTimer(Option<Time>);
+
+impl QuotaTimer {
+    pub fn poll(&mut self, now: Time, callers: &Callers) -> Vec<SessionId> {
+        let waiting = callers.iter().filter(|(_, caller)| !caller.backlog.is_empty()).map(|(session, _)| session);
+        let mut due: Vec<_> = self.0.take_if(|at| *at <= now).map(|_| waiting.collect()).unwrap_or_default();
+        due.sort_unstable();
+        due
+    }
+
+    pub fn set(&mut self, now: Time) {
+        self.0.get_or_insert(now + RETRY_GAP);
+    }
+
+    /// Call once all else has acted.
+    pub fn arm(&mut self, cx: &Context, callers: &Callers) {
+        if cx.disks.may_lack(0) && callers.iter().any(|(_, caller)| !caller.backlog.is_empty()) {
+            self.set(cx.now);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.0
+    }
+}
