@@ -136,7 +136,7 @@ class Careless:
         self.stamp = None
 
     def tally(self):
-        re.tally = getattr(re, "tally", 0) + 1  # No checkpoint holds a library's globals.
+        vars(re)["tally"] = vars(re).get("tally", 0) + 1  # No checkpoint holds a library's globals.
         return re.tally
 
     def look_at_clock(self):

@@ -199,6 +199,43 @@ class Buffers:
         return list(map(bytes, self.lenders))
 
 
+class Views:
+    def __init__(self):
+        self.records, self.objects = np.zeros(3, [("a", "i4"), ("b", "f8")]), np.empty(4, object)
+        self.row, self.rest = self.records[1], self.objects[1::2]
+
+    def step(self):
+        self.records["a"] += 1
+        self.objects[3] = int(self.row["a"])
+        return self.rest.tolist()
+
+
+class Options(dict):
+    def __init__(self):
+        self.__dict__ = self
+
+
+class Aliases:
+    def __init__(self):
+        self.options, self.link = Options(), Link(0)
+        self.attributes, self.by_address = vars(self.link), {id(self.link): "link"}
+
+    def step(self):
+        self.link.following += 1
+        self.options.steps = self.link.following
+        return self.options["steps"], self.attributes["following"], self.by_address.get(id(self.link))
+
+
+class Patcher:
+    def __init__(self):
+        original = textwrap.dedent
+        textwrap.dedent = functools.wraps(original)(lambda text: original(text).upper())
+        random.Random.describe = staticmethod(lambda: "patched")
+
+    def step(self):
+        return textwrap.dedent("  text"), random.Random().describe()
+
+
 class Process:
     def __init__(self):
         os.environ["SET_BY_CONSTRUCTOR"] = "yes"
@@ -215,7 +252,9 @@ class Process:
         return variables, sys.path[0], os.getcwd(), np.geterr(), decimal.Decimal(1) / 3, log
 
 
-@pytest.mark.parametrize("cls", [Variables, Sentinels, Sets, Locks, Graphs, Oddments, Buffers, Process])
+@pytest.mark.parametrize(
+    "cls", [Variables, Sentinels, Sets, Locks, Graphs, Oddments, Buffers, Views, Aliases, Patcher, Process]
+)
 def test_an_actor_that_is_restored_after_every_call_replies_as_its_twin(cls):
     assert_checkpointed_exactly(cls)
 
@@ -344,7 +383,7 @@ def test_large_data_that_came_with_the_code_is_not_copied_until_it_changes():
             from upwell._process import process
 
             TABLE[0] += change
-            return process.actor.save() and process.actor._checkpointer.size_bytes
+            return process.actor.save() and process.actor.checkpointer.size_bytes
 
     reader = Reader.remote()
     assert upwell.get(reader.size.remote(0)) < 100_000 < upwell.get(reader.size.remote(1)) < weights.nbytes
@@ -360,6 +399,19 @@ def test_a_global_that_is_used_and_cannot_be_saved_is_named_and_its_actor_replay
     assert replies_of(Seller, is_killed=True) == list(range(STEPS))
     (warning,) = warnings()
     assert "Seller" in warning and "tickets.TICKETS" in warning
+
+
+def test_an_actor_that_keeps_a_descriptor_is_replayed(tmp_path):
+    class Reader:
+        def __init__(self):
+            self.fd = os.open(tmp_path / "bytes", os.O_RDONLY)
+
+        def step(self):
+            return os.lseek(self.fd, 1, os.SEEK_CUR)
+
+    (tmp_path / "bytes").touch()
+    assert replies_of(Reader, is_killed=True) == [1, 2, 3]
+    assert "Reader.fd is a file descriptor" in warnings()[0]
 
 
 class Scribe:

@@ -238,7 +238,7 @@ def robots(tmp_path_factory):
     del sys.modules["robots"], sys.modules["world"]
 
 
-@pytest.mark.parametrize("way", ["own class", "held object", "late import", "ctypes"])
+@pytest.mark.parametrize("way", ["own class", "held object", "late import", "argument", "ctypes"])
 def test_an_actor_with_a_world_in_c_is_replayed_and_says_so(robots, way):
     path = robots.p.__file__
 
@@ -252,7 +252,19 @@ def test_an_actor_with_a_world_in_c_is_replayed_and_says_so(robots, way):
         def step(self):
             return ctypes.CDLL(path).step_world()
 
-    recipes = {"own class": [robots.Robot], "held object": [Holder, robots.Robot], "late import": [Importer]}
+    class Runner:
+        def __init__(self, function):
+            function(None)
+
+        def step(self):
+            return sys.modules["world"].step() - 1
+
+    recipes = {
+        "argument": [Runner, robots.Robot.step],
+        "own class": [robots.Robot],
+        "held object": [Holder, robots.Robot],
+        "late import": [Importer],
+    }
     assert replies_of(*recipes.get(way, [Loader]), is_killed=True) == [1, 2, 3]
     (warning,) = warnings()
     assert f"__upwell_stateless__ = ['{'ctypes' if way == 'ctypes' else 'world'}']" in warning

@@ -52,7 +52,7 @@ class HostedActor:
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
         self._driver = order.driver
-        self._checkpointer = checkpointer
+        self.checkpointer = checkpointer
         self._loaded = loaded
         self._stage = stage
         self._past = past
@@ -140,7 +140,7 @@ class HostedActor:
         try:
             rest = self.background and self.background.at_rest(self._instance)
             state = _Settings(self.settings), checkpoints.state_of(self._instance), rest
-            checkpoint = self._checkpointer.save(state)
+            checkpoint = self.checkpointer.save(state)
         except Exception as error:
             is_excused = self.background and self.background.excuses(error)
             if not self._has_failed_to_save and not is_excused:
@@ -161,8 +161,8 @@ class HostedActor:
         return None if self._has_failed_to_save else self.save()
 
     def _watch_replies(self) -> None:
-        self.watch = self._checkpointer.watch(self._instance)
-        if self.watch and (self.overlap or not self.watch.is_worth(self._checkpointer.size_bytes)):
+        self.watch = self.checkpointer.watch(self._instance)
+        if self.watch and (self.overlap or not self.watch.is_worth(self.checkpointer.size_bytes)):
             if self.watch.written_maps:
                 self._warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
             self.watch = None
@@ -173,7 +173,7 @@ class HostedActor:
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state, rest = self._checkpointer.load(checkpoint)
+        _, state, rest = self.checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import importlib
 import importlib.util
-import operator
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from upwell._worker.checkpoints import origins
@@ -56,12 +56,6 @@ class _Setting(NamedTuple):
     write: Callable[[Any, Any], Any]
 
 
-def _attribute(module: str, path: str) -> _Setting:
-    parent, _, name = path.rpartition(".")
-    holder: Any = operator.attrgetter(parent) if parent else lambda found: found
-    return _Setting(module, operator.attrgetter(path), lambda found, value: setattr(holder(found), name, value))
-
-
 def _read_loggers(logging: Any) -> dict[str, Any]:
     """A library sets up its own handlers again."""
     found = {}
@@ -96,8 +90,6 @@ def _read_decimal(decimal: Any) -> Any:
 
 
 _SETTINGS = [
-    _attribute("sys", "stdout"),
-    _attribute("sys", "stderr"),
     _Setting("sys", lambda sys: sys.getrecursionlimit(), lambda sys, limit: sys.setrecursionlimit(limit)),
     _Setting("logging", _read_loggers, _write_loggers),
     _Setting("logging", lambda logging: logging.root.manager.disable, lambda logging, level: logging.disable(level)),
@@ -116,8 +108,6 @@ _SETTINGS = [
         lambda torch: torch._C._get_deterministic_algorithms(),
         lambda torch, mode: torch._C._set_deterministic_algorithms(mode),
     ),
-    _attribute("torch", "backends.cudnn.deterministic"),
-    _attribute("torch", "backends.cudnn.benchmark"),
 ]
 
 
@@ -165,3 +155,23 @@ def _directory() -> str | None:
     with contextlib.suppress(OSError):  # It may have been removed.
         return os.getcwd()
     return None
+
+
+def patched(targets: Iterable[tuple[str, ...]]) -> dict[tuple[str, ...], Any]:
+    """The present values of those attributes of libraries to which the actor's code may have assigned."""
+    found = {}
+    for target in targets:
+        if target[0] in sys.modules and not origins.is_users_module(target[0]):
+            with contextlib.suppress(AttributeError):
+                found[target] = functools.reduce(_attribute_of, target[1:], sys.modules[target[0]])
+    return found
+
+
+def patch(values: dict[tuple[str, ...], Any]) -> None:
+    for (module, *way, name), value in values.items():
+        setattr(functools.reduce(getattr, way, importlib.import_module(module)), name, value)
+
+
+def _attribute_of(owner: Any, name: str) -> Any:
+    """A static method stays one."""
+    return vars(owner)[name] if isinstance(owner, type) and name in vars(owner) else getattr(owner, name)

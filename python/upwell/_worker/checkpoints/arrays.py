@@ -6,6 +6,7 @@ import array as arrays
 import bisect
 import importlib
 import mmap
+import operator
 import pickle
 import sys
 import types
@@ -17,6 +18,7 @@ from upwell._native import address_of
 
 LENDERS = bytearray, arrays.array, mmap.mmap
 """A view of one of these is saved as that, and a place in it."""
+_INNER_HOLDERS = "opt", "stat"
 
 
 class Buffer(bytearray):
@@ -46,12 +48,19 @@ class SharedMemory:
         self._stretches: list[_Stretch] = []
         if foreign or len(set(map(id, owners))) < len(owners):
             self._stretches = list(filter(_Stretch.is_shared, _stretches(arrays)))
-        self._fields = [field for field in _fields_of(holders, foreign) if any(_is_in(it, field) for it in foreign)]
+        written = [(array, _address(array)) for array in foreign if array.flags.writeable] if holders else []
+        fields = (field for holder in holders if written for field in _fields_of(holder, holder))
+        self._fields = [field for field in fields if any(field[0] <= start < field[1] for _, start in written)]
+        viewed = {id(owner) for array, owner in zip(arrays, owners, strict=True) if _is_object_view(array, owner)}
+        self._object_arrays = viewed.intersection(map(id, arrays))
 
     def __bool__(self) -> bool:
-        return bool(self._stretches or self._fields)
+        return bool(self._stretches or self._fields or self._object_arrays)
 
     def reduce(self, array: Any) -> Any:
+        if id(owner := _owner_of(array)) in self._object_arrays and _is_object_view(array, owner):
+            place = (_address(array) - _address(owner)) // array.itemsize
+            return _object_view, (owner, place, array.shape, array.strides, array.flags.writeable)
         if not _is_raw(array):
             return NotImplemented
         for field in self._fields:
@@ -67,22 +76,40 @@ class SharedMemory:
         return _as_view(array, stretch, _address(array) - stretch.start)
 
 
+def reduce_record(record: Any) -> Any:
+    """An element of a structured array is a view of it."""
+    return NotImplemented if record.base is None else (operator.getitem, (sys.modules["numpy"].asarray(record), ()))
+
+
 def reduce_table(table: Any) -> Any:
     """The tables of pandas share memory only until one is written to, and their pickles forget which they are."""
     return table.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+
+
+def _is_object_view(array: Any, owner: Any) -> bool:
+    is_view = owner is not array and type(owner) is type(array) and array.size
+    return bool(is_view and array.dtype.kind == owner.dtype.kind == "O" and owner.flags.c_contiguous)
+
+
+def _object_view(owner: Any, place: int, shape: Any, strides: Any, is_writable: bool) -> Any:
+    as_strided = importlib.import_module("numpy.lib.stride_tricks").as_strided
+    view = as_strided(owner.reshape(-1)[place:], shape, strides, writeable=is_writable)
+    view.base.base = owner  # So that the next checkpoint finds it.
+    return view
 
 
 def _is_self_contained(owner: Any) -> bool:
     return type(owner) in (Buffer, bytes) or isinstance(owner, sys.modules["numpy"].ndarray)
 
 
-def _fields_of(holders: list[Any], foreign: list[Any]) -> Iterator[tuple[int, int, Reduced]]:
-    """The arrays of an extension's objects, such as MuJoCo's `data.qpos`: their bounds, and how to get each again."""
-    for holder in holders if any(array.flags.writeable for array in foreign) else ():
-        for name, descriptor in vars(type(holder)).items():
-            field: Any = getattr(holder, name, None) if isinstance(descriptor, property) else None
-            if type(field) is sys.modules["numpy"].ndarray and _is_raw(field) and field.flags.c_contiguous:
-                yield *_bounds(field), Reduced((getattr, (holder, name)))
+def _fields_of(holder: Any, source: Any) -> Iterator[tuple[int, int, Reduced]]:
+    """The arrays of an extension's object, such as MuJoCo's `data.qpos`: their bounds, and how to get each again."""
+    for name, descriptor in vars(type(holder)).items():
+        field: Any = getattr(holder, name, None) if isinstance(descriptor, property) else None
+        if type(field) is sys.modules["numpy"].ndarray and _is_raw(field) and field.flags.c_contiguous:
+            yield *_bounds(field), Reduced((getattr, (source, name)))
+        elif name in _INNER_HOLDERS:
+            yield from _fields_of(field, Reduced((getattr, (source, name))))
 
 
 def _is_in(array: Any, field: tuple[int, int, Reduced]) -> bool:

@@ -9,13 +9,12 @@ from __future__ import annotations
 import contextlib
 import pickle
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt, digest
-from upwell._worker.checkpoints import instances, origins, replies, scopes, sets, trust
-from upwell._worker.checkpoints.ambient import Ambient, Groundwork
+from upwell._worker.checkpoints import ambient, instances, origins, replies, scopes, sets, trust
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.dependencies import Dependencies
 from upwell._worker.checkpoints.pickling import Knowledge, StatePickler, StateUnpickler
@@ -60,37 +59,45 @@ class Checkpointer:
         self._code, self._definitions, self._used_before = code, definitions, used_before
         self._saves_itself = hasattr(cls, "__upwell_save__")
         self._knowledge = known = Knowledge(cls)
+        self._arrivals: dict[Any, Any] = {}
         self._tried: set[type] = set()
         self._met: tuple[list[Any], list[Any]] = [], []
-        self._ambient = Ambient()
+        self._ambient = ambient.Ambient()
         for path in ("os", "environ"), ("sys", "path"), ("sys", "stdout"), ("sys", "stderr"), ("sys", "modules"):
             known.spotter.name(scopes.follow(path, []), path)
-        self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()))
+        self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()), known.spotter.name_of)
         self._variables = Variables(known.spotter, self._dependencies, self._measure)
         self._variables.survey_code(definitions)
         self._survey(is_early=True)
 
     def _survey(self, *, is_early: bool = False) -> None:
         has_imported = self._variables.survey_modules(is_early=is_early, used_before=self._used_before)
-        self._dependencies.add([self._knowledge.actor_class], has_imported=has_imported)
+        arrivals, self._arrivals = self._arrivals, {}
+        self._dependencies.add([self._knowledge.actor_class, *arrivals.values()], has_imported=has_imported)
         self._variables.measure_new()
+
+    def note_functions(self, arguments: Iterable[Any]) -> None:
+        """A call may run one and not keep it."""
+        self._arrivals.update((it.__code__, it) for it in arguments if type(it) is FunctionType)
 
     def save(self, state: Any) -> Outgoing:
         self._survey()
         self._refuse_hidden_state()
-        while True:
+        has_grown = True
+        while has_grown:  # What is in the state may reach more than the actor's class does.
             variables = self._variables.to_save(is_lenient=self._saves_itself)
+            settings = self._ambient.settings(), ambient.patched(self._dependencies.patches)
+            self._knowledge.may_hold_descriptors = self._dependencies.opens_descriptors
             try:
-                pickler, spotted = self._pickle((state, tuple(variables), self._ambient.settings()))
+                pickler, spotted = self._pickle((state, tuple(variables), settings))
             except Exception as error:
                 if suspect := self._variables.suspects.get(str(error)):
                     raise pickle.PicklingError(f"it uses {suspect}: {error}") from error
                 raise
             code = [it for it in spotted if type(it) not in (set, frozenset, dict)]
-            has_grown = self._dependencies.add([*pickler.reducers, *pickler.code, *code])
+            if has_grown := self._dependencies.add([*pickler.reducers, *pickler.code, *code]):
+                pickler.release()
             self._refuse_hidden_state()
-            if not has_grown or _is_same(variables, self._variables.to_save(is_lenient=self._saves_itself)):
-                break
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)
@@ -99,7 +106,9 @@ class Checkpointer:
         tag, pieces, buffers, refs = self._finish(pickler, (sets.layouts_of(met_sets), pickler.outside))
         self.size_bytes = sum(map(len, pieces)) + sum(buffer.nbytes for buffer in buffers)
         self._met = met_sets, pickler.outside
-        preface = pickle.dumps((tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler)))
+        preface = pickle.dumps(
+            (tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler), self._dependencies.findings())
+        )
         return tag, pieces, [self._code._id, preface, *buffers], [self._code, *refs]
 
     def watch(self, instance: Any) -> replies.Watch | None:
@@ -116,10 +125,10 @@ class Checkpointer:
     def _path_of(self, obj: Any) -> Any:
         return self._knowledge.spotter.name_of(obj)
 
-    def _groundwork(self, variables: Saved, spotted: list[Any]) -> Groundwork:
+    def _groundwork(self, variables: Saved, spotted: list[Any]) -> ambient.Groundwork:
         """Modules are imported in their first order, since an import may register something or need another."""
         roots = {path[0] for path in map(self._path_of, spotted) if path} | {path[0] for path, _ in variables.expected}
-        imports = dict.fromkeys(sorted(self._dependencies.imports & sys.modules.keys()), "")
+        imports = dict.fromkeys(sorted(name for name in self._dependencies.imports if name in sys.modules), "")
         users = {name: file for name, file in self._variables.modules.items() if name in roots or name in imports}
         return self._ambient.groundwork(users | imports | users)
 
@@ -138,15 +147,19 @@ class Checkpointer:
         pickler, spotted = self._pickle_once(value, None)
         # Which arrays overlap is known only once all have been seen. Pickling every view with its base would spare this
         # second pass, but a small view may be all that is kept of a huge array.
-        if pickler.arrays and (shared := SharedMemory(pickler.arrays, pickler.holders)):
-            pickler.release()
-            return self._pickle_once(value, shared)
-        return pickler, spotted
+        shared = (SharedMemory(pickler.arrays, pickler.holders) or None) if pickler.arrays else None
+        addresses = pickler.memo.copy() if self._dependencies.takes_addresses else None
+        if not shared and not addresses:
+            return pickler, spotted
+        pickler.release()
+        return self._pickle_once(value, shared, addresses)
 
-    def _pickle_once(self, value: Any, shared: SharedMemory | None) -> tuple[StatePickler, list[Any]]:
+    def _pickle_once(
+        self, value: Any, shared: SharedMemory | None, addresses: Any = None
+    ) -> tuple[StatePickler, list[Any]]:
         with contextlib.ExitStack() as stack:
             while True:
-                pickler = StatePickler(self._knowledge, shared)
+                pickler = StatePickler(self._knowledge, shared, addresses)
                 try:
                     pickler.add(value)
                     return pickler, self._knowledge.spotter.take_spotted()
@@ -204,17 +217,19 @@ class Checkpointer:
     def load(self, checkpoint: Any) -> Any:
         """Puts everything outside the instance back, and returns the state that was given to `save`."""
         _, stream, (_, preface, *buffers), _ = checkpoint
-        groundwork, hashing = pickle.loads(preface)
-        Groundwork(*groundwork).lay()
+        groundwork, hashing, findings = pickle.loads(preface)
+        self._dependencies.remember(findings)
+        ambient.Groundwork(*groundwork).lay()
         self._survey(is_early=True)
         unpickler = StateUnpickler(stream, buffers, self._definitions)
         with sets.hashing_early([scopes.follow(path, self._definitions) for path in hashing]) as too_early:
-            (state, variables, settings), (layouts, outside) = unpickler.load(), unpickler.load()
+            (state, variables, (settings, patches)), (layouts, outside) = unpickler.load(), unpickler.load()
         if too_early:
             sets.rehash(unpickler.memo.copy().values())
         self._variables.restore(Saved(*variables), self._definitions)
         sets.lay_out(layouts)
         self._ambient.restore(settings)
+        ambient.patch(patches)
         self._met = [each for each, _, _ in layouts], outside
         self.size_bytes = sum(memoryview(part).nbytes for part in (stream, *buffers))
         return state
@@ -224,11 +239,6 @@ class _TrialUnpickler(StateUnpickler):
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         return bytes if found is adopt else found  # A fork has no session.
-
-
-def _is_same(one: Saved, other: Saved) -> bool:
-    names = [[(id(owner), list(kept)) for owner, kept, _ in saved.bindings] for saved in (one, other)]
-    return names[0] == names[1] and one.expected == other.expected
 
 
 @contextlib.contextmanager

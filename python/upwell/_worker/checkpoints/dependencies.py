@@ -8,32 +8,32 @@ from __future__ import annotations
 
 import functools
 import itertools
-import opcode
 import sys
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from upwell._worker.checkpoints import origins, scopes
+from upwell._worker.checkpoints import bytecode, origins, scopes
 
-_GLOBAL_OPCODES = {opcode.opmap[name] for name in ("LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME")}
-_SET_OPCODES = {opcode.opmap[name] for name in ("BUILD_SET", "SET_ADD")}
-_LOAD_GLOBAL, _IMPORT_NAME = opcode.opmap["LOAD_GLOBAL"], opcode.opmap["IMPORT_NAME"]
-_LOAD_GLOBAL_FLAG_BITS = int(sys.version_info >= (3, 11))
 _LOADERS = frozenset({"CDLL", "PyDLL", "cdll", "pydll", "load_library"})
+_OPENERS = frozenset({"O_RDONLY", "O_WRONLY", "O_RDWR", "mkstemp", "pipe", "openpty", "memfd_create", "dup"})
 _SAMPLED_ITEMS = 64
 """Of a container. Whatever else is in it is met when it is pickled."""
 
 
 class Dependencies:
-    def __init__(self, stateless: Iterable[str]) -> None:
+    def __init__(self, stateless: Iterable[str], has_path: Callable[[Any], Any]) -> None:
         self.hidden_state: str | None = None
         """The name of the first native code that was found and is not known."""
-        self.makes_sets = False
+        self.makes_sets = self.takes_addresses = False
         self.imports: set[str] = set()
         """What the functions import as they run."""
+        self.patches: set[tuple[str, ...]] = set()
+        """The attributes of modules to which they assign, each as a module's name and a chain of attributes."""
+        self._has_path = has_path
         self._stateless = frozenset(stateless)
-        self._seen: dict[int, Any] = {}
+        self._seen: dict[Any, Any] = {}
+        self._named_count = 0
         self._names: set[str] = set()
         self._globals: dict[int, set[str]] = {}
         self._modules: list[types.ModuleType] = []
@@ -46,8 +46,8 @@ class Dependencies:
         return id(owner) in self._seen
 
     def add(self, roots: Iterable[Any], *, has_imported: bool = False) -> bool:
-        """Returns whether more variables can now be reached."""
-        self._pending += [root for root in roots if _key(root) not in self._seen]
+        """Returns whether a checkpoint may now need more."""
+        self._pending += [root for root in roots if self._key(root) not in self._seen]
         if not self._pending and not has_imported:
             return False
         before, libraries = self._extent(), len(self._libraries)
@@ -59,10 +59,21 @@ class Dependencies:
                 self._reach(vars(module), self._names)
         if self.hidden_state is None and (has_imported or len(self._libraries) > libraries):
             self.hidden_state = self._find_native_code()
-        return self._extent() > before
+        return self._extent() != before
 
-    def _extent(self) -> int:
-        return len(self._seen) + sum(map(len, self._globals.values()))
+    def findings(self) -> tuple[Any, ...]:
+        """For a checkpoint, since the code in which they were found may have been an argument, and be gone."""
+        return [name for name in self.imports if name in sys.modules], list(self.patches), self.takes_addresses
+
+    def remember(self, findings: tuple[Any, ...]) -> None:
+        imports, patches, takes_addresses = findings
+        self.imports.update(imports)
+        self.patches.update(patches)
+        self.takes_addresses |= takes_addresses
+
+    def _extent(self) -> tuple[Any, ...]:
+        variables = sum(map(len, self._globals.values())), self._named_count
+        return variables, len(self.patches), self.takes_addresses, self.opens_descriptors
 
     def _reach(self, variables: dict[str, Any], names: set[str]) -> None:
         reached = self._globals.setdefault(id(variables), set())
@@ -80,8 +91,9 @@ class Dependencies:
             self._pending.append(value.func if kind is functools.partial else value.__func__)
         elif not scopes.is_code(value):
             self._pending.append(kind)
-        elif _key(value) not in self._seen:
-            self._seen[_key(value)] = value.__code__ if kind is types.FunctionType else value
+        elif self._key(value) not in self._seen:
+            self._seen[self._key(value)] = value.__code__ if kind is types.FunctionType else value
+            self._named_count += bool(self._has_path(value))
             self._visit_code(value)
 
     def _visit_code(self, value: Any) -> None:
@@ -97,7 +109,6 @@ class Dependencies:
             if isinstance(value, type):
                 self._pending += value.__bases__
             else:
-                self._seen[id(value)] = value.__code__
                 self._read(value)
         elif isinstance(value, type | types.BuiltinFunctionType):
             self._libraries.add(str(value.__module__))
@@ -107,20 +118,38 @@ class Dependencies:
             self._pending += [bindings.get("__wrapped__")] if type(value) is types.FunctionType else bindings.values()
 
     def _read(self, function: types.FunctionType) -> None:
-        used, package = set(), function.__globals__.get("__package__")
-        for code in _with_inner(function.__code__):
-            self._names.update(code.co_names)
-            for operation, argument in _instructions(code):
-                if operation in _GLOBAL_OPCODES:
-                    used.add(code.co_names[argument >> _LOAD_GLOBAL_FLAG_BITS * (operation == _LOAD_GLOBAL)])
-                elif operation == _IMPORT_NAME:
-                    imported = set(_meanings(code.co_names[argument], code.co_names, package))
-                    self.imports |= imported
-                    self._pending += filter(None, map(sys.modules.get, imported))
-                elif operation in _SET_OPCODES:
-                    self.makes_sets = True
+        variables, used = function.__globals__, set()
+        for body in map(bytecode.read, bytecode.with_inner(function.__code__)):
+            used |= body.globals
+            self._names |= body.names
+            self.makes_sets |= body.makes_sets
+            imported = {name for each in body.imports for name in _meanings(each, body, variables.get("__package__"))}
+            self.imports |= imported
+            self._pending += filter(None, map(sys.modules.get, imported))
+            for root, *attributes in body.assignments:
+                self._note_assignment(variables.get(root), attributes)
+                if root in imported:
+                    self.patches.add((root, *attributes))
         self.makes_sets |= "set" in used
-        self._reach(function.__globals__, used | set(function.__globals__) if "globals" in used else used)
+        self.takes_addresses |= "id" in used
+        if self._has_path(variables):
+            self._reach(variables, used | set(variables) if "globals" in used else used)
+        else:
+            self._pending += [variables[name] for name in used if name in variables]
+
+    def _note_assignment(self, root: Any, attributes: list[str]) -> None:
+        if isinstance(root, types.ModuleType):
+            self.patches.add((root.__name__, *attributes))
+        elif isinstance(root, type) and not origins.is_users(root):
+            self.patches.add((root.__module__, *root.__qualname__.split("."), *attributes))
+
+    @property
+    def opens_descriptors(self) -> bool:
+        return not self._names.isdisjoint(_OPENERS)
+
+    def _key(self, value: Any) -> Any:
+        """Closures and the functions in arguments come and go, and those of one `def` have the same names in them."""
+        return value.__code__ if type(value) is types.FunctionType and not self._has_path(value) else id(value)
 
     def _find_native_code(self) -> str | None:
         packages = set(map(origins.package_of, self._libraries))
@@ -146,28 +175,7 @@ class Dependencies:
         return None
 
 
-def _key(value: Any) -> Any:
-    """Closures come and go, and those of one `def` have the same names in them."""
-    return (value.__code__, id(value.__globals__)) if type(value) is types.FunctionType else id(value)
-
-
-def _with_inner(code: types.CodeType) -> Iterator[types.CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if type(constant) is types.CodeType:
-            yield from _with_inner(constant)
-
-
-def _instructions(code: types.CodeType) -> Iterator[tuple[int, int]]:
-    """`dis` would take fifty times as long, at the start of every actor."""
-    data, high = code.co_code, 0
-    for operation, low in zip(data[::2], data[1::2], strict=True):
-        if operation:
-            yield operation, high | low
-            high = (high | low) << 8 if operation == opcode.EXTENDED_ARG else 0
-
-
-def _meanings(imported: str, names: tuple[str, ...], package: str | None) -> Iterator[str]:
+def _meanings(imported: str, body: bytecode.Body, package: str | None) -> Iterator[str]:
     """The modules that an `import` may load. It may be relative, and what it takes from a package may be modules."""
     for base in filter(None, [imported, package and f"{package}.{imported}".rstrip(".")]):
-        yield from (base, origins.package_of(base), *(f"{base}.{name}" for name in names))
+        yield from (base, origins.package_of(base), *(f"{base}.{name}" for name in body.imported_names))

@@ -13,6 +13,7 @@ import copyreg
 import enum
 import functools
 import pickle
+import sys
 from collections.abc import Callable, Collection
 from types import FunctionType
 from typing import Any
@@ -53,6 +54,15 @@ def way_for(kind: Any) -> Way:
     if _is_in_python(kind, "__new__"):  # A library may keep a table of its instances, which no checkpoint holds.
         return Way.ATTRIBUTES if origins.is_users(kind) else Way.HOOKS
     return Way.ATTRIBUTES if base is not object or is_wrapper or has_hooks(kind) else Way.STOCK
+
+
+def is_plain(kind: Any) -> bool:
+    return (
+        way_for(kind) is Way.STOCK
+        and bool(kind.__dictoffset__)
+        and _native_base_of(kind) is object
+        and not has_hooks(kind)
+    )
 
 
 def has_hooks(kind: type) -> bool:
@@ -115,7 +125,18 @@ def reduce_by_attributes(obj: Any) -> tuple[Any, ...]:
         items = list(base.__iter__(obj))
     if base in (collections.deque, collections.defaultdict):
         arguments = ((), obj.maxlen) if base is collections.deque else (obj.default_factory,)  # type: ignore[assignment]
-    return _blank, (type(obj), arguments), (attributes_of(obj), items), None, None, _fill
+    shared = object.__getattribute__(obj, "__dict__") if shares_its_dict(obj) else None
+    return _blank, (type(obj), arguments), (shared, attributes_of(obj), items), None, None, _fill
+
+
+def shares_its_dict(obj: Any) -> bool:
+    """As after `self.__dict__ = self`, or `self.options = vars(parsed)`. Unpickling would give it a copy."""
+    return bool(type(obj).__dictoffset__) and sys.getrefcount(object.__getattribute__(obj, "__dict__")) > 2
+
+
+def reduce_plain(obj: Any) -> Any:
+    """For a class of pure Python that has no hooks."""
+    return reduce_by_attributes(obj) if sys.getrefcount(obj.__dict__) > 2 else NotImplemented
 
 
 def _blank(kind: Any, arguments: tuple[Any, ...]) -> Any:
@@ -126,8 +147,10 @@ def _blank(kind: Any, arguments: tuple[Any, ...]) -> Any:
     return obj
 
 
-def _fill(obj: Any, state: tuple[dict[str, Any], list[Any] | None]) -> None:
-    base, (attributes, items) = _base_of(obj), state
+def _fill(obj: Any, state: tuple[Any, dict[str, Any], list[Any] | None]) -> None:
+    base, (shared, attributes, items) = _base_of(obj), state
+    if shared is not None:
+        object.__setattr__(obj, "__dict__", shared)
     _set_attributes(obj, attributes)
     for item in items or ():
         if base in _MAPPINGS:

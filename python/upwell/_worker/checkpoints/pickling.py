@@ -50,6 +50,7 @@ class Knowledge:
     """The attributes that cannot be saved, and for which their class's hooks are trusted."""
     passed_over: set[type] = dataclasses.field(default_factory=set)
     """The classes whose hooks have been asked, and have neither refused nor had anything to add."""
+    may_hold_descriptors: bool = False
 
 
 class StateUnpickler(pickle.Unpickler):
@@ -59,14 +60,20 @@ class StateUnpickler(pickle.Unpickler):
         self._definitions = definitions
 
     def persistent_load(self, path: Any) -> Any:
-        return scopes.follow(path, self._definitions)
+        return id(path[0]) if type(path) is list else scopes.follow(path, self._definitions)
 
 
 class StatePickler(Pickler):
     def __init__(
-        self, knowledge: Knowledge, shared: arrays.SharedMemory | None = None, pieces: list[Any] | None = None
+        self,
+        knowledge: Knowledge,
+        shared: arrays.SharedMemory | None = None,
+        addresses: dict[int, tuple[int, Any]] | None = None,
+        pieces: list[Any] | None = None,
     ) -> None:
-        self.persistent_id = past_scalars(knowledge.spotter.spot)
+        """`addresses` is the memo of an earlier pass. A number that is the `id` of something in it stays so."""
+        spot = past_scalars(knowledge.spotter.spot)
+        self.persistent_id = functools.partial(_spot_address, addresses, spot) if addresses else spot
         super().__init__(pieces)
         self.reducers: dict[type, Reducer | None] = {}
         """For each class that it has met."""
@@ -114,6 +121,8 @@ class StatePickler(Pickler):
         reducer, may_be_sentinel = _plan_for(kind)
         if may_be_sentinel:
             self._elsewhere |= sentinels.of_class(kind)
+        elif reducer is instances.reduce_plain and self._knowledge.may_hold_descriptors:
+            return trust.refuse_descriptors
         return getattr(self, reducer) if isinstance(reducer, str) else reducer
 
     def _reduce_as_value(self, obj: Any) -> Any:
@@ -170,8 +179,8 @@ class StatePickler(Pickler):
 
     def _reduce_definition(self, definition: Any) -> Any:
         self.code.append(definition)
-        module, is_class = definition.__module__, isinstance(definition, type)
-        if type(module) is str and self._knowledge.spotter.name_of(sys.modules.get(module)):
+        is_class = isinstance(definition, type)
+        if origins.is_users(definition):
             # It has no path, so importing its module would not make it, even if it is there by its name now.
             reduce = cloudpickle._dynamic_class_reduce if is_class else self._dynamic_function_reduce
             reduced = reduce(definition)
@@ -193,6 +202,10 @@ class StatePickler(Pickler):
         return make, (code, variables, name, defaults, cells), state, *rest
 
 
+def _spot_address(addresses: dict[int, tuple[int, Any]], spot: Reducer, obj: Any) -> Any:
+    return [addresses[obj][1]] if type(obj) is int and obj in addresses else spot(obj)
+
+
 @functools.lru_cache(_CACHED_CLASSES)
 def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
     """Its reducer, or the name of the pickler's method that is. And whether a library may have sentinels of it."""
@@ -210,6 +223,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return files.reduce_csv, False
     if issubclass(kind, _class("numpy", "ndarray")):
         return "_reduce_array", False
+    if kind is _class("numpy", "void"):
+        return arrays.reduce_record, False
     if issubclass(kind, _class("torch", "Tensor")):
         return "_reduce_tensor", False
     if origins.package_of(kind.__module__) == "mujoco" and kind.__name__ in ("MjData", "MjModel"):
@@ -217,6 +232,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
     way, is_a_librarys = instances.way_for(kind), not origins.is_users(kind)
     if way is Way.ERROR:
         return instances.reduce_error, False
+    if instances.is_plain(kind) and (not is_a_librarys or kind.__module__ == "argparse"):
+        return instances.reduce_plain, False
     return None if way is Way.STOCK and not issubclass(kind, set | frozenset) else "_reduce_instance", is_a_librarys
 
 

@@ -26,6 +26,14 @@ def is_handle(name: str, value: Any) -> bool:
     return type(value) is int and bool(_HANDLE_NAME.search(name))
 
 
+def refuse_descriptors(obj: Any) -> Any:
+    """A reducer, for a class without hooks, in an actor that opens files by their numbers."""
+    for name, value in instances.attributes_of(obj).items():
+        if is_handle(name, value) and os.path.lexists(f"/proc/self/fd/{value}"):
+            raise pickle.PicklingError(f"{type(obj).__name__}.{name} is a file descriptor: keep os.fdopen() of it")
+    return instances.reduce_plain(obj)
+
+
 def check_rebuilding(obj: Any, reduced: Any, names: Collection[str], *, is_actor: bool) -> list[str]:
     """Raises unless the hooks can be believed to stand in for these attributes, which cannot be saved.
 

@@ -8,8 +8,8 @@ from __future__ import annotations
 import os
 import sys
 
-
 from upwell._native import Recorder
+
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
 
