@@ -38,7 +38,8 @@ dies with all of its code run, and an actor before a call. Dying *after* a call 
 the actor is ever looked at again.
 
 **How it is checked.** `tests/recovery/test_divergence.py`, `test_restart.py` and `test_drill.py`; the simulator's `divergence` scenes; and
-`make chaos`, whose noise now comes from C. Four bugs were planted, by `python3 crates/sim/plant_bugs.py NAME` on `67f5744`, and the
+`make chaos`, whose noise is drawn under `unrecorded()`. It came from C at first, but that kept the ledgers from being checkpointed, which
+showed only as a zero among the run's figures. So any warning that the workload has not earned now fails the run. Four bugs were planted, by `python3 crates/sim/plant_bugs.py NAME` on `67f5744`, and the
 simulator caught each: `overlook-a-reply-that-differs` at seed 9, `fork-in-silence` at 36, `claim-a-name-before-the-abandoned-run-frees-it` at 2
 and `run-an-unsaved-call-with-no-history` at 692.
 The testbed's first way of killing a worker killed all of a node's one after another, and

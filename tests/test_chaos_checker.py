@@ -17,7 +17,7 @@ class Run:
 
     def __init__(self):
         self.ops, self.faults, self.shown, self.log = [], [], [], ""
-        self.entries, self.chain = [], ""
+        self.entries, self.chain, self.warnings = [], "", {"diverged:rollout": ""}
         self.task("put", "put", digest("put"))
         self.task("draw", "unseeded", "1234")
         self.submit("link", "seeded", size=0, inputs=["put"], dropped=True)
@@ -54,6 +54,9 @@ class Run:
         self.submit("heckle", "call", ledger="shared", caller="heckler", step=0, action="a", cancelled=True)
         self.fail("heckle", "TaskCancelledError")
         self.op({"f": "reuse-a-name"}, rounds=[["1", ["1", "1"]], [None, [None, None]]])
+        self.op({"f": "ordinary", "count": 2}, told=["a", "b"], kept=["b", "a"])
+        self.op({"f": "fickle", "count": 1}, told=["a"], death="Fickle.draw was run again")
+        self.op({"f": "trial"}, told=["1"], kept=["0", "1"])
 
     def sight(self, value, by, **more):
         self.shown.append({"is": "saw", "name": "child", "value": value, "by": by, **more})
@@ -96,7 +99,8 @@ class Run:
         lines = []
         for op, (asked, answer) in enumerate(self.ops):
             lines += [{"op": op, "is": "invoke", **asked}, *([{"op": op, **answer}] if answer else [])]
-        records = {"client": lines if killed else [*lines, {"is": "end"}], "faults": self.faults, "worker": self.shown}
+        ending = [] if killed else [{"is": "end"}, {"is": "warned", "warnings": self.warnings}]
+        records = {"client": lines + ending, "faults": self.faults, "worker": self.shown}
         for name, notes in records.items():
             (folder / f"{name}.jsonl").write_text("".join(json.dumps({"t": 5, **note}) + "\n" for note in notes))
         (folder / "node.log").write_text(self.log)
@@ -147,6 +151,11 @@ DOCTORED = {
     "a cancellation undid a reply that had escaped": lambda run: run.sight([2, "0000", "s 2 a 7"], "actor", name="s#2"),
     "a list raised the wrong error": lambda run: run.op({"f": "outrun", "name": "quick"}, raised="none"),
     "a lookup was out of date": lambda run: run.op({"f": "reuse-a-name"}, rounds=[[None, [None, "1"]]]),
+    "an ordinary program got a wrong answer": lambda run: run.op({"f": "ordinary", "count": 1}, told="a", kept="aa"),
+    "an actor died without naming the call that differed": lambda run: run.op({"f": "fickle"}, death="of nothing"),
+    "a call with no retries ran twice, or was answered unrun": lambda run: run.op({"f": "trial"}, told="1", kept="11"),
+    "a warning about code that should recover exactly": lambda run: run.warnings.update({"diverged:feed": ""}),
+    "a rollout forked in silence": lambda run: run.warnings.clear(),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),

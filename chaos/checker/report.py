@@ -5,6 +5,7 @@ from pathlib import Path
 
 from chaos.checker import check
 from chaos.checker.history import History
+from chaos.checker.replays import forked_rollouts
 
 SHOWN_PER_RULE = 3
 SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart"}
@@ -36,13 +37,14 @@ def _figures(history: History) -> dict[str, Counter]:
         "Operations": Counter(op.outcome for op in history.ops),
         "Submissions": Counter(op.asked["kind"] for op in history.submissions.values()),
         "Whole scenarios": Counter(_extras(history)),
+        "Ordinary programs": Counter(_programs(history)),
         "Children that ran inside their parents": Counter(kept=sum(note["kept"] for note in history.noted("litter"))),
         "Sightings of values shown unsaved": Counter(note["by"] for note in history.noted("saw")),
         "Restored with calls behind them": Counter(note["kind"] for note in history.noted("restored") if note["calls"]),
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
-        "Rollouts that forked": Counter(unseeded=len(set(_forked_rollouts(history)))),
+        "Rollouts that forked": Counter(unseeded=len(set(forked_rollouts(history)))),
     }
 
 
@@ -53,15 +55,13 @@ def _extras(history: History):
             yield "stream that diverged" if has_diverged else op.asked["f"]
 
 
+def _programs(history: History):
+    for op in history.ops:
+        if op.asked["f"] in ("ordinary", "fickle", "trial") and op.outcome == "ok":
+            yield "fickle and dead" if "death" in op.answer else op.asked.get("program", op.asked["f"])
+
+
 def _rerun_rollouts(history: History):
     for name, shown in history.shown.items():
         if len({note["step"] for note in shown}) < len(shown):
             yield "declared" if history.submissions[name].asked["deterministic"] else "undeclared"
-
-
-def _forked_rollouts(history: History):
-    for name, op in history.submissions.items():
-        if op.asked["kind"] == "history":
-            for entries in history.values(name)[:1]:
-                steps = Counter(tuple(entry.split()[:2]) for entry in entries)
-                yield from (caller for (caller, _), count in steps.items() if count > 1)

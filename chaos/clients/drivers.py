@@ -14,6 +14,7 @@ from chaos import record
 from chaos.clients import shortcuts
 from chaos.clients.recorder import Recorder, describe
 from chaos.clients.workload import NAMESPACE, SHARED_LEDGERS, Workload, open_shared_ledger, read_history
+from upwell._process import attached
 
 THREADS = 3
 READER_THREADS = 8
@@ -129,4 +130,6 @@ def _finish(writer: record.Writer, threads: list[threading.Thread], patience_s: 
     writer.note("end")
     if any(thread.is_alive() for thread in threads):
         os._exit(1)  # Shutting down would turn the operations that hang into errors.
+    session = attached().session
+    writer.note("warned", warnings=dict(session.list_warnings(session.caller_id)))
     upwell.shutdown()

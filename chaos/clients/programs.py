@@ -1,6 +1,5 @@
 """The tasks and actors. Every value says what it was made from, so that a wrong one shows wherever it ends up."""
 
-import ctypes
 import functools
 import hashlib
 import os
@@ -24,11 +23,10 @@ def digest(*parts) -> str:
     return hashlib.sha256(" ".join(map(str, parts)).encode()).hexdigest()[:16]
 
 
+@upwell.unrecorded()
 def noise() -> str:
-    """Entropy by way of C. The engine would replay Python's, and then no attempt could ever differ from another."""
-    drawn = ctypes.create_string_buffer(8)
-    ctypes.CDLL(None).getrandom(drawn, len(drawn), 0)
-    return drawn.raw.hex()
+    """If the engine replayed it, no attempt could ever differ from another."""
+    return os.urandom(8).hex()
 
 
 def _body(head: str, size: int) -> np.ndarray:

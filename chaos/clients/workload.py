@@ -9,9 +9,10 @@ import functools
 import itertools
 import random
 import time
+from pathlib import Path
 
 import upwell
-from chaos.clients import extras, programs, races, shortcuts
+from chaos.clients import extras, ordinary, programs, races, shortcuts
 from chaos.clients.maker import Maker
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
@@ -36,6 +37,7 @@ LITTERS = (10, 60)
 SWARMS = {(400, 0): 4, (7_000, 1.5): 1}
 # A busy actor has this many calls open. It is restarted after each span, of which the first outlasts a checkpoint.
 BUSY_CALLS, BUSY_S = 4, (3.5, 0.5)
+ORDINARY_ITEMS, ORDINARY_PAUSES_S = (8, 40), [0, 0, 0, 0.1, 3]
 
 
 def open_shared_ledger(recorder: Recorder, name: str):
@@ -87,6 +89,8 @@ class Workload:
             self.busy_actor: 0.25,
             self.viewed_actor: 0.5,
             self.swarm: 0.6,
+            self.ordinary_program: 3,
+            self.unreplayable_programs: 0.5,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
@@ -312,6 +316,22 @@ class Workload:
         (plan,) = self.random.choices(list(SWARMS), list(SWARMS.values()))
         folder = self.recorder.writer.folder
         self._follow_escapes(self.recorder.submit(name, "swarm", lambda: send(name, 0, folder, *plan), size=0))
+
+    def ordinary_program(self) -> None:
+        kind, count = self.random.choice(ordinary.KINDS), self.random.randint(*ORDINARY_ITEMS)
+        act = functools.partial(ordinary.run, kind, count, self.random.choice(ORDINARY_PAUSES_S), self._marker())
+        self.recorder.do("ordinary", act, dict, program=kind, count=count)
+
+    def unreplayable_programs(self) -> None:
+        do, name, count = self.recorder.do, self.make.name(), self.random.randint(*ORDINARY_ITEMS)
+        send = functools.partial(ordinary.experiment.remote, name, self._marker())
+        do("ordinary", lambda: upwell.get(send()), dict, program="experiment", count=1)
+        do("fickle", lambda: ordinary.run_fickle(count), dict, count=count)
+        do("trial", lambda: ordinary.run_trial(count), dict, count=count)
+
+    def _marker(self) -> Path:
+        """A task makes it as it dies, so that it dies only once."""
+        return self.recorder.writer.folder / f"died-{self.make.name()}"
 
     def _restart(self, name: str, ledger) -> None:
         self.recorder.do("restart", lambda: upwell.kill(ledger, no_restart=False), actor=name)

@@ -1,0 +1,53 @@
+"""An ordinary program comes back exactly, and is warned of nothing. What cannot come back exactly says so."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from chaos.checker.history import History, Op, Violation
+
+# The keys of the warnings that the workload earns. The first three draw noise that the engine cannot see.
+EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "checkpoint:ThreadedLedger", "restarted:Trial"}
+
+
+def check(history: History) -> Iterator[Violation]:
+    judges = {"ordinary": _is_exact, "fickle": _is_exact_or_dead, "trial": _ran_at_most_once}
+    for op in history.ops:
+        if op.asked["f"] in judges and op.outcome == "ok":
+            yield from judges[op.asked["f"]](op)
+    forkers = {history.submissions[name].client for name in forked_rollouts(history) if name in history.submissions}
+    for client, notes in history.notes.items():
+        for warnings in (note["warnings"] for note in notes if note["is"] == "warned"):
+            for key, text in warnings.items():
+                if key not in EARNED:
+                    yield Violation(
+                        "replay", "a warning about code that should recover exactly", f"{client}, {key}: {text}"
+                    )
+            if client in forkers and "diverged:rollout" not in warnings:
+                yield Violation("replay", "a rollout forked in silence", client)
+
+
+def forked_rollouts(history: History) -> Iterator[str]:
+    for name, op in history.submissions.items():
+        if op.asked["kind"] == "history":
+            for entries in history.values(name)[:1]:
+                steps = Counter(tuple(entry.split()[:2]) for entry in entries)
+                yield from (caller for (caller, _), count in steps.items() if count > 1)
+
+
+def _is_exact(op: Op) -> Iterator[Violation]:
+    told, kept = op.answer["told"], op.answer["kept"]
+    if sorted(told) != sorted(kept) or not len(told) == len(set(told)) == op.asked["count"]:
+        yield Violation("replay", "an ordinary program got a wrong answer", str(op))
+
+
+def _is_exact_or_dead(op: Op) -> Iterator[Violation]:
+    if "death" not in op.answer:
+        yield from _is_exact(op)
+    elif "Fickle.draw" not in op.answer["death"]:
+        yield Violation("replay", "an actor died without naming the call that differed", str(op))
+
+
+def _ran_at_most_once(op: Op) -> Iterator[Violation]:
+    told, kept = op.answer["told"], op.answer["kept"]
+    if len(set(kept)) < len(kept) or not set(told) <= set(kept):
+        yield Violation("replay", "a call with no retries ran twice, or was answered unrun", str(op))
