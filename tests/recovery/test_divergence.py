@@ -8,8 +8,7 @@ import time
 import pytest
 
 import upwell
-from recovery.programs import noise
-from support import crash, until
+from support import attempt, crash, unreplayable, until
 from upwell.exceptions import ActorDiedError, ActorUnavailableError, NondeterminismError
 
 
@@ -33,13 +32,13 @@ class Fickle:
         self.never_saved = (_ for _ in ())
 
     def reply(self, _path):
-        return noise()
+        return unreplayable()
 
     def forward(self, _path):
-        self.places.append(upwell.get(self.sink.add.remote(noise())))
+        self.places.append(upwell.get(self.sink.add.remote(unreplayable())))
 
     def forward_large(self, _path):
-        self.places.append(upwell.get(self.sink.add.remote([noise(), bytes(100_000)])))
+        self.places.append(upwell.get(self.sink.add.remote([unreplayable(), bytes(100_000)])))
 
     def omit(self, path):
         if is_first_run(path):
@@ -50,12 +49,12 @@ class Fickle:
             self.sink.add.remote(0)
 
     def die_after_a_call(self, path):
-        self.sink.add.remote(noise())
+        self.sink.add.remote(unreplayable())
         if is_first_run(path):
             crash()
 
     def die_after_a_put(self, path):
-        kept = upwell.put(noise())
+        kept = upwell.put(unreplayable())
         if is_first_run(path):
             crash()
         return upwell.get(kept)
@@ -69,8 +68,7 @@ class Fickle:
 
 
 def is_first_run(path):
-    """It goes round the engine, which would otherwise notice that the file has changed."""
-    return ctypes.CDLL(None).mkdir(bytes(path), 0o700) == 0
+    return attempt(path) == 1
 
 
 def divergences(testbed):
@@ -159,7 +157,9 @@ def test_a_replay_on_a_gpu_is_named_even_if_no_reply_differs(idle_testbed, opens
 @upwell.remote
 def feed(sink, path, after_crash=3):
     is_first = is_first_run(path)
-    upwell.get([sink.add.remote(item) for item in ["steady", noise(), noise()][: 3 if is_first else after_crash]])
+    upwell.get(
+        [sink.add.remote(item) for item in ["steady", unreplayable(), unreplayable()][: 3 if is_first else after_crash]]
+    )
     return crash() if is_first else "done"
 
 
@@ -189,7 +189,7 @@ def test_a_piece_of_a_pools_work_that_differs_forks_alone(testbed, tmp_path):
     @upwell.remote
     def feed_from_pool(sink, path):
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
-            list(pool.map(lambda item: upwell.get(sink.add.remote(item or noise())), [1, None, 2]))
+            list(pool.map(lambda item: upwell.get(sink.add.remote(item or unreplayable())), [1, None, 2]))
         return crash() if is_first_run(path) else "done"
 
     for on_divergence, applied in ("warn", 4), ("fail", 3):
@@ -213,7 +213,7 @@ class Learner:
 def test_a_rerun_can_have_the_names_and_resources_that_the_abandoned_run_had(idle_testbed, tmp_path, kill):
     @upwell.remote
     def experiment(path):
-        run = noise()
+        run = unreplayable()
         named = Learner.options(name="learner", lifetime="detached").remote(run)
         shared = Learner.options(name="shared", get_if_exists=True).remote(run)
         group = upwell.util.placement_group([{"seat": 1}])

@@ -8,9 +8,9 @@ from support import run_upwell
 
 PREAMBLE = f"""
 import sys
-sys.path.append({str(Path(__file__).parent)!r})
+sys.path.append({str(Path(__file__).parents[1])!r})
 import ray
-from programs import noise
+from support import unreplayable
 """
 
 
@@ -53,14 +53,14 @@ def test_a_difference_fails_it_even_if_no_reply_shows_it():
         @ray.remote
         class Drifter:
             def step(self):
-                self.position = noise()
+                self.position = unreplayable().hex()
 
         drifter = Drifter.remote()
         ray.get([drifter.step.remote() for _ in range(2)])
     """)
     assert done.returncode == 1, done.stderr
     assert verdicts["Drifter"][0] == "DIFFERED"
-    assert re.fullmatch(r"self\.position was \d+, and is \d+", verdicts["Drifter"][1])
+    assert re.fullmatch(r"self\.position was '\w+', and is '\w+'", verdicts["Drifter"][1])
 
 
 def test_a_drill_is_refused_a_cluster_that_others_may_be_using():
