@@ -38,3 +38,8 @@ could still differ, so a task that has called an actor has its own result shown 
 The declared main job did not change beyond its noise: 79.6, 79.3 and 79.2% of cores usefully busy before, and 78.4, 79.4 and 80.8%
 after (measured alternately on eight quiet cores of a busy machine, with
 `python -m benchmarks.training --declared --nodes 4 --cpus 2 --share 0.9 --seconds 12`).
+
+**A kept child whose claim is false** was the other way for one ref to give two values, since its parent's re-run runs it again unseen.
+To log a digest of every kept result would cost what keeping saves, and equal values need not have equal pickles. So only a child that draws
+from the system's entropy or a global generator is logged, at the moment that it draws. One that depends on a clock is still not caught,
+unless its parent passes the value on.

@@ -161,6 +161,22 @@ class TestKeptChildren:
     def test_one_that_asks_for_more_is_not_kept(self, options):
         assert in_parent(lambda: never_runs_here(child.options(**options).remote))
 
+    @pytest.mark.parametrize("draw", [lambda: os.urandom(8).hex(), lambda: str(random.random())])
+    def test_one_whose_claim_is_false_is_read_the_same_by_its_parents_re_run(self, tmp_path, draw):
+        notes = tmp_path / "read"
+
+        @upwell.remote(deterministic=True)
+        def reader():
+            if notes.exists():
+                return [upwell.get(child.remote(0, draw)) for _ in notes.read_text().split()]
+            read = []
+            ran_in().clear()
+            until(lambda: read.append(upwell.get(child.remote(0, draw))) or threading.get_ident() in ran_in())
+            notes.write_text(" ".join(read))
+            crash()
+
+        assert upwell.get(reader.remote(), timeout=PATIENCE_S) == notes.read_text().split()
+
     def test_a_crash_fails_only_the_child_that_caused_it(self, tmp_path):
         @upwell.remote(deterministic=True, max_retries=1)
         def survivor():

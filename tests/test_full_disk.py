@@ -108,7 +108,16 @@ def on_a_small_disk(folder):
 
 def test_what_does_not_fit_is_refused_and_dropping_refs_makes_room_again(tmp_path):
     # Only in a namespace of its own may anyone mount a file system.
-    command = ["unshare", "--map-root-user", "--mount-proc", "--pid", "--kill-child", sys.executable, __file__, tmp_path]
+    command = [
+        "unshare",
+        "--map-root-user",
+        "--mount-proc",
+        "--pid",
+        "--kill-child",
+        sys.executable,
+        __file__,
+        tmp_path,
+    ]
     done = subprocess.run(command, capture_output=True, text=True, timeout=1.5 * PATIENCE_S)
     assert done.returncode == 0, done.stderr
     assert "A checkpoint of Hoarder was skipped" in done.stderr

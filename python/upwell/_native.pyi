@@ -502,6 +502,9 @@ class Session:
         `run_children` is called by a `get` that asks for kept children. It must finish each before it takes the next.
         """
 
+    def note_entropy(self) -> None:
+        """This thread's task has drawn something that is not recorded. If it was kept, its result is logged."""
+
     def keep_children_apart(self) -> None:
         """From now on no child of this thread's task runs in this process."""
 

@@ -237,6 +237,10 @@ impl Session {
         Worker(&self.client).finish(&host, &outgoing, checkpoint.as_ref(), digest_of.as_ref()).or_raise()
     }
 
+    fn note_entropy(&self) -> PyResult<()> {
+        client::Children(&self.client).note_entropy().or_raise()
+    }
+
     fn keep_children_apart(&self) -> PyResult<()> {
         client::Children(&self.client).keep_apart().or_raise()
     }

@@ -108,6 +108,16 @@ impl Children<'_> {
         Ok(objects.iter().map(|id| state.nursery.value(reader?, *id).map(delivery)).collect())
     }
 
+    /// The thread's step has drawn entropy that is not recorded.
+    pub fn note_entropy(self) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        if let Some(step) = self.0.author.contexts.get().step {
+            let news = state.nursery.handle_entropy(step);
+            state.reveal(news);
+        }
+        Ok(())
+    }
+
     /// From now on no child of the thread's step runs in this process.
     pub fn keep_apart(self) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;

@@ -103,6 +103,13 @@ impl Nursery {
         self.parents.entry(parent).and_modify(|parent| parent.may_keep = false);
     }
 
+    /// The step has drawn something that a re-run would not. If it is a kept child, its result must be logged after all.
+    pub fn handle_entropy(&mut self, step: TaskId) -> News {
+        let mut news = News::new();
+        self.reveal(step, &mut news);
+        news
+    }
+
     /// Keeps the child, unless it is better submitted, and returns what each ref to its result must share. The parent
     /// must be implied, and not replaying. `spec` makes the child's, without its arguments.
     pub fn keep(&mut self, now: Time, child: Newborn, spec: impl FnOnce() -> Spec) -> Option<Arc<Spec>> {

@@ -72,6 +72,7 @@ class Generator(abc.ABC):
     def _claim(self) -> None:
         with self._lock:
             self.guard.mark()
+            entropy.note_draw()
             stream, is_new = self._resident, False
             if not process.actor and (branch := Recorder.branch()):
                 is_new = branch.step not in self._of_tasks
