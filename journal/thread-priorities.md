@@ -15,7 +15,7 @@ two cores shared with three spinners. One run each, so the p99.9 is two samples.
 | default | `SCHED_FIFO` | 25 | 90 |
 
 A short slice was expected to be enough, and was not: weight is what counts. Workers run at nice 10, which needs no
-privilege. The node's loop, its log threads and its small-blob writer and senders ask for a 500 µs slice, and for
+privilege. The node's loop, its log threads, its small-blob writer and the threads that move pieces of blobs ask for a 500 µs slice, and for
 nice -10 where that is allowed.
 
 Nice 19 and `SCHED_IDLE` have better tails, but let any other program on the machine starve the workers almost

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Output;
 use crate::context::Outbox;
 use crate::spreading::{Detour, Tree};
-use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, Path, Stock, Uploads, piece_bytes};
+use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, Path, Stock, Uploads};
 
 /// A blob that makes no progress for this long is sought again. That costs a few small messages, and never its bytes.
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -22,8 +22,6 @@ const MAX_RETRY_DOUBLINGS: u32 = 4;
 /// is longer than a reader ever takes to ask again.
 const LINGER: Duration = Duration::from_secs(5);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
-/// A blob of more pieces than this is passed along a chain of its replicas, so that it leaves the primary only once.
-const CHAINED_PIECES: u64 = 4;
 /// A link is congested once it is busy for this much of the time.
 const CONGESTED_SHARE: f64 = 0.5;
 
@@ -371,15 +369,16 @@ impl Blobs {
             BlobMessage::Seek { request, passed } => match self.relay_for(now, from, request.blob, passed, view, out) {
                 Some(to) => {
                     decline(from, request.first, out);
-                    out.send(from.address, Message::Blob(BlobMessage::Refer { blob: request.blob, to }));
+                    let (blob, is_popular) = (request.blob, self.entries[&request.blob].readers.has_several());
+                    out.send(from.address, Message::Blob(BlobMessage::Refer { blob, to, is_popular }));
                 }
                 None => self.handle_pull(now, from, request, view, out),
             },
-            BlobMessage::Refer { blob, to } => {
+            BlobMessage::Refer { blob, to, is_popular } => {
                 if let Some(Entry { pull: Some(pull), lingers_until, kept, .. }) = self.entries.get_mut(&blob) {
                     pull.detour.note_request();
                     pull.is_answered = true;
-                    *lingers_until = (!*kept).then_some(now + LINGER);
+                    *lingers_until = (is_popular && !*kept).then_some(now + LINGER).or(*lingers_until);
                     if let Some(relay) = view.living(to) {
                         let request = self.request(now, blob, Some(relay.peer), view, out.me);
                         out.send(relay.peer.address, Message::Blob(BlobMessage::Pull(request)));
@@ -440,9 +439,11 @@ impl Blobs {
         let entry = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some() || entry.failure.is_none())?;
         let backups = config.backups.iter().filter(|_| entry.kept && entry.present.is_some());
         let backups: Vec<_> = backups.map(|backup| backup.node).collect();
-        let piece_bytes = piece_bytes(self.uploads.remote_window().size_bytes());
-        let is_large = entry.present.is_some_and(|stock| stock.available_bytes > CHAINED_PIECES * piece_bytes);
+        // What fits in the window is quicker to send several times than to pass along.
+        let is_large =
+            entry.present.is_some_and(|stock| stock.available_bytes > self.uploads.remote_window().size_bytes());
         let relays = if entry.kept && config.followers().any(|follower| *follower == reader) {
+            // Backups form a chain, so that the blob leaves the primary once.
             let place = backups.iter().position(|backup| *backup == reader.node).filter(|_| is_large)?;
             backups[..place].iter().rev().copied().collect()
         } else {

@@ -26,6 +26,10 @@ struct Machine {
 }
 
 impl Tree {
+    pub fn has_several(&self) -> bool {
+        self.machines.values().flat_map(|machine| &machine.readers).nth(1).is_some()
+    }
+
     /// The nodes that `reader` should try, best first. After them comes the primary itself.
     pub fn relays(
         &mut self,

@@ -37,6 +37,8 @@ pub enum BlobMessage {
     Refer {
         blob: BlobId,
         to: NodeId,
+        /// Others have asked for the blob too.
+        is_popular: bool,
     },
     /// Asks for an offer. A node that lacks the bytes fetches them, and offers them as they come.
     Pull(BlobRequest),

@@ -1,15 +1,18 @@
 //! How many bytes may be in flight on one direction of a link, to all peers together.
 //!
-//! The window follows delay, as in FAST TCP and Swift: it grows while pieces take little longer than their path's
-//! quickest, and shrinks in proportion when they take more. Nodes that share a link see the same queue, so they share
+//! The window follows delay, as in FAST TCP and Swift: it grows while pieces take less than a
+//! target, and shrinks in proportion when they take more. Nodes that share a link see the same queue, so they share
 //! its capacity without knowing of each other.
 
 use upwell_protocol::{Duration, Purpose, Time};
 
-/// The queue that awaited bytes may build. Much less, and a busy core would pass for a full link.
-const AWAITED_QUEUEING: Duration = Duration::from_millis(10);
+/// How long an awaited piece may take on a short path. Much less, and a busy core would pass for a full link.
+const AWAITED_DELAY: Duration = Duration::from_millis(10);
 /// Less, so that a node with only background bytes yields to a neighbour whose bytes are awaited.
-const BACKGROUND_QUEUEING: Duration = Duration::from_millis(5);
+const BACKGROUND_DELAY: Duration = Duration::from_millis(5);
+/// On a long path a piece may take this many times the quickest. That is not added to the above, since a node that begins
+/// behind its neighbours' queue takes it for the length of the path, until the link is next idle.
+const DELAY_PER_BASE: f64 = 1.25;
 pub const MIN_PIECE_BYTES: u64 = 16 << 10;
 const MAX_PIECE_BYTES: u64 = 1 << 20;
 /// Enough that the link stays busy while one is being acknowledged.
@@ -85,7 +88,8 @@ impl Window {
     pub fn adapt(&mut self, now: Time, Sample { bytes, purpose, took, base, was_limited }: Sample) {
         self.count_time(now);
         self.queueing = self.queueing.mul_f64(1.0 - SMOOTHING) + took.saturating_sub(base).mul_f64(SMOOTHING);
-        let allowed = base + if purpose == Purpose::Awaited { AWAITED_QUEUEING } else { BACKGROUND_QUEUEING };
+        let least = if purpose == Purpose::Awaited { AWAITED_DELAY } else { BACKGROUND_DELAY };
+        let allowed = least.max(base.mul_f64(DELAY_PER_BASE));
         let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
         // One slow piece may only have waited for a core or a disk.
         let kinder = ratio.max(std::mem::replace(&mut self.last_ratio, ratio));

@@ -48,7 +48,7 @@ impl Receivers {
         let (store, partials, mailbox) = (self.store.clone(), self.partials.clone(), self.mailbox.clone());
         self.receivers.push(Arc::downgrade(&receiver));
         let work = move || drop(receiver.run(tls, &store, &partials, &mailbox));
-        if let Err(error) = threads::spawn("receive", Priority::Normal, work) {
+        if let Err(error) = threads::spawn("receive", Priority::Urgent, work) {
             log!("cannot start receiving blobs: {error}");
         }
     }

@@ -139,7 +139,7 @@ impl Senders {
             loaded: Vec::new(),
         };
         let tls = self.tls.clone();
-        threads::spawn("send", Priority::Normal, move || sender.run(&tls, to))?;
+        threads::spawn("send", Priority::Urgent, move || sender.run(&tls, to))?;
         Ok(stream)
     }
 }
