@@ -402,7 +402,12 @@ impl Blobs {
             }
             BlobMessage::Read(read) => self.handle_read(now, from, read, view, out.me),
             BlobMessage::Inquire { read } => self.uploads.handle_inquiry(from, read, out),
-            BlobMessage::Declined { read } => self.downloads.handle_declined(now, from, read),
+            BlobMessage::Declined { read } => {
+                let Some(blob) = self.downloads.handle_declined(now, from, read) else { return };
+                if let Some(pull) = self.stop_pulling(blob) {
+                    self.schedule(blob, Pull { at: pull.at.min(now + FIRST_RETRY), ..pull });
+                }
+            }
             BlobMessage::Hasten { blob } => {
                 self.uploads.hasten(Path::new(out.me, from, view), blob);
                 self.hasten(blob, out);
@@ -502,7 +507,7 @@ impl Blobs {
     pub fn poll(&mut self, now: Time, view: &View, out: &mut Outbox) -> Option<BlobEvent> {
         while let Some(&(_, blob)) = self.pulls.first().filter(|(at, _)| *at <= now) {
             let pull = self.stop_pulling(blob).expect("a scheduled pull is in its entry");
-            if self.downloads.review(now, blob, FIRST_RETRY, out) {
+            if self.downloads.review(now, blob, FIRST_RETRY) {
                 self.schedule(blob, Pull { at: now + FIRST_RETRY, tries: 0, source: None, ..pull });
             } else {
                 self.seek(now, blob, pull, view, out);

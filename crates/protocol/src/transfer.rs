@@ -123,6 +123,7 @@ pub struct Piece {
     pub range: Range<u64>,
     /// Of the whole blob. The core leaves this to [`Piece::fit`].
     pub size_bytes: u64,
+    pub purpose: Purpose,
     /// How long the read waited for the source's window, which says nothing about the reader's link.
     pub held: Duration,
     /// As in an [`Offer`].

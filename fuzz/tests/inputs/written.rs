@@ -24,7 +24,15 @@ pub fn add(seeds: &mut Seeds) {
     add_handshake(seeds);
     let of = PartialBlob { download: 7, blob, edition: Edition(3) };
     for range in [0..0, 1 << 20..2 << 20] {
-        let piece = Piece { read: 1, of, range, size_bytes: 9 << 20, held: Duration::ZERO, window_bytes: 4 << 20 };
+        let piece = Piece {
+            read: 1,
+            of,
+            range,
+            size_bytes: 9 << 20,
+            purpose: Default::default(),
+            held: Duration::ZERO,
+            window_bytes: 4 << 20,
+        };
         seeds.add("blob", &[&encode_header(&piece)]);
     }
     for buffers in [vec![], vec![&b"one"[..], b"two"]] {

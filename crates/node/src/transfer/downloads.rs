@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use upwell_protocol::watch::Direction;
 use upwell_protocol::{
     BlobId, BlobMessage, Duration, Edition, Map, Message, Offer, PartialBlob, Peer, Piece, Purpose, Read, Time, View,
+    earliest,
 };
 
 use super::flow::{FlowControl, Lane};
@@ -15,6 +16,9 @@ use super::{Path, Stock, first_number};
 use crate::Output;
 use crate::context::Outbox;
 
+/// A read that has been out for this long is asked after, again and again, in case it or its refusal was lost.
+const INQUIRY_GAP: Duration = Duration::from_millis(250);
+
 pub struct Downloads {
     /// Each flight is a read of this blob.
     flow: FlowControl<BlobId>,
@@ -22,6 +26,7 @@ pub struct Downloads {
     /// The downloads that have something to ask for. No queue is empty.
     queues: BTreeMap<Lane, Queue>,
     next_number: u64,
+    inquire_at: Option<Time>,
     pub repeated_bytes: u64,
 }
 
@@ -68,8 +73,8 @@ pub enum Arrival {
 
 impl Downloads {
     pub fn new(me: Peer) -> Self {
-        let (next_number, (downloads, queues, repeated_bytes)) = (first_number(me), Default::default());
-        Downloads { flow: FlowControl::new(next_number), downloads, queues, next_number, repeated_bytes }
+        let (next_number, (downloads, queues, inquire_at, repeated_bytes)) = (first_number(me), Default::default());
+        Downloads { flow: FlowControl::new(next_number), downloads, queues, next_number, inquire_at, repeated_bytes }
     }
 
     pub fn remote_window(&self) -> &Window {
@@ -111,6 +116,7 @@ impl Downloads {
     fn read(&mut self, now: Time, blob: BlobId, lane: Lane, range: Range<u64>) -> Read {
         let download = self.downloads.get_mut(&blob).expect("only a download reads");
         let number = self.flow.launch(now, lane, range.end - range.start, blob);
+        self.inquire_at.get_or_insert(now + INQUIRY_GAP);
         download.reads.insert(number, range.clone());
         download.asked.insert(range.clone());
         Read { number, download: download.number, blob, edition: download.edition, range, purpose: lane.purpose }
@@ -149,7 +155,7 @@ impl Downloads {
     pub fn handle_piece(&mut self, now: Time, piece: &Piece, out: &mut Outbox) -> Arrival {
         let blob = piece.of.blob;
         let is_awaited = self.flow.flight(piece.read).is_some_and(|flight| flight.cargo == blob);
-        let flight = is_awaited.then(|| self.flow.land(now, piece.read, Some(piece.length_bytes()), piece.held));
+        let flight = is_awaited.then(|| self.flow.land(now, piece.read, Some(piece)));
         let Some(download) = self.adopt(piece.of, out) else {
             self.reject(piece);
             return Arrival::Nothing;
@@ -201,25 +207,18 @@ impl Downloads {
     }
 
     /// Nothing more is read from that source until it offers again, or a broken connection would be tried without pause.
-    pub fn handle_declined(&mut self, now: Time, from: Peer, read: u64) {
-        let Some(flight) = self.flow.flight(read).filter(|flight| flight.lane.path.peer == from) else { return };
-        let blob = flight.cargo;
+    /// Returns the blob, if it has lost its source.
+    pub fn handle_declined(&mut self, now: Time, from: Peer, read: u64) -> Option<BlobId> {
+        let blob = self.flow.flight(read).filter(|flight| flight.lane.path.peer == from)?.cargo;
         self.abandon(now, read);
-        if let Some(download) = self.downloads.get_mut(&blob) {
-            download.source.take_if(|source| source.path.peer == from);
-            self.requeue(blob);
-        }
+        let source = self.downloads.get_mut(&blob)?.source.take_if(|source| source.path.peer == from);
+        self.requeue(blob);
+        source.map(|_| blob)
     }
 
-    /// Asks after the reads that have been out for `patience`. Returns whether the download is getting anywhere, or only
-    /// waits its turn. If it is not, any other source will do.
-    pub fn review(&mut self, now: Time, blob: BlobId, patience: Duration, out: &mut Outbox) -> bool {
+    /// Whether the download has got anywhere within `patience`, or only waits its turn. If not, any other source will do.
+    pub fn review(&mut self, now: Time, blob: BlobId, patience: Duration) -> bool {
         let Some(download) = self.downloads.get_mut(&blob) else { return false };
-        for (&read, flight) in download.reads.keys().filter_map(|read| Some((read, self.flow.flight(*read)?))) {
-            if now - flight.left_at >= patience {
-                out.send(flight.lane.path.peer.address, Message::Blob(BlobMessage::Inquire { read }));
-            }
-        }
         let is_recent = |at: Option<Time>| at.is_some_and(|at| now - at < patience);
         let is_flowing = |lane: Lane| !self.flow.is_overdue(lane) || is_recent(self.flow.last_landing(lane.path));
         let is_queued = download.place.is_some_and(|(lane, _)| is_flowing(lane));
@@ -284,6 +283,12 @@ impl Downloads {
 
     pub fn poll(&mut self, now: Time, out: &mut Outbox) {
         self.flow.note_overdue(now);
+        if self.inquire_at.take_if(|at| *at <= now).is_some() {
+            for (read, flight) in self.flow.flights().take_while(|(_, flight)| now - flight.left_at >= INQUIRY_GAP) {
+                out.send(flight.lane.path.peer.address, Message::Blob(BlobMessage::Inquire { read }));
+            }
+            self.inquire_at = self.flow.flights().next().map(|_| now + INQUIRY_GAP);
+        }
         loop {
             let wanting = self.queues.iter().filter(|(lane, queue)| self.flow.bytes_in(**lane) < queue.limit_bytes);
             let Some(lane) = self.flow.choose(wanting.map(|(lane, _)| *lane)) else { return };
@@ -298,7 +303,7 @@ impl Downloads {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.flow.deadline().filter(|_| !self.queues.is_empty())
+        earliest([self.inquire_at, self.flow.deadline().filter(|_| !self.queues.is_empty())])
     }
 
     pub fn report(&self, now: Time) -> Direction {

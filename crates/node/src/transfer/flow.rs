@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::watch::Direction;
-use upwell_protocol::{Duration, Map, Purpose, Time, View};
+use upwell_protocol::{Duration, Map, Piece, Purpose, Time, View};
 
 use super::Path;
 use super::window::{Sample, Window};
@@ -95,6 +95,11 @@ impl<T> FlowControl<T> {
         self.flights.get(&number)
     }
 
+    /// The oldest first.
+    pub fn flights(&self) -> impl Iterator<Item = (u64, &Flight<T>)> {
+        self.flights.iter().map(|(number, flight)| (*number, flight))
+    }
+
     pub fn bytes_in(&self, lane: Lane) -> u64 {
         self.loads.get(&lane).map_or(0, |load| load.bytes)
     }
@@ -145,10 +150,13 @@ impl<T> FlowControl<T> {
         number
     }
 
-    /// `bytes` of the piece have arrived. It spent `held` waiting for the window at the other end.
-    pub fn land(&mut self, now: Time, number: u64, bytes: Option<u64>, held: Duration) -> Option<Flight<T>> {
+    /// A reader passes the piece, since only that says what the source made of the read.
+    pub fn land(&mut self, now: Time, number: u64, piece: Option<&Piece>) -> Option<Flight<T>> {
         let flight = self.abandon(now, number)?;
-        let (Lane { path, purpose }, bytes) = (flight.lane, bytes.unwrap_or(flight.bytes).min(flight.bytes));
+        let path = flight.lane.path;
+        let (bytes, purpose, held) = piece.map_or((flight.bytes, flight.lane.purpose, Duration::ZERO), |piece| {
+            (piece.length_bytes().min(flight.bytes), piece.purpose, piece.held)
+        });
         let took = (now - flight.left_at).saturating_sub(held);
         // A path that is first used behind a queue would take that for its length, and add a queue of its own.
         let quickest = took.saturating_sub(self.link(path).window.queueing(now));

@@ -44,7 +44,7 @@ fn saturate(mbit: u64, round_trip: Duration, senders: &[&[Lane]]) -> Outcome {
         }
         let (at, sender, number) = wire.pop_front().expect("the link is never idle");
         now = at;
-        flows[sender].land(now, number, None, Duration::ZERO);
+        flows[sender].land(now, number, None);
     }
     outcome
 }

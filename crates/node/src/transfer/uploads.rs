@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::watch::Direction;
 use upwell_protocol::{
-    BlobId, BlobMessage, Duration, Edition, Message, PartialBlob, Peer, Piece, Purpose, Read, Set, Time, View,
+    BlobId, BlobMessage, Edition, Message, PartialBlob, Peer, Piece, Purpose, Read, Set, Time, View,
 };
 
 use super::flow::{FlowControl, Lane};
@@ -68,11 +68,7 @@ impl Uploads {
     }
 
     pub fn handle_sent(&mut self, now: Time, ticket: u64, has_arrived: bool, out: &mut Outbox) {
-        let flight = if has_arrived {
-            self.flow.land(now, ticket, None, Duration::ZERO)
-        } else {
-            self.flow.abandon(now, ticket)
-        };
+        let flight = if has_arrived { self.flow.land(now, ticket, None) } else { self.flow.abandon(now, ticket) };
         let Some((reader, read)) = flight.map(|flight| (flight.lane.path.peer, flight.cargo)) else { return };
         self.pending.remove(&(reader, read));
         if !has_arrived {
@@ -108,7 +104,15 @@ impl Uploads {
             let likely_bytes = range.end.min(stock.available_bytes).checked_sub(range.start).filter(|bytes| *bytes > 0);
             let ticket = self.flow.launch(now, lane, likely_bytes.unwrap_or(range.end - range.start), read.number);
             let of = PartialBlob { download: read.download, blob: read.blob, edition: stock.edition };
-            let piece = Piece { read: read.number, of, range, size_bytes: 0, held: now - since, window_bytes };
+            let piece = Piece {
+                read: read.number,
+                of,
+                range,
+                size_bytes: 0,
+                purpose: lane.purpose,
+                held: now - since,
+                window_bytes,
+            };
             out.push(Output::SendPiece {
                 to: lane.path.peer.address,
                 ticket,

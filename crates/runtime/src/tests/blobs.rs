@@ -213,7 +213,15 @@ fn damage_that_nobody_reads_is_found_in_the_background() {
 
 fn piece(number: u64, range: Range<u64>) -> Box<Piece> {
     let of = PartialBlob { download: number, blob: blob(number), edition: Edition(0) };
-    Box::new(Piece { read: 0, of, range, size_bytes: 0, held: Duration::ZERO, window_bytes: 0 })
+    Box::new(Piece {
+        read: 0,
+        of,
+        range,
+        size_bytes: 0,
+        purpose: Default::default(),
+        held: Duration::ZERO,
+        window_bytes: 0,
+    })
 }
 
 #[test]
