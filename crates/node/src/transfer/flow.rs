@@ -10,6 +10,9 @@ use super::window::{Sample, Window};
 
 /// What a byte of each purpose is charged. So when all three want a full link, the last two have a tenth each.
 const PRICES: [u64; 3] = [1, 8, 8];
+/// The background need not have its share during a burst of awaited bytes, if it had the link to itself before. A burst
+/// may be this many windows, which take about a second.
+const BURST_WINDOWS: u64 = 100;
 /// A piece that is out for this many times as long as is usual gives up its room, so that one stuck peer stops no other.
 const OVERDUE_RATIO: u32 = 4;
 const MIN_OVERDUE: Duration = Duration::from_millis(50);
@@ -51,9 +54,17 @@ struct Link {
     window: Window,
     /// What each purpose has been charged. The one that has paid least goes next.
     paid: [u64; 3],
-    /// What the last to go had paid by then. A purpose that was idle starts from here, and so saves nothing up.
+    /// The most that any had paid when its turn came.
     par: u64,
     awaited_pieces: u32,
+}
+
+impl Link {
+    /// A purpose that was idle has saved nothing up, but for one burst of awaited bytes.
+    fn standing(&self, purpose: Purpose) -> u64 {
+        let credit = if purpose == Purpose::Awaited { BURST_WINDOWS * self.window.size_bytes() } else { 0 };
+        self.paid[purpose as usize].max(self.par.saturating_sub(credit))
+    }
 }
 
 pub struct FlowControl<T> {
@@ -123,7 +134,7 @@ impl<T> FlowControl<T> {
     pub fn choose(&self, waiting: impl Iterator<Item = Lane>) -> Option<Lane> {
         waiting.filter(|lane| self.admits(*lane)).min_by_key(|lane| {
             let link = self.link(lane.path);
-            let ahead = link.paid[lane.purpose as usize].saturating_sub(link.par);
+            let ahead = link.standing(lane.purpose) as i64 - link.par as i64;
             let last_turn = self.histories.get(&lane.path).map(|history| history.last_turn);
             (ahead, lane.purpose, self.bytes_in(*lane), last_turn)
         })
@@ -140,8 +151,9 @@ impl<T> FlowControl<T> {
         let link = self.link_mut(lane.path);
         link.window.take(now, bytes);
         link.awaited_pieces += u32::from(lane.purpose == Purpose::Awaited);
-        link.par = link.par.max(link.paid[lane.purpose as usize]);
-        link.paid[lane.purpose as usize] = link.par + bytes * PRICES[lane.purpose as usize];
+        let standing = link.standing(lane.purpose);
+        link.par = link.par.max(standing);
+        link.paid[lane.purpose as usize] = standing + bytes * PRICES[lane.purpose as usize];
         let overdue_at = now + ((quickest + link.window.queueing(now)) * OVERDUE_RATIO).max(MIN_OVERDUE);
         let was_limited = link.window.is_busy();
         self.flights.insert(number, Flight { lane, cargo, left_at: now, bytes, overdue_at, was_limited });

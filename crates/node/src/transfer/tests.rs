@@ -77,3 +77,17 @@ fn a_frozen_peer_stops_no_other() {
     let lanes = [lane(FROZEN, Purpose::Awaited), lane(1, Purpose::Awaited)];
     assert!(saturate(100, Duration::from_micros(200), &[&lanes]).shares[0][0] > 0.9);
 }
+
+#[test]
+fn a_burst_of_awaited_bytes_has_the_whole_link_after_checkpoints_have_had_it() {
+    let (awaited, checkpoint) = (lane(1, Purpose::Awaited), lane(1, Purpose::Checkpoint));
+    let mut flow = FlowControl::new(0);
+    let mut send = |waiting: &[Lane]| {
+        let lane = flow.choose(waiting.iter().copied()).unwrap();
+        let number = flow.launch(Time(0), lane, piece_bytes(flow.window_bytes(lane.path)), ());
+        flow.abandon(Time(0), number).unwrap().lane
+    };
+    (0..1_000).for_each(|_| _ = send(&[checkpoint]));
+    let burst = (0..1_000).take_while(|_| send(&[awaited, checkpoint]) == awaited).count();
+    assert!((300..500).contains(&burst), "{burst}");
+}
