@@ -47,16 +47,16 @@ def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, An
     try:
         call = unpickle(payload) if type(payload) is bytes else loads(payload)
         if type(call) is tuple:
-            if process.actor and FunctionType in map(type, call) and process.is_worker:
-                process.actor.checkpointer.note_functions(call)
+            if process.actor and FunctionType in map(type, call):
+                process.actor.note_functions(call)
             return call, {}
         values, keywords, places = call
         for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.
             values[place] = loads(value)
     except Exception as error:
         raise RaySystemError(f"An argument could not be unpickled: {error!r}") from error
-    if process.actor and FunctionType in map(type, values) and process.is_worker:
-        process.actor.checkpointer.note_functions(values)
+    if process.actor and FunctionType in map(type, values):
+        process.actor.note_functions(values)
     positional = len(values) - len(keywords)
     return values[:positional], dict(zip(keywords, values[positional:], strict=True))
 

@@ -77,6 +77,9 @@ class LocalActor:
             once_done([earlier, *call.needs], functools.partial(self._queue, call, queued))
             return queued.done() and call not in self._ready
 
+    def note_functions(self, _arguments: object) -> None:
+        """It has no checkpoints."""
+
     def begin_exit(self) -> None:
         self.die(ActorExit.REASON)
 

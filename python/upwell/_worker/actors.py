@@ -9,7 +9,7 @@ import signal
 import threading
 import traceback
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any
 
 from upwell._extras import is_async
@@ -124,6 +124,9 @@ class HostedActor:
             return functools.partial(BUILT_IN_METHODS[name], self._instance)
         method: Callable[..., Any] = getattr(self._instance, name)
         return method
+
+    def note_functions(self, arguments: Iterable[Any]) -> None:
+        self.checkpointer.note_functions(arguments)
 
     def likenesses(self) -> dict[str, Likeness]:
         """Of the plain data in the instance and in its class."""
