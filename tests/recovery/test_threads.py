@@ -225,6 +225,28 @@ def test_a_thread_that_never_waits_is_preempted_at_the_same_places(testbed):
     assert get(learner.look.remote())[:-1] == before
 
 
+def test_a_thread_that_had_made_way_for_calls_goes_no_further_in_the_replay(testbed):
+    @remote
+    class Tally:
+        def __init__(self):
+            self.lock, self.count, self.seen = threading.Lock(), 0, []
+            threading.Thread(target=self.count_up, daemon=True).start()
+
+        def count_up(self):
+            while True:
+                with self.lock:
+                    self.count += 1
+
+        def look(self):
+            self.seen.append(self.count)
+            return self.seen
+
+    tally = Tally.remote()
+    before = get([tally.look.remote() for _ in range(20)])[-1]
+    testbed.kill_node_of("Tally")
+    assert get(tally.look.remote())[:-1] == before
+
+
 def test_threads_that_block_on_each_other_outside_python_do_not_deadlock(testbed):
     @remote(max_concurrency=2)
     class Relay(Replayed):

@@ -36,7 +36,7 @@ class Background:
     def end_call(self) -> None:
         """Its turn goes on until its reply, and any checkpoint with that, have been sent."""
         if here.strand:
-            here.strand.pin()
+            here.strand.pin_reply()
 
     def end_order(self) -> None:
         self.turns.thaw()

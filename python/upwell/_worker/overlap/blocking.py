@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, _base
 from typing import TYPE_CHECKING, Any
 
 from upwell._worker.inputs import clocks
@@ -65,9 +65,11 @@ def _intercept_lock(kind: Any, turns: Turns, is_free: Callable[[Any], bool]) -> 
         strand = here.strand
         if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
             return take(lock, blocking, timeout)  # type: ignore[no-any-return]
-        strand.reach(request)
+        if strand.preempted_at and strand.point == (0, 0) and strand.is_pooled and not strand.thread:
+            turns.private_methods.add(strand.label)
+        strand.reach(request, may_yield=True)
         try:
-            if not strand.part.turns and not turns.is_wanted and take(lock, False):
+            if not strand.part.turns and take(lock, False):
                 return True
             limit = 0 if not blocking else None if timeout < 0 else timeout
             return strand.wait(lock, lambda: take(lock, False), lambda: is_free(lock), limit)
@@ -116,7 +118,7 @@ def _intercept_simple_queues(turns: Turns) -> None:
         strand = here.strand
         if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
             return take(items, block, timeout)
-        strand.reach(request)
+        strand.reach(request, may_yield=True)
         try:
             strand.wait(items, lambda: not items.empty(), lambda: not items.empty(), timeout if block else 0)
             return take(items, False)
@@ -145,7 +147,7 @@ def _intercept_threads() -> None:
             return None
         if strand is None or other is None or other is strand or strand.is_pinned:
             return join_for_real(thread, timeout)
-        strand.reach()
+        strand.reach(users_request(sys._getframe(1)) or True)
         strand.wait(other, lambda: other.is_over, lambda: other.is_over, timeout and max(timeout, 0))
         strand.go_on()
 
@@ -163,8 +165,9 @@ def _order_futures() -> None:
     def number(future: Any) -> None:
         initialise(future)
         if (strand := here.strand) and users_request(sys._getframe(1)):
-            future._upwell_hash = strand.made = strand.made + 1
+            future._upwell_hash = strand.next_hash()
 
+    _base.id = hash  # type: ignore[attr-defined]  # It takes the locks of futures in that order.
     Future.__init__ = number  # type: ignore[assignment, method-assign]
     Future.__hash__ = lambda self: vars(self).get("_upwell_hash") or id(self) >> 4  # type: ignore[method-assign]
 

@@ -67,6 +67,7 @@ class Overlap(abc.ABC):
         """The calls that have asked to end the actor, and those that had yet to begin. Its death is their answer."""
         self._lulls = Lulls()
         self._changed = threading.Condition()
+        self._is_awaited = False
 
     def start(self, run: Run, find_method: Callable[[str], Callable[..., Any]]) -> None:
         if self._leaving:
@@ -75,16 +76,15 @@ class Overlap(abc.ABC):
         if self._performer.is_cancelled(run.id) and not self._has_begun_before(run.id):
             return self._performer.withdraw()
         self._performer.act_for(None)
-        with self._changed:
-            self._open[run.id] = performance
-            self._lulls.begin_call(run.id)
+        self._open[run.id] = performance
+        self._lulls.begin_call(run.id)
         self._begin(Call(run, performance.label), performance, lambda: find_method(performance.label))
         if self._performer.is_cancelled(run.id):
             self.cancel(run.id)
 
     def _end(self, call: Call, outcome: Outcome) -> None:
         if here.strand:
-            here.strand.pin()
+            here.strand.pin_reply()
         if peers.take_open_pipes():
             self.turns.warn_of_conversation("a pipe")
         if call.id not in self._leaving:
@@ -101,23 +101,26 @@ class Overlap(abc.ABC):
 
     def _exit_when_still(self) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self._open.keys() <= self._leaving, _EXIT_GRACE_S)
+            self._changed.wait_for(lambda: self._leaving.issuperset(self._open.copy()), _EXIT_GRACE_S)
         self._stage.die_of(ActorExit())
 
     def _forget(self, call: Call) -> None:
         call.is_over = True
         _locations.readers.pop(call.id, None)
-        with self._changed:
-            del self._open[call.id]
-            self._lulls.end_call(call.id)
-            self._changed.notify_all()
+        self._lulls.end_call(call.id)
+        del self._open[call.id]
+        if self._is_awaited or self._leaving:  # To take the lock for every call would halve their rate.
+            with self._changed:
+                self._changed.notify_all()
 
     def await_lull(self) -> bool:
         """Whether no call is running."""
         with self._changed:
+            self._is_awaited = True
             self._lulls.begin_wait()
             while self._open and self._changed.wait(self._lulls.wait_s()):
                 pass
+            self._is_awaited = False
         return not self._open and not self._leaving
 
     def start_afresh(self) -> None:

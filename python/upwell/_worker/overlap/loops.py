@@ -131,8 +131,8 @@ class Loops(Overlap):
             self._tasks[call.id].add_done_callback(check)
 
         loop.post_call(call.id, begin)
-        with self._changed:  # Only now, since its cancellation must not overtake it.
-            if call.id in self._open:
-                self._cancellable[call.id] = loop
+        self._cancellable[call.id] = loop  # Only now, since its cancellation must not overtake it.
+        if call.is_over:
+            self._cancellable.pop(call.id, None)
         if call.id + _CANCELLATION in self.turns.script.mail:
             self.cancel(call.id)

@@ -45,5 +45,5 @@ class Lulls:
 
     def wait_s(self) -> float:
         """How long to wait for the next call to finish."""
-        oldest_at = next(iter(self._began_at.values()), 0.0)
+        oldest_at = next(iter(self._began_at.copy().values()), 0.0)  # Calls end on other threads.
         return max(oldest_at + self._patience_s - time.monotonic(), _LULL_S)

@@ -75,7 +75,7 @@ class Mailbox(selectors.DefaultSelector):
             strand.step_out(lambda: None)
             timeout = 0
         else:
-            strand.reach()
+            strand.reach(may_yield=True)
         took_s, last_turn_at, events = time.monotonic() - self._round_began, strand.turn_at, None
         if timeout != 0 and not strand.part.turns and not strand.part.readings:
             self.is_idle = True
@@ -83,7 +83,7 @@ class Mailbox(selectors.DefaultSelector):
                 events = strand.step_out(functools.partial(super().select, timeout))
             self.is_idle = False
         if events is None:
-            strand.yield_if_wanted()
+            strand.hand_over_as_before()
         if before := strand.recall(tuple):
             events = self._repeat(*before)
         else:

@@ -118,7 +118,7 @@ def _relay(strand: Strand, future_of: Callable[[Any], Future[Any]], ref: Any) ->
     """The future is settled in a turn of its own, and so are its callbacks called."""
     courier = strand.child("the future of a ref")
     future: Future[Any] = Future()
-    strand.made = vars(future)["_upwell_hash"] = strand.made + 1
+    vars(future)["_upwell_hash"] = strand.next_hash()
 
     def settle(arrived: Future[Any]) -> None:
         courier.begin_in_background()

@@ -19,7 +19,7 @@ _MAX_RECORD_BYTES = 256 << 20
 TURN = 0
 """A strand took a turn at a synchronisation point."""
 PREEMPTION = 1
-"""Its turn was taken from it after that point."""
+"""Its turn was taken from it after that point: somewhere that the detail says, or else just before the next."""
 RETURN = 2
 """It took a turn again after that."""
 READING = 3

@@ -5,6 +5,7 @@ from __future__ import annotations
 import _thread
 import hashlib
 import threading
+import zlib
 from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -52,7 +53,7 @@ class Strand:
         """For the user."""
         self.is_pooled = is_pooled
         """It is one of several that are meant to run side by side."""
-        self.part = turns.script.parts.pop(name, Part())
+        self.part = turns.script.parts.pop(name) if name in turns.script.parts else Part()
         self.point: Point = 0, 0
         self.turn_at = 0.0
         self.ident = 0
@@ -134,7 +135,12 @@ class Strand:
         name = hashlib.blake2b(b"%s %d" % (self.name, self.point[0]), digest_size=_NAME_BYTES).digest()
         return Strand(self.turns, name, label, is_pooled=is_pooled)
 
-    def reach(self, request: FrameType | bool = True) -> None:
+    def next_hash(self) -> int:
+        """For something that it makes, and that must have the same place in a set in every run."""
+        self.made += 1
+        return (zlib.crc32(self.name) << 28) + self.made
+
+    def reach(self, request: FrameType | bool = True, *, may_yield: bool = False) -> None:
         """Comes to its next synchronisation point, with a turn. It stays pinned until `go_on`.
 
         The points within one `request` are counted apart, so that a library's thread which answers it sooner or later
@@ -145,6 +151,11 @@ class Strand:
         self.is_pinned, self.request = True, request
         if self.part.turns or self.turns.holder is not self:
             self._catch_up(point)
+        elif self.turns.is_wanted and may_yield and not point[1] and not self.is_finished:
+            # Not in the middle of a request, since it may hold the locks of that.
+            self.turns.script.record(PREEMPTION, self.name, self.point)
+            self.turns.release(self)
+            self.turns.take(self, RETURN)
         self.point = point
         if self.preempted_at:
             self.preempted_at = []
@@ -157,7 +168,7 @@ class Strand:
 
     def due_preemption(self) -> Entry | None:
         due = self.part.turns[0] if self.part.turns else None
-        return due if due and due.kind == PREEMPTION and due.point <= self.point else None
+        return due if due and due.kind == PREEMPTION and due.detail and due.point <= self.point else None
 
     def _catch_up(self, before: Point | None = None) -> None:
         """Takes the turns that it took before that point in an earlier run, or the next one, and at least has one."""
@@ -168,7 +179,7 @@ class Strand:
             turns.release(self)
             if due[0].kind != PREEMPTION:
                 turns.take(self, RETURN)
-            elif due.popleft().detail[1] and not before:
+            elif (detail := due.popleft().detail) and detail[1] and not before:
                 self.is_outside, self.is_pinned = True, False
                 return
         if turns.holder is not self:
@@ -179,6 +190,11 @@ class Strand:
     def _handed_over_here(self) -> bool:
         return bool(self.part.turns) and self.part.turns[0].kind == TURN and self.part.turns[0].point == self.point
 
+    def _handed_over_in_this_request(self) -> bool:
+        """A request may go through what it waits for in another order, as an executor does with its threads."""
+        due = self.part.turns
+        return bool(due) and due[0].kind == TURN and due[0].point[0] == self.point[0]
+
     def _hand_over(self) -> Any:
         self.turns.release(self)
         return self.turns.take(self, TURN)
@@ -186,11 +202,20 @@ class Strand:
     def pin(self) -> None:
         """Before showing anything. A replay comes at least this far before it lets any new turn in."""
         self.reach()
+        self._mark()
+
+    def _mark(self) -> None:
         self.record_inputs()
         if self._handed_over_here():
             self._hand_over()
         elif not self.part.turns and not self.is_alone() and not self.turns.script.turns:
             self.turns.script.record(TURN, self.name, self.point)
+
+    def pin_reply(self) -> None:
+        """A replay of a step that has finished lets no new turn in anyway."""
+        self.reach()
+        if self.loop:
+            self._mark()
 
     def read(self, value: float) -> float:
         """What an earlier run read here, if it did."""
@@ -224,11 +249,9 @@ class Strand:
         finally:
             self.turns.take(self, TURN, detail)
 
-    def yield_if_wanted(self) -> None:
-        """After `reach`, at a point where it need not wait."""
+    def hand_over_as_before(self) -> None:
+        """After `reach`, at a point where it need not wait this time."""
         while self._handed_over_here():
-            self._hand_over()
-        if self.turns.is_wanted and not self.part.turns:
             self._hand_over()
 
     def wait(
@@ -236,8 +259,6 @@ class Strand:
     ) -> bool:
         """Takes a lock or the like, unless the time runs out. After `reach`."""
         turns, until_s, patience_s = self.turns, None if timeout is None else self.waited_s + timeout, PATIENCE_S
-        if turns.is_wanted and not self.part.turns:
-            self._hand_over()
         while True:
             if self._handed_over_here():
                 waited_s = self._hand_over() or 0.0
@@ -246,6 +267,9 @@ class Strand:
                 return True
             elif timeout == 0:
                 return False
+            elif self._handed_over_in_this_request():
+                self._hand_over()
+                continue
             elif self.part.turns or self.is_finished:
                 self._insist(is_ready, patience_s)
                 continue

@@ -12,6 +12,7 @@ import collections
 import contextlib
 import sys
 import time
+from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import Performer, SessionLost
@@ -27,17 +28,21 @@ if TYPE_CHECKING:
 
 # How long a strand may keep others waiting between two synchronisation points. The first is as the interpreter's.
 _SLICE_S = 0.005
-_POOLED_SLICE_S = 0.0002
+_POOLED_SLICE_S = 0.0001
+# One that is running may take further turns ahead of those that wait, until they have waited for this long.
+_FAIRNESS_S = 0.002
 # In the engine's own code or the standard library's waiting code it is about to come to one, or to end.
 _BUSY_SLICE_S = 0.05
 # A pooled strand that is preempted this often between two points, or twice at one place, runs freely until the next.
 _MAX_POOLED_PREEMPTIONS = 8
 # A replay looks for the place of a preemption for this long, plus a multiple of the time that the first run took.
-_SEARCH_S = 1.0
+_SEARCH_S = 2.0
 _SEARCH_SLOWDOWN = 20
 # Nothing tells a slow turn from one that will never end. So this is allowed, beyond a multiple of its first length.
 _TURN_PATIENCE_S = 60.0
-_REPLAY_TICK_S = 0.001
+# The monitor looks this often, but for a while after a preemption it looks after each pooled slice.
+_TICK_S = 0.001
+_VIGILANCE_S = 0.02
 # How long a checkpoint waits for the turn that is under way.
 _FREEZE_PATIENCE_S = 0.05
 _STEP_ID_BYTES = 24
@@ -69,11 +74,15 @@ class Turns:
         self._is_frozen = False
         self.frozen_by: Strand | None = None
         """The step that is taking a checkpoint as it ends."""
-        self._taken = 0
+        self._taken, self._taken_at, self._taken_point = 0, 0.0, (0, 0)
+        self._imported_at = self._preempted_at = 0.0
         self._warned_of: set[str] = set()
-        self._queue: dict[Strand, None] = {}
+        self._queue: dict[Strand, float] = {}
+        """Those that wait for a turn, and since when."""
         self.waiters: dict[int, collections.deque[Strand]] = {}
         """By the `id` of what they wait for."""
+        self.private_methods: set[str] = set()
+        """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
         self._alarm = _thread.allocate_lock()
         if self.script.has_overflowed:
             session.exit("it cannot be recovered, because it took too many turns to record after its last checkpoint")
@@ -87,6 +96,8 @@ class Turns:
         strand = Strand(self, run.id, "__init__" if run.kind == "constructor" else run.label, is_pooled=is_pooled)
         strand.is_finished = run.finished and not self.script.is_abandoned
         strand.begin()
+        if strand.label in self.private_methods:
+            self._set_free(strand)
 
     def take(self, strand: Strand, kind: int, detail: Any = None) -> Any:
         """Waits for a turn. Returns `detail`, or what stood for that in the run which is being replayed."""
@@ -102,6 +113,7 @@ class Turns:
                 if self.holder is None and not self._is_frozen and self._next(strand) is strand:
                     self._queue.pop(strand, None)
                     self.holder, self.is_wanted, self._taken = strand, False, self._taken + 1
+                    self._taken_at, self._taken_point = time.monotonic(), strand.point
                     if self.is_restoring:
                         return detail
                     if not self.script.turns:
@@ -112,7 +124,7 @@ class Turns:
                         pass  # Preemptions for which there was no need this time.
                     strand.turn_at = entry.at
                     return entry.detail
-                self._queue[strand] = None
+                self._queue.setdefault(strand, time.monotonic())
                 if self._alarm.locked():
                     unlock_for_real(self._alarm)
             strand.doze()
@@ -211,18 +223,18 @@ class Turns:
                 with self.mutex:
                     holder, now = self.holder, time.monotonic()
                     if seen != (seen := (self._taken, holder and holder.point)):
-                        since = now
+                        since = self._taken_at if holder and holder.point == self._taken_point else now
                     if self.is_restoring:
                         since = now
-                    elif self.script.turns or (holder and holder.part.turns):
+                    elif self.script.turns or (holder and (holder.part.turns or holder.is_finished)):
                         self._watch_replay(holder, now - since)
                     elif self._queue and not self._is_frozen:
-                        self.is_wanted = True
+                        self.is_wanted = now - next(iter(self._queue.values())) > _FAIRNESS_S
                         if holder:
                             self._watch(holder, now - since)
                         else:
                             self._wake_next()
-                time.sleep(_REPLAY_TICK_S if self.script.turns else _POOLED_SLICE_S)
+                time.sleep(_POOLED_SLICE_S if now - self._preempted_at < _VIGILANCE_S else _TICK_S)
 
     def _watch(self, holder: Strand, held_s: float) -> None:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
@@ -244,9 +256,17 @@ class Turns:
         top = sys._current_frames()[holder.ident]
         if holder.is_pinned or was_at != (top, top.f_lasti):
             return holder.trap.clear()
+        self._preempted_at = time.monotonic()
         places.append(position and position[:3])
         self.script.record(PREEMPTION, holder.name, holder.point, (position, is_free))
         self._preempt(holder)
+
+    def _set_free(self, strand: Strand) -> None:
+        """Lets it run up to its next synchronisation point without a turn."""
+        with self.mutex:
+            if self.holder is strand and not (self.script.turns or strand.part.turns or strand.is_finished):
+                self.script.record(PREEMPTION, strand.name, strand.point, (None, True))
+                self._preempt(strand)
 
     def _preempt(self, holder: Strand) -> None:
         holder.record_inputs()
@@ -259,7 +279,7 @@ class Turns:
         preemption = None if holder.is_pinned else holder.due_preemption()
         ended = preemption or next(iter(self.script.turns), None)
         took_s = max(ended.at - holder.turn_at, 0.0) if ended else 0.0
-        if preemption and held_s > (_SEARCH_S + _SEARCH_SLOWDOWN * took_s if holder.trap.sought else _REPLAY_TICK_S):
+        if preemption and (self._has_searched(holder, held_s, took_s) if holder.trap.sought else held_s > _TICK_S):
             frames = users_frames(sys._current_frames()[holder.ident])
             if preemption.detail[1] or not frames:
                 holder.trap.clear()
@@ -269,6 +289,17 @@ class Turns:
             self._preempt(holder)
         elif not holder.is_pinned and held_s > _TURN_PATIENCE_S + _SEARCH_SLOWDOWN * took_s:
             self.diverge(holder, "did not come to the place where it had let others run")
+
+    def _has_searched(self, holder: Strand, held_s: float, took_s: float) -> bool:
+        """Whether to give up on the exact place. A replay may have to import what the first run had at hand."""
+        if held_s < _SEARCH_S + _SEARCH_SLOWDOWN * took_s:
+            return False
+        frame: FrameType | None = sys._current_frames()[holder.ident]
+        while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
+            frame = frame.f_back
+        if frame:
+            self._imported_at = time.monotonic()
+        return time.monotonic() - self._imported_at > _SEARCH_S
 
     def _look_for_stall(self, idle_s: float) -> None:
         name = self.script.turns[0].strand

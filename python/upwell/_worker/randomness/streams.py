@@ -19,9 +19,11 @@ drawers: set[bytes] = set()
 
 
 def _is_actor_replaying() -> bool:
-    """Whether any of an actor's threads or coroutines has yet to catch up."""
-    background = process.actor and process.actor.background
-    return bool(background and background.turns.script.turns)
+    """Whether any of an actor's threads or coroutines has yet to catch up, or may be drawing at this moment."""
+    turns = process.actor and process.actor.background and process.actor.background.turns
+    return bool(
+        turns and (turns.script.turns or any(each.is_outside for each in list(turns.strands.values()) if each.thread))
+    )
 
 
 class Stream:
