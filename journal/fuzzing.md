@@ -54,3 +54,30 @@ The listeners, the dashboard, keys and file modes were read as a stranger or ano
   one. Guarded by `test_a_folder_that_another_user_has_prepared_is_neither_started_nor_used`.
 - **Not fixed.** `upwell dashboard` hands its link to the browser on a command line, where other local users can read the
   token, unless it is given `--no-open`. `upwell node`, run as root, accepts a folder that another user owns.
+
+## Requests and letters, applied to nodes
+
+The first targets only decoded. After [one made-up ID had stopped a node](panics.md), we wanted one that acts on what it decodes.
+Mutated bytes seldom decode, and hardly ever name a task that exists. Deriving `Arbitrary` would have put a dependency and an
+attribute on every type of the protocol, private ones included. Instead `fuzz/src/generate.rs` poses as a decoder, and so makes
+any type that can be decoded, with IDs drawn from those that clients have used. A new request is fuzzed without being listed.
+
+The checks of requests had just been written, by reading the code, and we thought that they were nearly complete. Of the first 5,352
+random inputs that ran once the first finding was mended, 506 made a shard panic. These were the causes:
+
+| Finding | Cure |
+|---|---|
+| A driver that says `Retire` makes its node loop for ever, and take all of the machine's memory | Refused |
+| Two open reads with one number make the node spin | Refused |
+| A withdrawn constructor answers its name's claim a second time, which frees a value that is still held | Refused |
+| A checkpoint covers a step that has not finished | Refused |
+| A kept child is said to have begun, but lacks an argument | Refused |
+| An ID is used again while letters to its old actor are still being forwarded | Refused |
+| A crash is recorded against a task that has already failed | It is not recorded |
+| Five sums of a client's own numbers overflow | They wrap, saturate or are bounded |
+| A letter's task has four billion results, and failing it asks for 412 GB | The shard panics first |
+| A letter's actor claims more steps than it has, and the node counts through them | The range is bounded |
+
+Catching panics would not have helped with four of them, since a loop and a failed allocation are no panic. We know of no way to
+cause any of these through the Python API. `Tables::check_invariants` saw the freed value in 220 inputs, and the tables' own
+assertion in 34. The simulator now runs it before every record too.

@@ -1,15 +1,19 @@
-//! Feeds any bytes to whatever reads a socket, shared memory or a disk, and panics if it misbehaves. See
-//! docs/fuzzing.md.
+//! Feeds any bytes to whatever reads a socket, shared memory or a disk, and any requests and letters to nodes. It panics
+//! if they misbehave. See docs/fuzzing.md.
 
+pub mod generate;
 pub mod log;
 pub mod stored;
 pub mod wire;
 
 mod damage;
 mod encoding;
+mod node;
 mod payload;
 mod stranger;
 mod stream;
+
+use std::panic::{catch_unwind, resume_unwind};
 
 pub use stranger::tls;
 
@@ -27,7 +31,7 @@ pub struct Target {
     check: Check,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "wire", check: wire::check },
     Target { name: "frames", check: stream::check_frames },
     Target { name: "tray", check: stream::check_tray },
@@ -39,6 +43,8 @@ pub const TARGETS: [Target; 11] = [
     Target { name: "damage", check: damage::check },
     Target { name: "records", check: stored::check_records },
     Target { name: "voter", check: stored::check_voter },
+    Target { name: "requests", check: node::check_requests },
+    Target { name: "letters", check: node::check_letters },
 ];
 
 impl Target {
@@ -48,8 +54,10 @@ impl Target {
 
     /// Says whether the input was accepted.
     pub fn run(self, input: &[u8]) -> bool {
-        let mut is_accepted = false;
-        let peak_bytes = allocation_counter::measure(|| is_accepted = (self.check)(input)).bytes_max;
+        // The counter does not survive being unwound through.
+        let mut outcome = Ok(false);
+        let peak_bytes = allocation_counter::measure(|| outcome = catch_unwind(|| (self.check)(input))).bytes_max;
+        let is_accepted = outcome.unwrap_or_else(|panic| resume_unwind(panic));
         let limit_bytes = SPARE_BYTES + BYTES_PER_INPUT_BYTE * input.len() as u64;
         assert!(peak_bytes <= limit_bytes, "{} bytes of input took {peak_bytes} of memory", input.len());
         is_accepted

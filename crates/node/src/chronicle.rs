@@ -136,7 +136,7 @@ impl Chronicle {
         match remark {
             Remark::Raised { function, cause, traceback } => self.note_error(now, function, cause, &traceback),
             Remark::Tally(tally) => {
-                self.totals.kept += tally.kept;
+                self.totals.kept = self.totals.kept.wrapping_add(tally.kept);
                 self.totals.overhead.add(&tally.hotline_overhead);
             }
         }

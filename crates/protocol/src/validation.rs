@@ -6,6 +6,9 @@ use crate::{CallerId, Kind, ObjectId, Resources, Spec, TaskId, Value};
 /// Each result takes a place in its shard's tables as soon as it is submitted.
 pub const MAX_RETURNS: u32 = 1 << 20;
 
+/// More than any machine's memory, and little enough that sums of sizes need no care.
+const MAX_BLOB_BYTES: u64 = 1 << 46;
+
 /// Why no client that keeps to the protocol could have sent a request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
@@ -30,7 +33,11 @@ pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
 }
 
 impl Request {
-    pub fn validate(&self, caller: CallerId) -> Result<(), Invalid> {
+    pub fn validate(&self, caller: CallerId, is_driver: bool) -> Result<(), Invalid> {
+        // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
+        let is_a_workers =
+            matches!(self.op, Op::Retire | Op::Outdated | Op::Direct { .. } | Op::Submit { child: Some(_), .. });
+        require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && id.position < u64::MAX, Invalid::ForeignId(id));
         match &self.op {
             Op::Submit { spec, child, .. } => {
@@ -51,6 +58,7 @@ impl Request {
         self.op.values().try_for_each(|value| {
             if let Some(blob) = value.blob() {
                 own(blob.id.task)?;
+                require(blob.size_bytes <= MAX_BLOB_BYTES, Invalid::Other("no value is that large"))?;
                 require(blob.rebuild_us == 0, Invalid::Other("only a node may leave a blob without copies"))?;
             }
             holdable(&value.refs)

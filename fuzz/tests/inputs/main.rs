@@ -4,13 +4,16 @@ mod recorded;
 mod written;
 
 use std::collections::BTreeMap;
-use std::{env, fs, path::Path};
+use std::{env, fs, panic, path::Path};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use upwell_fuzz::{TARGETS, Target};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A longer input slows the fuzzer more than it teaches it.
 const MAX_SEED_BYTES: usize = 16 << 10;
+/// A node that loops may otherwise take all of the machine's.
+const MAX_MEMORY_BYTES: u64 = 4 << 30;
 
 /// For each target, inputs that differ roughly in size or, if they are given a prefix, in how they begin.
 #[derive(Default)]
@@ -47,6 +50,36 @@ fn most_seeds_of_each_target_are_accepted() {
                 .for_each(|input| fs::write(folder.join(format!("{:016x}", xxh3_64(input))), input).unwrap());
         }
     }
+}
+
+/// Random bytes, up to a few thousand.
+fn noise(seed: u64) -> Vec<u8> {
+    (0..200 + seed % 800).flat_map(|index| xxh3_64_with_seed(&index.to_le_bytes(), seed).to_le_bytes()).collect()
+}
+
+/// `FUZZ_SEEDS=7..8` asks for others. An input that fails is left in the temporary folder.
+fn run_on_noise(name: &str) {
+    let (target, seeds) = (Target::named(name).unwrap(), env::var("FUZZ_SEEDS").unwrap_or("0..2000".into()));
+    setrlimit(Resource::Data, Rlimit { current: Some(MAX_MEMORY_BYTES), ..getrlimit(Resource::Data) }).unwrap();
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let seeds = seeds.inspect(|seed| println!("seed {seed}"));
+    let failures: Vec<_> = seeds.filter(|seed| panic::catch_unwind(|| target.run(&noise(*seed))).is_err()).collect();
+    if let Some(seed) = failures.first() {
+        let path = env::temp_dir().join(format!("{name}-{seed}"));
+        fs::write(&path, noise(*seed)).unwrap();
+        panic!("seeds {failures:?} failed; the first is in {}", path.display());
+    }
+}
+
+#[test]
+fn no_requests_make_a_node_panic() {
+    run_on_noise("requests");
+}
+
+#[test]
+fn no_letters_end_a_node() {
+    run_on_noise("letters");
 }
 
 #[test]

@@ -42,6 +42,10 @@ pub fn add(seeds: &mut Seeds) {
     seeds.add("frames", &[&[9], &stream.concat()]);
     let request = format!("GET /api/explain/{blob}?a=b HTTP/1.1\r\nHost: upwell\r\nAuthorization: Bearer 0f\r\n\r\n");
     seeds.add("http", &[request.as_bytes()]);
+    for input in (0..100).map(crate::noise) {
+        seeds.add("requests", &[&input]);
+        seeds.add("letters", &[&input]);
+    }
     seeds.add("damage", &[&[0, 9, 0, 3, 0, 0, 5, 0, 0].repeat(6)]);
 }
 

@@ -19,7 +19,8 @@ pub struct Histogram {
 impl Histogram {
     pub fn note(&mut self, duration: Duration) {
         let us = duration.as_micros() as u64;
-        self.counts[BOUNDS_US.partition_point(|bound| *bound < us)] += 1;
+        let count = &mut self.counts[BOUNDS_US.partition_point(|bound| *bound < us)];
+        *count = count.wrapping_add(1);
         self.sum_us = self.sum_us.wrapping_add(us);
     }
 

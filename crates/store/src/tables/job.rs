@@ -209,7 +209,7 @@ impl Job {
     /// The open calls whose replies a lost run may have been shown, the last first.
     pub(super) fn unsure_calls(&self) -> impl Iterator<Item = u64> {
         let end = self.actor.as_ref().map_or(0, |actor| actor.unsure_before);
-        (self.cut.max(1)..end).rev().filter(|index| self.is_open(*index))
+        (self.cut.max(1)..end.min(self.indices().end)).rev().filter(|index| self.is_open(*index))
     }
 
     pub fn has_unsure_children(&self) -> bool {

@@ -129,6 +129,12 @@ impl Jobs {
         })
     }
 
+    /// Visits them all, in no particular order, and keeps none decoded.
+    pub fn for_each(&self, mut visit: impl FnMut(TaskId, &Job)) {
+        self.open.iter().for_each(|(id, job)| visit(*id, job));
+        self.shelved().for_each(|id| visit(id, &self.find(id).expect("it is shelved").decode()));
+    }
+
     /// Forgets the decoded form of all but the jobs that were read last.
     pub fn tidy(&mut self) {
         let (read, kept) = (self.read.get_mut().expect("nothing panics under it"), self.max_open.unwrap_or_default());

@@ -85,6 +85,12 @@ impl Lanes {
         self.lanes.values().flat_map(BTreeMap::values).flat_map(|lane| &lane.unsent).map(|call| &*call.spec)
     }
 
+    /// Each unfinished call holds its actor, and one that is yet to be sent holds its arguments too.
+    pub fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        let unsent = self.lanes.values().flat_map(BTreeMap::values).flat_map(|lane| &lane.unsent);
+        unsent.flat_map(Unsent::holds).chain(self.lane_of.values().map(|(_, actor)| actor.object()))
+    }
+
     /// The unfinished calls that have left their lanes, each with its actor, in no particular order.
     pub fn sent(&self) -> impl Iterator<Item = (TaskId, ActorId)> {
         let unsent: Set<_> = self.unsent().map(|spec| spec.id).collect();

@@ -45,6 +45,10 @@ impl Leases {
         self.retained.range(first..).next().is_some_and(|(id, _)| id.task.caller == caller)
     }
 
+    pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        self.leases.values().flat_map(|lease| &lease.holds).chain(self.retained.keys()).copied()
+    }
+
     pub(super) fn renew(&mut self, caller: CallerId, number: u64, driver: bool) -> &mut Lease {
         let lease = self.leases.entry(caller).or_default();
         (lease.driver, lease.applied) = (driver, number);

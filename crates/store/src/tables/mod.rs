@@ -22,6 +22,7 @@ mod errands;
 pub mod estates;
 mod forks;
 mod groups;
+mod invariants;
 mod job;
 mod jobs;
 mod lanes;
@@ -252,9 +253,10 @@ impl Tables {
         self.lanes.find(task).is_some()
     }
 
-    /// Whether a submission with this ID is here, or was made here and is still to be answered.
+    /// Whether a submission with this ID is here, or has left and is still being kept track of.
     pub fn is_under_way(&self, task: TaskId) -> bool {
-        self.jobs.contains_key(&task) || self.is_call(task) || self.expectations.leg(task).is_some()
+        let has_left = self.expectations.leg(task).is_some() || self.forwards.contains_key(&task.actor());
+        has_left || self.jobs.contains_key(&task) || self.is_call(task)
     }
 
     pub fn registry(&self) -> ShardId {

@@ -206,6 +206,25 @@ impl Objects {
         self.debts.owes() || !self.put_off.is_empty()
     }
 
+    /// In no particular order.
+    pub(super) fn ids(&self) -> impl Iterator<Item = ObjectId> {
+        self.entries.keys().copied()
+    }
+
+    pub(super) fn holds_on(&self, id: ObjectId) -> u32 {
+        self.entries.get(&id).map_or(0, |entry| entry.holds)
+    }
+
+    /// Those of values and of lineage, and those that are yet to be given up.
+    pub(super) fn inner_holds(&self) -> impl Iterator<Item = ObjectId> {
+        let values = self.ids().filter_map(|id| self.value(id)).flat_map(|(value, _)| value.holds());
+        let recipes = self.blobs().filter_map(|blob| match self.custody(blob)? {
+            Custody::Lineage { recipe, .. } => Some(recipe.holds()),
+            _ => None,
+        });
+        values.chain(recipes.flatten()).chain(self.put_off.iter().copied())
+    }
+
     pub(super) fn tidy(&mut self) {
         super::shrink_if_sparse(&mut self.entries);
     }

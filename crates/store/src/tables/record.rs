@@ -363,13 +363,21 @@ pub(super) enum Kill {
 }
 
 impl Letter {
+    /// The submissions that it carries.
+    pub fn specs(&self) -> impl Iterator<Item = &Spec> {
+        let (job, call) = match self {
+            Letter::Job(job) => (Some(job), None),
+            Letter::ToActor { errand: Errand::Call(call), .. } => (None, Some(&*call.spec)),
+            _ => (None, None),
+        };
+        job.into_iter().flat_map(|job| job.specs().chain(job.actor.as_ref().map(|actor| &actor.spec))).chain(call)
+    }
+
     /// The objects whose values should travel with the letter.
     pub fn needs(&self) -> Vec<ObjectId> {
         match self {
-            Letter::Job(job) => job.specs().flat_map(|spec| &spec.needs).copied().collect(),
-            Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.needs.clone(),
             Letter::Value(object) => vec![*object],
-            _ => Vec::new(),
+            _ => self.specs().flat_map(|spec| &spec.needs).copied().collect(),
         }
     }
 }

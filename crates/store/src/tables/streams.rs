@@ -53,7 +53,7 @@ pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
     is_open
         && match yielded.item {
             None => yielded.index < so_far.count,
-            Some(_) if yielded.index + 1 == so_far.count => yielded.digest != so_far.digest,
+            Some(_) if Some(yielded.index) == so_far.count.checked_sub(1) => yielded.digest != so_far.digest,
             Some(_) => yielded.index == so_far.count,
         }
 }

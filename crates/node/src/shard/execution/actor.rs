@@ -308,6 +308,12 @@ impl Host {
         }
     }
 
+    /// Whether a checkpoint has been ordered of the state after a step that has not finished.
+    pub fn is_amid_checkpointed_step(&self) -> bool {
+        let Checkpoint::Ordered { index } = self.checkpoint else { return false };
+        self.in_flight.front().is_some_and(|running| running.index < index)
+    }
+
     pub fn handle_checkpoint(
         &mut self,
         now: Time,
@@ -318,7 +324,7 @@ impl Host {
     ) {
         let Checkpoint::Ordered { index } = self.checkpoint else { return };
         self.has_new_turns = false;
-        self.interrupted = self.in_flight.front().filter(|running| running.index < index).map(|_| index);
+        self.interrupted = self.is_amid_checkpointed_step().then_some(index);
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
         }

@@ -141,7 +141,7 @@ impl Attempt {
 
     /// An earlier attempt may have kept the child at this place, so a gap is no sign of anything.
     pub fn consult_children(&mut self, step: &Step, position: usize, question: Digest) -> Verdict {
-        self.children = self.children.max(position + 1);
+        self.children = self.children.max(position.saturating_add(1));
         match step.children.get(&position) {
             Some(child) if child.question == question => return Verdict::Known(child.answer.clone()),
             earlier => self.diverged |= earlier.is_some(),

@@ -449,7 +449,7 @@ impl Executor {
             blame.record_suspects(cx, ledger);
         }
         for task in blame.running() {
-            if crashed && blame.falls_on(task) {
+            if crashed && blame.falls_on(task) && ledger.tables().job(task).is_some() {
                 ledger.commit(cx, Record::Crash { job: task, during: Some(0) });
             }
             self.retry(cx, ledger, keeper, task);

@@ -5,30 +5,48 @@
 
 use upwell_protocol::session::{Op, Request, Stage};
 use upwell_protocol::{Invalid, Kind, SessionId, Spec, require};
-use upwell_store::tables::{Progress, Tables};
+use upwell_store::tables::{Progress, StepId, Tables};
 
+use super::reads::{ReadId, Reads};
 use crate::shard::execution::Executor;
 
 pub(super) fn check(
     tables: &Tables,
     executor: &mut Executor,
+    reads: &Reads,
     session: SessionId,
     request: &Request,
 ) -> Result<(), Invalid> {
-    let step = executor.attempt(session, request.within).and_then(|attempt| tables.step(attempt.step));
+    let id = executor.attempt(session, request.within).map(|attempt| attempt.step);
+    let step = id.and_then(|id| tables.step(id));
+    let is_constructor = step.is_some_and(|step| matches!(step.spec.kind, Kind::Actor(..)));
+    let early_checkpoint = Invalid::Other("a checkpoint follows the results that it covers");
     match &request.op {
         Op::Submit { spec, child, .. } => {
-            let has_begun = child.is_some_and(|child| child.stage == Stage::Begun);
-            let is_on_actor = executor.actor_on(session).is_some();
-            require(!has_begun || !is_on_actor, Invalid::Other("an actor runs no tasks"))?;
+            if child.is_some_and(|child| child.stage == Stage::Begun) {
+                let has_values = spec.needs.iter().all(|id| tables.objects().value(*id).is_some());
+                require(has_values, Invalid::Other("a task cannot have begun without its arguments"))?;
+                require(executor.actor_on(session).is_none(), Invalid::Other("an actor runs no tasks"))?;
+            }
             check_is_new(tables, spec)
         }
         Op::Direct { spec, .. } => check_is_new(tables, spec),
         Op::Put { id, .. } => require(!tables.objects().contains(id.result(0)), Invalid::ReusedId(*id)),
         Op::Finish(finish) if let Some(step) = step.filter(|step| step.progress == Progress::Open) => {
-            let is_constructor = matches!(step.spec.kind, Kind::Actor(..));
+            let is_out_of_turn = |id: StepId| {
+                tables.job(id.job).is_some_and(|job| (job.indices().start..id.index).any(|index| job.is_open(index)))
+            };
+            require(finish.checkpoint.is_none() || !id.is_some_and(is_out_of_turn), early_checkpoint)?;
             let count = finish.results.len();
             require(is_constructor || count == step.spec.returns as usize, Invalid::ResultCount(count))
+        }
+        Op::Checkpoint { state: Some(_), .. } => {
+            require(!executor.host_on(session).is_some_and(|host| host.is_amid_checkpointed_step()), early_checkpoint)
+        }
+        Op::Withdraw => require(!is_constructor, Invalid::Other("a constructor cannot be cancelled")),
+        Op::Get(_) | Op::Wait { .. } | Op::AwaitRoom { .. } => {
+            let is_open = reads.is_open(ReadId { session, number: request.number });
+            require(!is_open, Invalid::Other("a read with that number is open"))
         }
         Op::Yield(_) if let Some(step) = step => {
             require(step.spec.stream().is_some(), Invalid::Other("this step has no stream"))

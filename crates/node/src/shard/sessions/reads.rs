@@ -265,6 +265,10 @@ impl Reads {
         }
     }
 
+    pub fn is_open(&self, id: ReadId) -> bool {
+        self.open.contains_key(&id)
+    }
+
     pub fn is_made_by(&self, id: ReadId, task: TaskId) -> bool {
         self.open.get(&id).is_some_and(|read| read.reader.task == Some(task))
     }

@@ -88,7 +88,7 @@ impl Reception<'_> {
 
     pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
         let Some(caller) = self.callers.get(session) else { return };
-        if let Err(invalid) = request.validate(caller.id) {
+        if let Err(invalid) = request.validate(caller.id, caller.driver) {
             return self.refuse(cx, session, request.number, &invalid);
         }
         if let Op::Put { value, .. } = &request.op
@@ -113,7 +113,7 @@ impl Reception<'_> {
 
     fn serve_in_order(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
-            let Desk { ledger, executor, .. } = &mut self.desk;
+            let Desk { ledger, executor, reads, .. } = &mut self.desk;
             let Some(request) = caller.backlog.front_mut() else { return };
             if (caller.driver || is_late_child(request)) && is_too_late(ledger.tables(), caller.id, request) {
                 cx.outbox.push(Output::Close(session));
@@ -125,7 +125,7 @@ impl Reception<'_> {
                 Standing::Unfounded => return self.close(cx, session),
             }
             let is_repeat = caller.driver && is_repeat(ledger.tables(), caller.id, request);
-            if !is_repeat && let Err(invalid) = admission::check(ledger.tables(), executor, session, request) {
+            if !is_repeat && let Err(invalid) = admission::check(ledger.tables(), executor, reads, session, request) {
                 let number = request.number;
                 return self.refuse(cx, session, number, &invalid);
             }
