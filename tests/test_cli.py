@@ -17,6 +17,9 @@ from support import is_running, run_script, until
 pytestmark = pytest.mark.usefixtures("home")
 
 UPWELL = Path(sys.executable).parent / "upwell"
+FIRST_FRAME_IN_FORMAT_1 = bytes.fromhex(
+    "5550574cc28a959c389c30c21700000001000000010000000000000001000000000101010000000000000000010000000101000002010100"
+)
 
 
 def upwell(*args):
@@ -155,6 +158,29 @@ def test_up_refuses_a_folder_that_holds_other_files(cluster):
     done = upwell("up", "--dir", cluster.dir)
     assert done.returncode == 1 and "holds other files" in done.stderr
     assert [file.name for file in cluster.dir.iterdir()] == ["thesis.tex"]
+
+
+def test_a_folder_in_another_format_is_refused_at_once_and_left_as_it_is(cluster):
+    cluster.up("--nodes", 1, "--cpus", 1)
+    cluster.down()
+    node = cluster.dir / "node-1"
+    shutil.rmtree(node / "log")
+    (node / "log").mkdir()
+    (node / "log" / "0000000001.wal").write_bytes(FIRST_FRAME_IN_FORMAT_1)
+    (node / "blobs" / f"{'0' * 40}fffffffe-0").write_bytes(b"its checksum depends on the format")
+
+    def contents():
+        return {path: path.read_bytes() for path in cluster.dir.rglob("*") if path.is_file()}
+
+    before, key = contents(), cluster.dir / "cluster.key"
+    for command in (
+        ["up", "--dir", cluster.dir],
+        ["status", "--dir", cluster.dir],
+        ["node", "--dir", node, "--key-file", key],
+    ):
+        done = upwell(*command)
+        assert done.returncode == 1 and "another version of Upwell, in format 1" in done.stderr
+    assert contents() == before
 
 
 def test_up_refuses_to_change_an_existing_cluster(cluster):

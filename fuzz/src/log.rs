@@ -1,11 +1,12 @@
 //! A forged write-ahead log, whose checksums are right whatever its frames say.
 //!
 //! The input is the number of the first segment and then the bytes of all, so a real log is a seed as it stands. Each
-//! `UPWL` begins a frame, which is given its length and its checksum unless that begins with `LEAVE_UNSOUND`.
+//! `UPWL` begins a frame, which is given its length and its checksum unless that begins with `LEAVE_UNSOUND`. The same
+//! goes for its version, so that old findings stay alive.
 
 use bytes::{Buf, BufMut};
 use memchr::memmem::Finder;
-use upwell_protocol::Files;
+use upwell_protocol::{Files, codec::FORMAT_VERSION};
 use upwell_store::copies::read_logs;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,6 +18,7 @@ const LEAVE_UNSOUND: u8 = 0;
 /// Where a header's fields begin.
 const CHECKSUM: usize = 4;
 const LENGTH: usize = 12;
+const VERSION: usize = 16;
 const LIFE: usize = 20;
 const ENDS_SEGMENT: usize = 32;
 const PAYLOAD: usize = 33;
@@ -73,6 +75,9 @@ fn append_sound(frame: &[u8], number: u32, segment: &mut Vec<u8>) {
     let frame = &mut segment[offset..];
     let payload_bytes = (frame.len() - PAYLOAD) as u32;
     (&mut frame[LENGTH..]).put_u32_le(payload_bytes);
+    if frame[VERSION] != LEAVE_UNSOUND {
+        (&mut frame[VERSION..]).put_u32_le(FORMAT_VERSION);
+    }
     let checksum = xxh3_64_with_seed(&frame[LENGTH..], u64::from(number) << 32 | offset as u64);
     (&mut frame[CHECKSUM..]).put_u64_le(checksum);
 }

@@ -113,6 +113,10 @@ impl Cluster {
         (1..).zip(&self.settings.endpoints).map(|(id, &endpoint)| LocalNode { cluster: self, id: NodeId(id), endpoint })
     }
 
+    pub fn check_format(&self) -> Result<(), Error> {
+        Ok(self.nodes().try_for_each(|node| upwell_runtime::check_format(&node.dir()))?)
+    }
+
     /// Ends every node, and takes back the one thing that `up` put outside the folder.
     pub fn stop(&self) -> Result<(), Error> {
         process::end(&self.nodes().filter_map(|node| node.process()).collect::<Vec<_>>())?;

@@ -21,7 +21,11 @@ pub fn status(args: &args::Status) -> Result<(), Error> {
         Some(address) => Overview::of_remote(address)?,
         None => {
             let cluster = Cluster::open(&args.target.folder.path()?)?;
-            Overview::of_local(&cluster, &ask_local_nodes(&cluster))
+            let answers = ask_local_nodes(&cluster);
+            if answers.is_empty() {
+                cluster.check_format()?;
+            }
+            Overview::of_local(&cluster, &answers)
         }
     };
     overview.print(args.json);

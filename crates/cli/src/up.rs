@@ -72,6 +72,7 @@ fn found(dir: &Path, args: &Up, python: &Path) -> Result<(Cluster, Answers), Err
 }
 
 fn restart(cluster: Cluster, args: &Up, python: &Path) -> Result<(Cluster, Answers), Error> {
+    cluster.check_format()?;
     if let Some(flag) = changed_flag(&cluster.settings, args) {
         return Err(Error::Reconfigured { dir: cluster.dir, flag });
     }

@@ -3,8 +3,9 @@
 use postcard::ser_flavors::Flavor;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The encoding has no field tags, so handshakes and disk headers carry this number instead.
-pub const FORMAT_VERSION: u32 = 1;
+/// The encoding has no field tags, so handshakes and disk headers carry this number instead. `make formats` raises it
+/// when an encoding has changed. Raise it by hand first if the same bytes are to mean something else.
+pub const FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed data: {0}")]

@@ -20,6 +20,7 @@ mod sessions;
 mod tests;
 mod tokens;
 
+pub use disk::check_format;
 use host::Host;
 use life::{Core, Ending, Life};
 pub use options::{Error, Listening, Options};

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
 use upwell_link::Key;
+use upwell_protocol::codec::FORMAT_VERSION;
 use upwell_protocol::{Charter, NodeId, Peer, Resources, Timeouts};
 
 pub struct Options {
@@ -58,6 +59,11 @@ pub enum Error {
     FolderInUse(PathBuf),
     #[error("{dir} belongs to node {found}, not to node {wanted}; give each node a folder of its own")]
     WrongFolder { dir: PathBuf, found: NodeId, wanted: NodeId },
+    #[error(
+        "{dir} was written by another version of Upwell, in format {found}, and this one has format {FORMAT_VERSION}; \
+         nothing in it has been changed, so run that version on it, or start a new cluster in an empty folder"
+    )]
+    OtherFormat { dir: PathBuf, found: u32 },
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
     #[error("other nodes cannot reach {0}; listen on one of this machine's own addresses, or advertise one")]

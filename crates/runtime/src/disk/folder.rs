@@ -5,10 +5,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use upwell_protocol::{Files, NodeId, Volume};
+use upwell_protocol::{Files, NodeId, Volume, codec::FORMAT_VERSION};
+use upwell_store::copies::format_of;
 
 use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
+
+const LOG_FOLDER: &str = "log";
 
 /// No other node can open the folder while this lives.
 pub struct Folder {
@@ -26,6 +29,8 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.to_owned())),
             Err(TryLockError::Error(error)) => return Err(error).at(path),
         }
+        // Before anything else is read. Checksums depend on the format, so all would be taken for damage, and removed.
+        check_format(path)?;
         let folder = Folder { path: path.canonicalize().at(path)?, lock };
         for part in [folder.volume(Volume::Log), folder.volume(Volume::Coordinator), folder.blobs()] {
             fs::create_dir_all(&part).at(&part)?;
@@ -59,7 +64,7 @@ impl Folder {
 
     pub fn volume(&self, volume: Volume) -> PathBuf {
         self.path.join(match volume {
-            Volume::Log => "log",
+            Volume::Log => LOG_FOLDER,
             Volume::Coordinator => "coordinator",
         })
     }
@@ -85,6 +90,17 @@ impl Drop for Folder {
     /// Closing is not enough while a child, between its fork and its exec, has a copy of the descriptor.
     fn drop(&mut self) {
         let _ = self.lock.unlock();
+    }
+}
+
+/// Refuses a node's folder that another version has written. It changes nothing, so the node may be running.
+///
+/// The log's own frames tell. A file that did would be one more that could be damaged, or lost.
+pub fn check_format(dir: &Path) -> Result<(), Error> {
+    let mut files = fs::read_dir(dir.join(LOG_FOLDER)).into_iter().flatten().flatten();
+    match files.find_map(|file| format_of(file.file_name().to_str()?, &fs::read(file.path()).ok()?)) {
+        Some(found) if found != FORMAT_VERSION => Err(Error::OtherFormat { dir: dir.to_owned(), found }),
+        _ => Ok(()),
     }
 }
 

@@ -9,7 +9,7 @@ mod writer;
 
 use std::{io, path::Path};
 
-pub use folder::{Folder, list, sync_folder};
+pub use folder::{Folder, check_format, list, sync_folder};
 pub use volume::VolumeWriter;
 
 use crate::Error;

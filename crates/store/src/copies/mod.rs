@@ -31,6 +31,7 @@ use upwell_protocol::{
     replication::{Message, Position},
 };
 
+pub use self::disk::{Piece as LogPiece, format_of};
 use self::{copy::ShardCopy, disk::Wal, timer::Timer};
 pub use self::{event::Event, limits::Limits, log::Contents};
 

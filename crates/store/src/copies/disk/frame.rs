@@ -9,6 +9,8 @@
 //! | 4 | [`Header::life`] |
 //! | 8 | [`Header::synced`] |
 //! | 1 | [`Header::ends_segment`] |
+//!
+//! This layout must be the same in every version, since it is how a node tells that its folder is another's.
 
 use bytes::{Buf, BufMut};
 use upwell_protocol::codec::FORMAT_VERSION;

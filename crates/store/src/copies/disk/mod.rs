@@ -39,10 +39,15 @@ impl Address {
 
 /// A rewrite is named by the address at which it began.
 #[derive(Serialize, Deserialize)]
-enum Piece {
+pub enum Piece {
     Entry { shard: ShardId, after: Position, entry: Entry },
     Chunk { shard: ShardId, rewrite: Address, chunk: Chunk },
     Anchor { shard: ShardId, rewrite: Address },
+}
+
+/// The version of the format in which this file was begun, if it is a segment that begins with a sound frame.
+pub fn format_of(name: &str, bytes: &[u8]) -> Option<u32> {
+    frame::read(bytes, Address::start_of(segment_number(name)?)).map(|frame| frame.version)
 }
 
 fn segment_name(segment: u32) -> String {
