@@ -26,6 +26,7 @@ nav:
   - Trusting it:
       - Guarantees: docs/guarantees.md
       - Inputs in a replay: docs/inputs.md
+      - docs/checkpoints.md
       - docs/divergence.md
       - Audit: docs/audit.md
       - docs/fuzzing.md

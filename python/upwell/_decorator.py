@@ -65,8 +65,8 @@ def remote(*targets: Any, **options: Any) -> Any:
         lifetime: "detached" to live without handles, until it is killed.
         checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.
 
-    An actor's state is what its instance refers to. Changes to module globals and class attributes are not
-    checkpointed, and are lost without warning when it is recovered. See `upwell.actor` for how to keep them.
+    An actor's state is what its instance refers to, and the globals and class attributes of your own code. See
+    `upwell.actor` for one that cannot be checkpointed.
     """
     if not targets:
         return functools.partial(_make_remote, options=options)

@@ -1,12 +1,12 @@
 """Classes that run as actors, and the handles through which they are called.
 
-An actor's state is checkpointed by pickling it. A class whose state does not pickle, or not faithfully, can define
-`__upwell_save__(self)`, which returns something that does, and `__upwell_restore__(self, saved)`, which is called on a
-blank instance in place of `__init__`.
+A checkpoint holds the instance, the globals and class attributes of your own code, the global generators, and what the
+actor has done to its process. An actor that holds something that cannot be saved, or uses native code that is not
+known to keep its state in its objects, is recovered by running its calls again, and a warning says so.
 
-A checkpoint holds the instance, and the global generators of `random`, NumPy and PyTorch. It does NOT hold module
-globals or class attributes: a recovered actor finds those as they were when its class was loaded, and nothing warns of
-it. Keep state on `self`, or have those two methods save and restore the rest. `testing.check_replay` finds mistakes.
+To be checkpointed, such a class can define `__upwell_save__(self)`, which returns something that pickles, and
+`__upwell_restore__(self, saved)`, which is called on a blank instance in place of `__init__`. Or it can name packages
+whose native code keeps no state: `__upwell_stateless__ = ["fastmath"]`. `testing.check_replay` finds mistakes.
 """
 
 from __future__ import annotations

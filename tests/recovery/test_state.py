@@ -28,6 +28,7 @@ import pytest
 import upwell
 from recovery.twins import STEPS, as_a_script, assert_checkpointed_exactly, replies_of, warnings  # noqa: F401
 from upwell._native import lay_out_set, set_layout
+from upwell._worker.checkpoints import origins
 from upwell.testing import check_replay
 
 pytestmark = pytest.mark.usefixtures("as_a_script")
@@ -327,13 +328,18 @@ BOOKKEEPING = """
     def registry():
         return {}
 
+    @functools.lru_cache(2)
+    def token(name, *, size=1):
+        return {"drawn": next(Entry.numbers)}
+
     def scale(number):
         return number
 
     def enter():
         LEDGER.append(Entry())
         registry()[len(LEDGER)] = environ.get("FLAVOUR")
-        return [(entry.number, entry.note is NOTHING) for entry in LEDGER], registry(), mode, scale(2), len(DATA)
+        tokens = token("a"), token(len(LEDGER) // 2, size=2), token("a")
+        return [(len(LEDGER), it.note is NOTHING) for it in LEDGER], registry(), mode, scale(2), len(DATA), tokens
 """
 
 
@@ -368,7 +374,13 @@ def test_a_module_that_only_the_actors_arguments_use_comes_back(make_module):
     executor = Executor.remote()
     upwell.get(executor.execute.remote(module.enter))
     upwell.kill(executor, no_restart=False)
-    assert upwell.get(executor.execute.remote(module.enter))[0] == [(0, True), (1, True)]
+    assert upwell.get(executor.execute.remote(module.enter))[0] == [(2, True), (2, True)]
+
+
+def test_a_library_that_is_installed_in_some_other_folder_is_not_taken_for_the_users(make_module, tmp_path):
+    (tmp_path / "widgets-1.0.dist-info").mkdir()
+    make_module("widgets", ""), make_module("gadgets", "")
+    assert [origins.is_users_module(name) for name in ("widgets", "gadgets", "numpy")] == [False, True, False]
 
 
 def test_large_data_that_came_with_the_code_is_not_copied_until_it_changes():

@@ -14,7 +14,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._native import ObjectRef, adopt, digest
-from upwell._worker.checkpoints import ambient, instances, origins, replies, scopes, sets, trust
+from upwell._worker.checkpoints import ambient, caches, instances, origins, replies, scopes, sets, trust
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.dependencies import Dependencies
 from upwell._worker.checkpoints.pickling import Knowledge, StatePickler, StateUnpickler
@@ -23,6 +23,11 @@ from upwell._worker.checkpoints.variables import LARGE_BYTES, Measure, Saved, Va
 if TYPE_CHECKING:
     from upwell._native import Outgoing
 
+_ALWAYS_THERE = (
+    ("os", "environ"),
+    *(("sys", name) for name in ("path", "modules", "stdout", "stderr")),
+    (caches.__name__, "KEYWORD_MARK"),
+)
 _DEEP_RECURSION_LIMIT = 12_000
 """The pickler takes about four levels for each link of a chain, and a small part of a thread's stack for all these."""
 
@@ -63,7 +68,7 @@ class Checkpointer:
         self._tried: set[type] = set()
         self._met: tuple[list[Any], list[Any]] = [], []
         self._ambient = ambient.Ambient()
-        for path in ("os", "environ"), ("sys", "path"), ("sys", "stdout"), ("sys", "stderr"), ("sys", "modules"):
+        for path in _ALWAYS_THERE:
             known.spotter.name(scopes.follow(path, []), path)
         self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()), known.spotter.name_of)
         self._variables = Variables(known.spotter, self._dependencies, self._measure)

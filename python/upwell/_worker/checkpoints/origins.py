@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import itertools
 import os
 import site
@@ -24,6 +26,7 @@ KNOWN = frozenset(_WITHOUT_HIDDEN_STATE.split()) | sys.stdlib_module_names
 """Packages that keep what matters in their objects, and whose objects either pickle whole or refuse to."""
 
 _INSTALLED = os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages()
+_CACHED_PACKAGES = 1024
 _adopted: set[str] = set()
 
 
@@ -53,7 +56,23 @@ def is_users_module(name: str) -> bool:
     file, package = file_of(sys.modules.get(name)), package_of(name)
     if not file.endswith(".py") or name == "__main__" or package in ("upwell", "ray"):
         return False
-    return not file.startswith(_INSTALLED) or (package in _adopted and package not in KNOWN)
+    if package in _adopted and package not in KNOWN:
+        return True
+    return not file.startswith(_INSTALLED) and not _is_installed_elsewhere(package, file_of(sys.modules.get(package)))
+
+
+@functools.lru_cache(_CACHED_PACKAGES)
+def _is_installed_elsewhere(package: str, file: str) -> bool:
+    """As by `pip install --target`, or from a checkout. But a user may well have a `datasets.py`."""
+    if "/site-packages/" in file or "/dist-packages/" in file:
+        return True
+    if package in KNOWN and "__version__" in getattr(sys.modules.get(package), "__dict__", ()):
+        return True
+    folder = os.path.dirname(file.removesuffix("/__init__.py"))
+    with contextlib.suppress(OSError):
+        receipts = [name.lower() for name in os.listdir(folder) if name.endswith(".dist-info")]
+        return any(name.startswith(f"{package.lower()}-") or package in KNOWN for name in receipts)
+    return False
 
 
 def is_users(definition: Any) -> bool:

@@ -23,8 +23,6 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, range, typ
 _CONSTANT_LENGTH = 4096
 DEFAULTS = "__defaults__", "__kwdefaults__"
 _WRAPPED = "__func__", "fget", "fset", "fdel", "func", "__wrapped__"
-CACHE = type(functools.cache(id))
-CACHED_RESULT = "its result"
 
 
 def bindings_of(owner: Any) -> Mapping[Any, Any]:
@@ -34,10 +32,7 @@ def bindings_of(owner: Any) -> Mapping[Any, Any]:
     if isinstance(owner, type | types.ModuleType):
         return vars(owner)
     if type(owner) is not types.FunctionType:
-        found = {name: part for name in _WRAPPED if (part := _wrapped(owner, name)) is not None}
-        if is_lazy_global(owner) and owner.cache_info().currsize:
-            found[CACHED_RESULT] = owner()
-        return found
+        return {name: part for name in _WRAPPED if (part := _wrapped(owner, name)) is not None}
     bindings: dict[Any, Any] = {name: getattr(owner, name) for name in DEFAULTS if getattr(owner, name)}
     for place, cell in enumerate(owner.__closure__ or ()):
         with contextlib.suppress(ValueError):  # It is empty.
@@ -52,20 +47,12 @@ def _wrapped(owner: Any, name: str) -> Any:
         return None
 
 
-def is_lazy_global(owner: Any) -> bool:
-    """A cached function with no parameters is how a global is made on first use. Any other cache may be dropped."""
-    code = getattr(owner.__wrapped__, "__code__", None) if type(owner) is CACHE else None
-    return code is not None and not (code.co_argcount or code.co_kwonlyargcount or code.co_freevars)
-
-
 def bind(owner: Any, name: Any, value: Any) -> None:
     """`ABSENT` deletes."""
     if bindings_of(owner).get(name, ABSENT) is value:
         return
     if isinstance(owner, type):  # Not by way of its metaclass, which has had its say.
         type.__delattr__(owner, name) if value is ABSENT else type.__setattr__(owner, name, value)
-    elif type(owner) is CACHE:
-        _fill_cache(owner, value)
     elif type(name) is int:
         cell = owner.__closure__[name]
         delattr(cell, "cell_contents") if value is ABSENT else setattr(cell, "cell_contents", value)
@@ -74,16 +61,6 @@ def bind(owner: Any, name: Any, value: Any) -> None:
     else:
         variables = owner if type(owner) is dict else vars(owner)
         variables.pop(name) if value is ABSENT else variables.update({name: value})
-
-
-def _fill_cache(cached: Any, value: Any) -> None:
-    """It takes a result only from its function."""
-    cached.cache_clear()
-    if value is not ABSENT:
-        function, code = cached.__wrapped__, cached.__wrapped__.__code__
-        function.__code__, function.__defaults__ = (lambda result: result).__code__, (value,)
-        cached()
-        function.__code__, function.__defaults__ = code, None
 
 
 def follow(path: Path, definitions: list[Any]) -> Any:

@@ -17,7 +17,7 @@ from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 from upwell._native import Spotter
-from upwell._worker.checkpoints import origins, scopes
+from upwell._worker.checkpoints import caches, origins, scopes
 from upwell._worker.checkpoints.dependencies import Dependencies
 from upwell._worker.checkpoints.scopes import ABSENT, Path
 
@@ -80,6 +80,7 @@ class Saved(NamedTuple):
     """Each owner, with what to bind in it and what to delete."""
     expected: list[tuple[Path, Any]]
     """Large data that is left to an import, with its measure."""
+    cached: list[tuple[Any, list[caches.Entry]]]
 
 
 class Variables:
@@ -93,6 +94,7 @@ class Variables:
         self._bare_functions: list[_Scope] = []
         """Most have nothing but their code, and need only be asked whether they have been given an attribute."""
         self._bare_attributes: list[dict[str, Any]] = []
+        self._caches: list[Any] = []
         self._module_count = 0
         self._unmeasured: list[tuple[_Scope, Any, Any]] = []
         self._lent: list[Any] = []
@@ -128,8 +130,7 @@ class Variables:
         is_function = type(owner) is types.FunctionType
         for name, value in list(scopes.bindings_of(owner).items()):
             scope.names.add(name)
-            is_code = name != scopes.CACHED_RESULT and scopes.is_code(value)
-            if is_code and (scope.is_early or _is_where_defined(name, value)):
+            if scopes.is_code(value) and (scope.is_early or _is_where_defined(name, value)):
                 scope.settled[name] = value
                 self._descend(scope, name, value)
             elif scopes.is_machinery(owner, name) or _is_imported(owner, name, value):
@@ -146,8 +147,10 @@ class Variables:
         if is_function and not vars(owner) and len(scope.settled) == len(scope.names) and _has_no_variables(owner):
             self._bare_functions.append(scope)
             self._bare_attributes.append(vars(owner))
-        elif is_function or isinstance(owner, type | dict | types.ModuleType) or scopes.is_lazy_global(owner):
+        elif is_function or isinstance(owner, type | dict | types.ModuleType):
             self._scopes.append(scope)
+        elif caches.is_saveable(owner):
+            self._caches.append(owner)
 
     def _descend(self, scope: _Scope, name: Any, value: Any) -> None:
         if isinstance(value, types.ModuleType) or self._spotter.name_of(value) or _is_at_home_elsewhere(scope, value):
@@ -177,7 +180,7 @@ class Variables:
             self._scopes += [scope for scope in self._bare_functions if vars(scope.owner)]
             self._bare_functions = [scope for scope in self._bare_functions if not vars(scope.owner)]
             self._bare_attributes = [vars(scope.owner) for scope in self._bare_functions]
-        saved, fates = Saved([], []), _Fates([], [], [])
+        saved, fates = Saved([], [], self._cached(is_lenient)), _Fates([], [], [])
         for scope in self._scopes:
             bindings = scopes.bindings_of(scope.owner)
             unsettled, deleted = scope.changes(bindings)
@@ -196,6 +199,17 @@ class Variables:
             if type(scope.path[0]) is str:
                 saved.expected.append(((*scope.path, name), scope.data[name][1]))
         return saved
+
+    def _cached(self, is_lenient: bool) -> list[tuple[Any, list[caches.Entry]]]:
+        found = []
+        for cache in [it for it in self._caches if it.cache_info().currsize]:
+            entries = caches.entries_of(cache)
+            if is_lenient or not self._dependencies.reaches(cache, None):
+                measure = self._measure(entries, False)
+                if measure.error or measure.is_large:
+                    continue
+            found.append((cache, entries))
+        return found
 
     def _fate_of(self, variable: _Variable, fates: _Fates, is_lenient: bool) -> list[_Variable] | None:
         scope, name, value = variable
@@ -238,6 +252,8 @@ class Variables:
         for owner, kept, deleted in saved.bindings:
             for name, value in [*kept.items(), *((name, ABSENT) for name in deleted)]:
                 scopes.bind(owner, name, value)
+        for cache, entries in saved.cached:
+            caches.fill(cache, entries)
 
 
 def _is_where_defined(name: Any, value: Any) -> bool:
@@ -249,7 +265,7 @@ def _is_where_defined(name: Any, value: Any) -> bool:
 
 def _is_at_home_elsewhere(scope: _Scope, value: Any) -> bool:
     """Then it is surveyed there, and its path does not lead through a module that merely imports it."""
-    if not isinstance(value, type | types.FunctionType | scopes.CACHE) or value.__module__ == scope.path[0]:
+    if not isinstance(value, type | types.FunctionType | caches.CACHE) or value.__module__ == scope.path[0]:
         return False
     return getattr(sys.modules.get(value.__module__), "__dict__", {}).get(getattr(value, "__name__", "")) is value
 
