@@ -41,7 +41,8 @@ pub enum Kind {
     },
     /// Its one result is the actor's [`Name::handle`], or [`crate::Failure::NameUnknown`].
     Lookup(String),
-    /// The same, by one who will claim the name if it is unknown. One that can be taken from an absent driver counts as unknown.
+    /// The same, by one who will claim the name if it is unknown. One that can be taken from an absent driver
+    /// counts as unknown.
     LookupOrClaim(String),
     /// Its one result is the keys of living actors that begin with this, encoded.
     ListNames(String),

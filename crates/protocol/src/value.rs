@@ -73,8 +73,8 @@ pub enum Failure {
     #[error("{function} was run again after a failure, and {difference}")]
     ReplayDiffered { function: String, difference: String },
     #[error(
-        "there is no room for {size_bytes} more bytes: the disk of node {node} has {free_mb} MB free, which it keeps for \
-         checkpoints and its log. Drop refs that are no longer needed, or give it a larger disk"
+        "there is no room for {size_bytes} more bytes: the disk of node {node} has {free_mb} MB free, which it keeps \
+         for checkpoints and its log. Drop refs that are no longer needed, or give it a larger disk"
     )]
     OutOfDisk { node: NodeId, size_bytes: u64, free_mb: u64 },
 }

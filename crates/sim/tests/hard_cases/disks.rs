@@ -16,8 +16,8 @@ fn measure(sim: &mut Simulation, host: HostId, disk: usize, free_bytes: u64) {
     sim.strike(Fault::MeasureDisk(host, space));
 }
 
-/// The driver makes three rounds, with pauses between, of a large put, a large result and a small one. Each time it reads
-/// all that it has. The star makes the small result, last in its round.
+/// The driver makes three rounds, with pauses between, of a large put, a large result and a small one. Each time it
+/// reads all that it has. The star makes the small result, last in its round.
 fn rounds(library: &mut Library) -> Scene {
     let large = library.add(Function { large: true, ..Function::of([Unseeded]) });
     let star = library.add(Function::of([Unseeded]));

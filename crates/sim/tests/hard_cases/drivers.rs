@@ -70,7 +70,8 @@ fn a_driver_carries_on_after_power_is_lost_everywhere() {
     }
 }
 
-/// The driver fills every node with a placement group, and calls an actor in it before and after a pause. The star is the call.
+/// The driver fills every node with a placement group, and calls an actor in it before and after a pause.
+/// The star is the call.
 fn hoarder(library: &mut Library, pause: Duration) -> Scene {
     let [class, star] = [(); 2].map(|()| library.add(Function::default()));
     let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE), ..Bundle::default() }; MACHINES];

@@ -1,9 +1,9 @@
 //! The drivers that have been out of touch for a while, which every shard is told of.
 //!
-//! Such a driver may be dead, or only cut off. Its refs and its actors' state are kept for the retention period, in case it
-//! returns. But its actors and placement groups must not keep the next run of its script waiting. So while they are idle they
-//! are *suspended*: they keep their checkpoints and logs, and give up their workers and resources. And another program
-//! may take their names.
+//! Such a driver may be dead, or only cut off. Its refs and its actors' state are kept for the retention period, in
+//! case it returns. But its actors and placement groups must not keep the next run of its script waiting. So while they
+//! are idle they are *suspended*: they keep their checkpoints and logs, and give up their workers and resources. And
+//! another program may take their names.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -73,8 +73,8 @@ pub(super) fn give_up_calls(cx: &mut Context, ledger: &mut Ledger, actor: ActorI
     let calls = ledger.tables().calls_in_the_way(actor);
     if let Some(spec) = calls.last().and_then(|first| ledger.tables().step(*first)).map(|step| &step.spec) {
         let text = format!(
-            "A kill or a cancellation has waited {} s for {} call(s), from {} on, whose replies may have been read just \
-             before a node died. Their actor cannot run them again now, so they raise ObjectLostError.",
+            "A kill or a cancellation has waited {} s for {} call(s), from {} on, whose replies may have been read \
+             just before a node died. Their actor cannot run them again now, so they raise ObjectLostError.",
             HANG_PATIENCE.as_secs(),
             calls.len(),
             spec.label,
