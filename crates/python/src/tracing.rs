@@ -1,5 +1,5 @@
-//! Lets one thread trace another, which Python code cannot. Only the events that were asked for reach Python, so the
-//! libraries that a traced thread calls keep most of their speed.
+//! Lets one thread trace another, which Python code cannot before 3.12. Only the events that were asked for reach
+//! Python, so the libraries that a traced thread calls keep most of their speed.
 
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;

@@ -12,6 +12,7 @@ import functools
 import inspect
 import sys
 import types
+import warnings
 from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -83,9 +84,10 @@ def _can_jump(code: CodeType, line: int, opname: str) -> bool:
     def trace(frame: Any, event: str, _argument: Any) -> Any:
         if event == "line":
             with contextlib.suppress(ValueError):
-                first, frame.f_lineno = frame.f_lineno, line
+                first = frame.f_lineno
+                _jump(frame, line)
                 landed.append(dis.opname[code.co_code[frame.f_lasti]])
-                frame.f_lineno = first
+                _jump(frame, first)
             raise NotAtRestError
         return trace if frame.f_code is code else None
 
@@ -93,6 +95,12 @@ def _can_jump(code: CodeType, line: int, opname: str) -> bool:
     with contextlib.suppress(NotAtRestError), _tracing(trace):
         call(function, {}).send(None)
     return landed == [opname]
+
+
+def _jump(frame: Any, line: int) -> None:
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # That variables without a value have been given None.
+        frame.f_lineno = line
 
 
 def call(function: Any, variables: dict[str, Any]) -> Any:
@@ -124,7 +132,8 @@ def resume(frames: list[Frame]) -> None:
         if not left:
             sys.settrace(earlier)
         frame.f_locals.update(saved.variables)
-        frame.f_lineno, frame.f_trace = saved.line, None
+        _jump(frame, saved.line)
+        frame.f_trace = None
 
     if left:
         sys.settrace(on_call)

@@ -14,8 +14,8 @@ from collections.abc import Callable
 from types import CodeType, FrameType
 from typing import Any
 
-from upwell._native import Tracer
 from upwell._worker.overlap.origins import users_frames
+from upwell._worker.overlap.tracers import Tracer
 
 Position = tuple[str, int, int, int]
 """A function's name and first line, the offset of an instruction, and a hash that tells one visit from another."""
@@ -62,46 +62,38 @@ class Trap:
     """Belongs to the thread that made it, which calls `on_sprung` when it is caught."""
 
     def __init__(self, on_sprung: Callable[[], None]) -> None:
-        self._tracer = None if sys.gettrace() else Tracer()  # A debugger's own tracing is left alone.
+        self._tracer = Tracer()
         self._on_sprung = on_sprung
-        self._frames: list[FrameType] = []
         self.sought: Position | None = None
         self.is_set = False
         """It will spring at the next instruction."""
 
     def set(self, frame: FrameType) -> None:
-        self.clear()
-        self.is_set = self._tracer is not None and self._tracer.start(self._spring, False)
-        self._watch(frame)
+        self.sought, self.is_set = None, self._tracer.start(self._spring, False)
+        self._tracer.watch(frame)
 
     def seek(self, position: Position) -> None:
         """Sets itself once its thread has come to this."""
         self.clear()
-        if self._tracer and self._tracer.start(self._compare, True):
+        frames = users_frames(sys._getframe())
+        if frames and position_of(frames) == position:
+            self.set(frames[0])
+        elif self._tracer.start(self._compare, True):
             self.sought = position
-            frames = users_frames(sys._getframe())
-            if frames and position_of(frames) == position:
-                return self.set(frames[0])
             for frame in reversed(frames):
                 self._compare(frame, True)
 
     def clear(self) -> None:
-        if self._tracer and (self._frames or self.sought):
+        if self.is_set or self.sought:
             self._tracer.stop()
-        for frame in self._frames:
-            frame.f_trace_opcodes = False
-        self._frames, self.sought, self.is_set = [], None, False
-
-    def _watch(self, frame: FrameType) -> None:
-        frame.f_trace_opcodes = True
-        self._frames[:] = [frame]
+            self.sought, self.is_set = None, False
 
     def _compare(self, frame: FrameType, is_entered: bool) -> None:
         if (sought := self.sought) is None:
             return
         if is_entered:
             if frame.f_code.co_firstlineno == sought[1] and frame.f_code.co_name == sought[0]:
-                self._watch(frame)
+                self._tracer.watch(frame)
         elif frame.f_lasti == sought[2] and position_of(users_frames(frame)) == sought:
             self.set(frame)
 
