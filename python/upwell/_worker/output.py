@@ -9,6 +9,7 @@ import threading
 from typing import TYPE_CHECKING, Any, Literal
 
 from upwell._process import thread
+from upwell._worker.overlap.spawning import here
 
 if TYPE_CHECKING:
     from upwell._native import Session
@@ -39,7 +40,8 @@ class Output:
         )
 
     def write(self, stream: _Stream, data: bytes) -> None:
-        if thread.run and thread.run.finished:  # It was printed the first time.
+        strand = here.strand
+        if thread.run.finished if thread.run else strand and strand.part.turns:  # It was printed the first time.
             return
         key = threading.get_ident(), stream
         data = self.unfinished.pop(key, b"") + data

@@ -61,6 +61,10 @@ def _make(strand: Strand, make: Callable[..., Any], session: Session, *args: Any
     strand.pin()
     if strand.open_batches or strand.is_alone():
         return make(session, *args)
+    if not strand.is_background and any(type(each) is bytes for each in args):
+        # Its step has a history of its own, and nobody can change what it sends.
+        strand.reach()
+        return strand.step_out(lambda: make(session, *args))
     _begin_batch(session)
     try:
         return make(session, *args)

@@ -258,7 +258,7 @@ class Strand:
         self, thing: object, take: Callable[[], bool], is_ready: Callable[[], bool], timeout: float | None
     ) -> bool:
         """Takes a lock or the like, unless the time runs out. After `reach`."""
-        turns, until_s, patience_s = self.turns, None if timeout is None else self.waited_s + timeout, PATIENCE_S
+        until_s, patience_s = None if timeout is None else self.waited_s + timeout, PATIENCE_S
         while True:
             if self._handed_over_here():
                 waited_s = self._hand_over() or 0.0
