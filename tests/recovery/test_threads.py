@@ -7,6 +7,7 @@ import queue
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from multiprocessing.pool import ThreadPool
 
 import numpy as np
 import pytest
@@ -293,3 +294,37 @@ def test_a_replay_that_cannot_follow_its_turns_names_the_method(testbed, on_dive
         with pytest.raises(ActorDiedError, match="share state only under a lock"):
             get(moody.__ray_ready__.remote())
     assert "nap ended sooner than before" in until(testbed.warnings)[0]
+
+
+def test_a_librarys_thread_that_runs_the_actors_code_is_not_lost_to_a_checkpoint(testbed):
+    @remote
+    class Ticker:
+        def __init__(self):
+            self.ticks = queue.Queue(1)
+            pool = ThreadPool(1)
+            pool.apply_async(self.tick)
+            self.ticks.get()
+
+        def tick(self):
+            while True:
+                self.ticks.put("tick")
+
+    get(Ticker.remote().__ray_ready__.remote())
+    assert "a thread that takes no turns is running its tick" in until(testbed.warnings)[0]
+
+
+def test_a_shutdown_hook_can_wait_for_the_actors_threads(testbed, tmp_path):
+    @remote
+    class Tidy:
+        def __init__(self):
+            self.stop = threading.Event()
+            self.thread = threading.Thread(target=self.stop.wait)
+            self.thread.start()
+
+        def __ray_shutdown__(self):
+            self.stop.set()
+            self.thread.join()
+            (tmp_path / "tidied").touch()
+
+    Tidy.remote().__ray_terminate__.remote()
+    until((tmp_path / "tidied").exists)

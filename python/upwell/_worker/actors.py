@@ -19,7 +19,7 @@ from upwell._process import process, thread
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
 from upwell._worker.inputs.calls import CallInputs
-from upwell._worker.overlap.spawning import adopt_threads
+from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 
 if TYPE_CHECKING:
     from upwell._likeness import Likeness
@@ -77,8 +77,8 @@ class HostedActor:
 
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
-        if not settings.deterministic and not settings.keeps_no_history:
-            adopt_threads(self.cls, lambda: self.get_background().turns)
+        if not settings.keeps_no_history:
+            adopt_threads(self.cls, None if settings.deterministic else lambda: self.get_background().turns)
         if concurrency := settings.concurrency:
             from upwell._worker.overlap import loops, threads  # No other worker needs asyncio.
 
@@ -110,6 +110,8 @@ class HostedActor:
     def clean_up(self) -> None:
         """Runs the hooks of an actor that ends in good order."""
         self._cleaning.acquire()  # For good: any other thread that comes here waits for the process to end.
+        if self.background and not self.overlap:
+            self.background.end_order()  # The hook may wait for its threads.
         try:
             hook = getattr(self._instance, "__ray_shutdown__", lambda: None)
             self.overlap.run_alone(None, hook) if self.overlap else hook()
@@ -141,6 +143,8 @@ class HostedActor:
         if self.overlap and not self.overlap.await_lull():
             return None
         try:
+            if not hasattr(self.cls, "__upwell_restore__"):
+                refuse_strangers()
             rest = self.background and self.background.at_rest(self._instance)
             state = _Settings(self.settings), checkpoints.state_of(self._instance), rest
             checkpoint = self.checkpointer.save(state)

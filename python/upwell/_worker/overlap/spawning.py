@@ -6,13 +6,14 @@ import functools
 import os
 import sys
 import threading
+import weakref
 from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._process import thread as current
 from upwell._worker.imports import when_imported
-from upwell._worker.overlap.origins import count_as_users, users_request
+from upwell._worker.overlap.origins import count_as_users, users_frames, users_request
 
 if TYPE_CHECKING:
     from upwell._worker.overlap.strands import Strand
@@ -24,17 +25,19 @@ class _Here(threading.local):
 
 
 here = _Here()
+_strangers: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+"""The threads that steps have started, and that take no turns."""
 
 
-def adopt_threads(cls: type, get_turns: Callable[[], Turns]) -> None:
-    """For the thread that takes the actor's orders."""
+def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
+    """For the thread that takes the actor's orders. Without turns, its threads are only noted."""
     count_as_users(cls)
     start_for_real, main = threading.Thread.start, threading.get_ident()
 
     def starter(frame: FrameType) -> Strand | None:
         if (here.strand.is_pinned if here.strand else threading.get_ident() != main) or not users_request(frame):
             return None
-        if _is_in_own_loop():
+        if get_turns is None or _is_in_own_loop():
             return None
         if here.strand is None and current.run:
             get_turns().begin_step(current.run)
@@ -43,6 +46,8 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns]) -> None:
     @functools.wraps(start_for_real)
     def start(thread: Any) -> None:
         if not (parent := starter(sys._getframe(1))) or thread.ident is not None:
+            if (here.strand or current.run) and not thread.name.startswith("upwell"):
+                _strangers.add(thread)
             return start_for_real(thread)
         strand = parent.child(_label_of(thread), is_pooled=is_executors(thread))
         try:
@@ -64,6 +69,14 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns]) -> None:
     threading.Thread.start = start  # type: ignore[assignment, method-assign]
     when_imported("concurrent.futures.thread", watch_executors)
     os.register_at_fork(after_in_child=_leave_turns)
+
+
+def refuse_strangers() -> None:
+    """For a checkpoint. It would not hold such a thread, and nothing would start that again."""
+    tops = sys._current_frames() if _strangers else {}
+    for thread in list(_strangers):
+        if thread.is_alive() and (frames := users_frames(tops.get(thread.ident or 0))):
+            raise RuntimeError(f"a thread that takes no turns is running its {frames[-1].f_code.co_name}")
 
 
 def _is_in_own_loop() -> bool:
