@@ -157,9 +157,8 @@ def test_a_replay_on_a_gpu_is_named_even_if_no_reply_differs(idle_testbed, opens
 @upwell.remote
 def feed(sink, path, after_crash=3):
     is_first = is_first_run(path)
-    upwell.get(
-        [sink.add.remote(item) for item in ["steady", unreplayable(), unreplayable()][: 3 if is_first else after_crash]]
-    )
+    items = ["steady", unreplayable(), unreplayable()]
+    upwell.get([sink.add.remote(item) for item in (items if is_first else items[:after_crash])])
     return crash() if is_first else "done"
 
 
