@@ -45,5 +45,9 @@ and `run-an-unsaved-call-with-no-history` at 692.
 The testbed's first way of killing a worker killed all of a node's one after another, and
 sometimes the actor twice, since it had moved to an idle worker in between. It now stops the node meanwhile.
 
+`python -m chaos run --seconds 180`, with seeds 1 and 2 at once on a busy machine just before `05ee5be`, passed with 280 and 221 ordinary programs
+through 17 and 20 faults. Only 2 and 1 rollouts forked, so most forks there are those that the `experiment` task brings on itself. Before
+faithful checkpoints and recorded turns had landed, a run of 60 s had 42 violations, among them the programs with a set, with globals and with a lock.
+
 **Left open.** Threads that share out their work may ask in any order, so a difference in their calls shows only when their step ends.
 Tasks that an abandoned run submitted still run. State that differs without reaching a reply or a call is found only by a drill.
