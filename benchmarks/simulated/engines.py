@@ -37,6 +37,7 @@ ENGINES = {
         Cut("node/src/shard/upkeep/pricing.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
         Cut("node/src/shard/upkeep/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, ledger.shard));", ""),
         Cut("node/src/transfer/flow.rs", "PRICES: [u64; 3] = [1, 8, 8]", "PRICES: [u64; 3] = [1, 0, 8]"),
+        Cut("node/src/transfer/repairs.rs", "BYTES: u64 = 16 << 20", "BYTES: u64 = u64::MAX"),
     ],
 }
 

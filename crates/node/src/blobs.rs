@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Output;
 use crate::context::Outbox;
 use crate::spreading::{Detour, Tree};
-use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, Path, Stock, Uploads};
+use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, Path, RepairWrites, Stock, Uploads};
 
 /// A blob that makes no progress for this long is sought again. That costs a few small messages, and never its bytes.
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -34,6 +34,7 @@ pub(crate) struct Blobs {
     events: VecDeque<BlobEvent>,
     downloads: Downloads,
     uploads: Uploads,
+    repair_writes: RepairWrites,
     last_edition: Edition,
     checkpoint_bytes_per_s: Option<u64>,
 }
@@ -50,6 +51,8 @@ struct Entry {
     failure: Option<Failure>,
     /// Why its shard is having it copied.
     purpose: Purpose,
+    /// This node is its primary, and waits for its replicas to have it.
+    is_being_copied: bool,
     /// When its primary began to copy it, if it is a checkpoint.
     checkpointed_at: Option<Time>,
     /// Somebody here, or further down the tree, is waiting for it.
@@ -110,6 +113,7 @@ impl Blobs {
             events,
             downloads,
             uploads,
+            repair_writes: RepairWrites::default(),
             last_edition,
             checkpoint_bytes_per_s,
         };
@@ -191,6 +195,7 @@ impl Blobs {
     pub fn handle_copying(&mut self, now: Time, blob: BlobId, purpose: Purpose) {
         if let Some(entry) = self.entries.get_mut(&blob) {
             (entry.purpose, entry.checkpointed_at) = (purpose, (purpose == Purpose::Checkpoint).then_some(now));
+            entry.is_being_copied = true;
         }
     }
 
@@ -203,10 +208,9 @@ impl Blobs {
         }
     }
 
-    /// Whoever copies it from now on is making up for a lost replica.
     pub fn handle_copied(&mut self, now: Time, blob: BlobId) {
         let Some(entry) = self.entries.get_mut(&blob) else { return };
-        entry.purpose = Purpose::Repair;
+        entry.is_being_copied = false;
         if let Some((since, stock)) = entry.checkpointed_at.take().zip(entry.present) {
             let rate = (stock.available_bytes as f64 / (now - since).as_secs_f64()) as u64;
             self.checkpoint_bytes_per_s = Some(self.checkpoint_bytes_per_s.map_or(rate, |last| last.midpoint(rate)));
@@ -252,9 +256,14 @@ impl Blobs {
     }
 
     fn persist(&mut self, blob: BlobId, durability: Durability, out: &mut Outbox) {
-        let persisted = self.entries[&blob].persisted;
-        if !persisted && durability != Durability::None {
-            out.push(Output::PersistBlob(blob));
+        let Entry { persisted, present, purpose, .. } = self.entries[&blob];
+        match present.filter(|_| !persisted && durability != Durability::None) {
+            // Otherwise nothing waits for the disk, and so nothing would bound the queue.
+            Some(stock) if purpose == Purpose::Repair && durability == Durability::Disk => {
+                self.repair_writes.add(blob, stock.available_bytes)
+            }
+            Some(_) => out.push(Output::PersistBlob(blob)),
+            None => {}
         }
         if persisted || durability != Durability::Disk {
             self.events.push_back(BlobEvent::Kept(blob));
@@ -292,7 +301,11 @@ impl Blobs {
     pub fn handle_piece(&mut self, now: Time, piece: &Piece, view: Option<&View>, out: &mut Outbox) {
         let blob = piece.of.blob;
         match (self.downloads.handle_piece(now, piece, out), view) {
-            (Arrival::Completed(stock), _) => self.store(now, blob, stock, view, out),
+            (Arrival::Completed(stock), _) => {
+                // A blob of one piece may be here before its offer.
+                self.entries.entry(blob).and_modify(|entry| entry.purpose = entry.purpose.min(piece.purpose));
+                self.store(now, blob, stock, view, out);
+            }
             (Arrival::Advanced, Some(view)) => {
                 let askers = self.entries.get(&blob).into_iter().flat_map(|entry| &entry.askers);
                 askers.for_each(|asker| self.offer(blob, *asker, view, out));
@@ -323,6 +336,7 @@ impl Blobs {
     }
 
     pub fn handle_persisted(&mut self, blob: BlobId) {
+        self.repair_writes.end(blob);
         if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
             entry.persisted = true;
             self.events.extend(entry.kept.then_some(BlobEvent::Kept(blob)));
@@ -332,6 +346,7 @@ impl Blobs {
     pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
         if let Some(entry) = self.entries.get_mut(&blob) {
             (entry.present, entry.persisted) = (None, false);
+            self.repair_writes.end(blob);
             self.want(now, blob);
         }
     }
@@ -459,6 +474,12 @@ impl Blobs {
 
     fn handle_pull(&mut self, now: Time, from: Peer, request: BlobRequest, view: &View, out: &mut Outbox) {
         let BlobRequest { blob, is_awaited, first } = request;
+        // Whatever it was first copied for, a follower that asks its primary later is making up for a lost replica.
+        if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| !entry.is_being_copied)
+            && view.primary(blob.owner()) == Some(out.me)
+        {
+            entry.purpose = Purpose::Repair;
+        }
         match first {
             Some(read) if self.is_present(blob) => self.handle_read(now, from, read, view, out.me),
             first => decline(from, first, out),
@@ -518,6 +539,7 @@ impl Blobs {
 
     /// Call once all else has acted, so that the most urgent of this turn's pieces go first.
     pub fn poll_transfers(&mut self, now: Time, out: &mut Outbox) {
+        self.repair_writes.poll(out);
         self.downloads.poll(now, out);
         let stock_of = |blob| self.entries.get(&blob)?.present.or_else(|| self.downloads.stock(blob));
         self.uploads.poll(now, stock_of, out);
@@ -600,6 +622,7 @@ impl Blobs {
             self.stop_pulling(blob);
             self.downloads.cancel(now, blob, out);
             if self.entries.remove(&blob).is_some_and(|entry| entry.present.is_some()) {
+                self.repair_writes.end(blob);
                 out.push(Output::RemoveBlob(blob));
             }
         }

@@ -6,12 +6,14 @@
 
 mod downloads;
 mod flow;
+mod repairs;
 #[cfg(test)]
 mod tests;
 mod uploads;
 mod window;
 
 pub(crate) use downloads::{Arrival, Downloads};
+pub(crate) use repairs::RepairWrites;
 pub(crate) use uploads::{Stock, Uploads};
 pub(crate) use window::MIN_PIECE_BYTES;
 

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use upwell_node::{Input, Output};
-use upwell_protocol::{Duration, Map, Message, NodeId, Placement, ShardId};
+use upwell_protocol::{Duration, Map, Message, NodeId, Placement, Purpose, Set, ShardId};
 use upwell_sim::workload::{BLOB_BYTES, Function, Instruction, Instruction::*, Library};
 use upwell_sim::{
     Bottleneck, Congestion, Fault, HostId, Passage, Promise, Setup, Simulation, Trace, finish_work, host_at,
@@ -22,6 +22,7 @@ struct Traffic {
     bytes: Map<(HostId, HostId), u64>,
     arrived_bytes: Map<HostId, u64>,
     relayed_early_bytes: u64,
+    purposes: Set<Purpose>,
     /// How often each letter has been sent.
     letters: Map<(ShardId, ShardId, u64), u32>,
 }
@@ -35,6 +36,7 @@ impl Traffic {
             Passage::Out(Output::SendPiece { to, from, piece, .. }) => {
                 let bytes = piece.range.end.min(BLOB_BYTES) - piece.range.start;
                 *self.bytes.entry((host, host_at(*to))).or_default() += bytes;
+                self.purposes.insert(piece.purpose);
                 self.relayed_early_bytes += if from.is_some() { bytes } else { 0 };
             }
             Passage::Out(Output::Send { message: Message::Mail(mail), .. }) => {
@@ -160,4 +162,20 @@ fn a_download_goes_on_where_it_was_when_its_source_dies() {
 #[test]
 fn a_download_starts_again_when_its_value_is_rebuilt_since_the_bytes_may_differ() {
     lose_the_source(true, |arrived_bytes| assert!(arrived_bytes >= BLOB_BYTES * 3 / 2));
+}
+
+#[test]
+fn a_promoted_backup_restores_replicas_in_the_background() {
+    let write = |library: &mut Library| {
+        let maker = library.add(Function { large: true, ..Function::default() });
+        vec![Task(maker.with(&[], &[]), GO_AWAY), Get(vec![0]), Compute(PATIENCE)]
+    };
+    stage(Duration::ZERO, write, |sim, traffic| {
+        sim.run_for(PATIENCE / 6)?;
+        traffic.take();
+        sim.strike(destroy(AWAY));
+        sim.run_for(PATIENCE / 3)?;
+        assert_eq!(Vec::from_iter(traffic.borrow().purposes.iter().copied()), [Purpose::Repair]);
+        Ok(())
+    });
 }
