@@ -24,6 +24,5 @@ handle would end an actor that has kept it, say for a thread. So the worker coun
 that it has none; only then do the finished calls let go. A handle behind a ref is held by that value, perhaps in another shard, and
 only a collector of cycles could tell that nothing else needs it.
 
-**Not held.** Module globals, class attributes, and the generators of libraries other than PyTorch. Nothing detects this:
-after a recovery, changes to them made before the last checkpoint are silently gone. Nor is any other sharing that pickle
-parts, as of an array that looks into MuJoCo's data. An actor whose state lies there needs `__upwell_save__` and `__upwell_restore__`.
+**Since then.** A checkpoint has come to hold [state outside the instance](state-outside-the-instance.md), and to
+[pass over most classes' own pickling](trusting-pickles.md), that of every `EzPickle` included.

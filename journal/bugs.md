@@ -391,3 +391,15 @@ An actor that flushed a buffer by the clock delivered items twice after a kill, 
 new calls and for its reply, but not for having got through its history. In the same way a task forked in silence, and could hang behind
 the actors of its first run, and the one warning was lost with the driver's node. Found by killing a node under ordinary programs.
 Guarded by `tests/recovery/test_divergence.py` and `test_warnings.py`: see [replays that differ](divergence.md).
+
+## A task that ran again sent its tensors again
+
+A tensor's pickle holds its address, so no re-run matched its history, and 50 constant tensors arrived as 80. Found by killing a node under an
+ordinary program. Guarded by `tests/recovery/test_equal_values.py`: see [comparing values](pickle-digests.md).
+
+## A restored actor had lost part of its state, in silence
+
+The order of its sets, its class attributes and globals, its sentinels, its memory maps, and whatever a `__getstate__` dropped or C kept.
+One whose module printed as it was imported died in the restore, since its worker did not yet know whose output that was. Found in the same
+way. Guarded by `tests/recovery/test_state.py` and `test_trust.py`: see [state outside the instance](state-outside-the-instance.md) and
+[which pickles to trust](trusting-pickles.md).

@@ -11,8 +11,19 @@ second traversal of every argument. Neither was built.
 different values among them shared one. A three-item tuple takes 160 ns, including the call from Python.
 
 **Two traps.** Using an unfinished object's hash so far for a reference to itself makes `a = [a, []]` equal
-`b = [[], b]`. So a pickle with a cycle is run a second time, and such a reference is hashed by how far out it points.
-And `POP` cannot simply discard: cloudpickle restores a function's state with a call whose result is popped.
+`b = [[], b]`. And `POP` cannot simply discard: cloudpickle restores a function's state with a call whose result is popped.
 
-**Limits.** The order of a dict counts. So does that of a set that is pickled through `__reduce__`, and so does which
-copy of a cyclic structure is shared. Each of these can only make equal values differ.
+**Cycles.** At first a reference to an unfinished object was hashed by how far out it pointed. That depends on the order in which the
+pickler walked, which for a graph whose nodes keep sets of neighbours is the order of their addresses. So a pickle with a cycle is now
+run again to build its graph, and each strongly connected component is hashed by colour refinement. Two cycles of one size in which no
+object can be told from another, by its own contents or its neighbours', may get one digest.
+
+**What the pickle itself gets wrong.** A tensor's pickle holds its address, so a task that ran again sent 80 tensors where it had meant
+50. Arrays tell of their strides and their records' padding, tables of their blocks and of which properties have been read, and a
+function of which modules its process happens to have imported. The digest could have been taught these formats, but they change with
+each library's version. Instead the pickler reduces such values itself. Where the form that travels must differ from the one that is
+compared, as for an array in Fortran's order, the pickle carries the digest of the second, and the machine takes that in place of the first.
+Only workers pay for this. A row of a large tensor no longer brings the whole with it.
+
+**Limits.** The order of a plain dict no longer counts, as it does not for `==`. That of an array of over 16 MB does, to spare a
+transposing copy, and a recovery keeps it.

@@ -203,12 +203,14 @@ class Buffers:
 class Views:
     def __init__(self):
         self.records, self.objects = np.zeros(3, [("a", "i4"), ("b", "f8")]), np.empty(4, object)
+        self.growing = np.zeros(1)
         self.row, self.rest = self.records[1], self.objects[1::2]
 
     def step(self):
         self.records["a"] += 1
         self.objects[3] = int(self.row["a"])
-        return self.rest.tolist()
+        self.growing.resize(len(self.growing) + 1, refcheck=False)
+        return self.rest.tolist(), len(self.growing)
 
 
 class Options(dict):

@@ -181,6 +181,20 @@ class ForgetsToRebuild(SavesItsPlace):
         self.numbers = None
 
 
+class CountsInC:
+    def __init__(self):
+        self.counts = (ctypes.c_int * 3)()
+
+    def step(self):
+        self.counts[0] += 1
+        return self.counts[0]
+
+
+def test_a_class_that_would_not_load_is_found_out_in_time():
+    assert_same_as_twin(CountsInC)
+    assert "c_int_Array_3 does not load" in warnings()[0]
+
+
 class HasABrokenFactory(Counts):
     def __reduce__(self):
         return int, ("not a number",)
@@ -298,6 +312,8 @@ class Trainer:
         import torch
 
         torch.manual_seed(0)
+        torch.backends.cudnn.benchmark = True
+        self.is_tuned = lambda: torch.backends.cudnn.benchmark
 
         class Decaying(torch.optim.SGD):
             steps = 0
@@ -316,7 +332,7 @@ class Trainer:
         self.loss.backward()
         self.optimizer.step(), self.schedule.step()
         self.optimizer.steps += 1
-        return last, self.weights.tolist(), self.optimizer.steps
+        return last, self.weights.tolist(), self.optimizer.steps, self.is_tuned()
 
 
 class Analyst:
@@ -355,11 +371,13 @@ class Player:
         self.environments = [gymnasium.make(name) for name in ("CartPole-v1", "Hopper-v5")]
         for environment in self.environments:
             environment.reset(seed=0), environment.action_space.seed(0)
-        self.angles = self.environments[1].unwrapped.data.qpos[2:]
+        hopper = self.environments[1].unwrapped
+        self.angles, self.gravity = hopper.data.qpos[2:], hopper.model.opt.gravity
 
     def step(self):
         import gymnasium
 
+        self.gravity[2] += 1
         seen = [each.step(each.action_space.sample())[0].tolist() for each in self.environments]
         return seen, self.angles.tolist(), gymnasium.make("Mine-v0").reset(seed=1)[0].tolist()
 

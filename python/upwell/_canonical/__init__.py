@@ -8,8 +8,10 @@ in memory, bytes that were never written, or a trace of what else the process ha
 from __future__ import annotations
 
 import functools
+import importlib
 import sys
 import weakref
+from types import ModuleType
 from typing import Any
 
 from upwell._canonical import arrays, tensors
@@ -24,6 +26,8 @@ def reducer_for(kind: type) -> Reducer | None:
     """None if this class's own pickles will do."""
     if (kind.__module__, kind.__name__) in _GLOBAL_GENERATORS:
         return _reduce_generator
+    if issubclass(kind, ModuleType) and kind is not ModuleType:
+        return _reduce_module
     if kind is weakref.WeakSet:
         return _reduce_weak_set
     if issubclass(kind, set | frozenset):
@@ -37,6 +41,12 @@ def _reduce_generator(generator: Any, _: StandIn) -> Any:
     home = type(generator).__module__
     module, name = sys.modules[home], _GLOBAL_GENERATORS[home, type(generator).__name__]
     return (getattr, (module, name)) if getattr(module, name) is generator else NotImplemented
+
+
+def _reduce_module(module: Any, _: StandIn) -> Any:
+    """cloudpickle knows only plain modules, and `torch.backends.cudnn` is not one."""
+    is_importable = sys.modules.get(module.__name__) is module
+    return (importlib.import_module, (module.__name__,)) if is_importable else NotImplemented
 
 
 def _reduce_set(members: Any, _: StandIn) -> Any:

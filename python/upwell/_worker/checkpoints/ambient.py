@@ -89,6 +89,10 @@ def _read_decimal(decimal: Any) -> Any:
     return {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax")}
 
 
+def _copy_tree(options: Any) -> Any:
+    return {name: _copy_tree(value) if type(value) is dict else value for name, value in options.items()}
+
+
 _SETTINGS = [
     _Setting("sys", lambda sys: sys.getrecursionlimit(), lambda sys, limit: sys.setrecursionlimit(limit)),
     _Setting("logging", _read_loggers, _write_loggers),
@@ -102,6 +106,16 @@ _SETTINGS = [
     _Setting("numpy", lambda numpy: numpy.geterr(), lambda numpy, saved: numpy.seterr(**saved)),
     _Setting("numpy", lambda numpy: numpy.get_printoptions(), lambda numpy, saved: numpy.set_printoptions(**saved)),
     _Setting("sklearn", lambda sklearn: sklearn.get_config(), lambda sklearn, saved: sklearn.set_config(**saved)),
+    _Setting(
+        "pandas._config.config",
+        lambda config: _copy_tree(config._global_config),
+        lambda config, saved: config._global_config.update(saved),
+    ),
+    _Setting(
+        "torch._tensor_str",
+        lambda printing: dict(vars(printing.PRINT_OPTS)),
+        lambda printing, saved: vars(printing.PRINT_OPTS).update(saved),
+    ),
     _Setting("gymnasium", _read_environments, lambda gymnasium, saved: gymnasium.registry.update(saved)),
     _Setting(
         "torch",
@@ -143,8 +157,12 @@ class Ambient:
 
 
 def _read_settings() -> dict[int, Any]:
-    loaded = sys.modules
-    return {place: it.read(loaded[it.module]) for place, it in enumerate(_SETTINGS) if it.module in loaded}
+    found = {}
+    for place, setting in enumerate(_SETTINGS):
+        if module := sys.modules.get(setting.module):
+            with contextlib.suppress(AttributeError):  # This version of the library has no such thing.
+                found[place] = setting.read(module)
+    return found
 
 
 def _variables() -> dict[bytes, bytes]:

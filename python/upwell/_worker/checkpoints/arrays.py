@@ -29,8 +29,11 @@ def reduce_alone(array: Any) -> Any:
     """As far as can be told without the others."""
     if type(owner := _owner_of(array)) in LENDERS and _is_raw(array):
         return _as_view(array, owner, _address(array) - address_of(owner))
-    if type(array) is not sys.modules["numpy"].ndarray or array.flags.forc or not _is_raw(array) or 0 in array.strides:
+    if type(array) is not sys.modules["numpy"].ndarray or array.flags.forc or not _is_raw(array):
         return NotImplemented
+    if 0 in array.strides and not array.flags.writeable:
+        distinct = array[tuple(slice(None if stride else 1) for stride in array.strides)].copy()
+        return sys.modules["numpy"].broadcast_to, (distinct, array.shape)
     copy = array.copy("K")  # The results of arithmetic keep the order of its axes.
     copy.flags.writeable = array.flags.writeable
     return copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
@@ -74,6 +77,17 @@ class SharedMemory:
             if type(lender := _owner_of(other)) in LENDERS:
                 return _as_view(array, lender, _address(array) - address_of(lender))
         return _as_view(array, stretch, _address(array) - stretch.start)
+
+
+def reduce_owner(array: Any) -> Any:
+    """Only an array that owns its memory can be resized, which costs a restore one more copy."""
+    return _owner, (Reduced(array.__reduce_ex__(pickle.HIGHEST_PROTOCOL)),)
+
+
+def _owner(array: Any) -> Any:
+    copy = array.copy("K")
+    copy.flags.writeable = array.flags.writeable
+    return copy
 
 
 def reduce_record(record: Any) -> Any:

@@ -65,15 +65,19 @@ class Checkpointer:
         self._saves_itself = hasattr(cls, "__upwell_save__")
         self._knowledge = known = Knowledge(cls)
         self._arrivals: dict[Any, Any] = {}
-        self._tried: set[type] = set()
+        self._tried: set[Any] = set()
         self._met: tuple[list[Any], list[Any]] = [], []
         self._ambient = ambient.Ambient()
         for path in _ALWAYS_THERE:
             known.spotter.name(scopes.follow(path, []), path)
         self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()), known.spotter.name_of)
         self._variables = Variables(known.spotter, self._dependencies, self._measure)
-        self._variables.survey_code(definitions)
-        self._survey(is_early=True)
+        self._confusion: Exception | None = None
+        try:
+            self._variables.survey_code(definitions)
+            self._survey(is_early=True)
+        except Exception as error:  # A proxy may object to being looked at. That is no reason for the actor not to run.
+            self._confusion = error
 
     def _survey(self, *, is_early: bool = False) -> None:
         has_imported = self._variables.survey_modules(is_early=is_early, used_before=self._used_before)
@@ -86,6 +90,8 @@ class Checkpointer:
         self._arrivals.update((it.__code__, it) for it in arguments if type(it) is FunctionType)
 
     def save(self, state: Any) -> Outgoing:
+        if self._confusion:
+            raise pickle.PicklingError(f"its variables could not be listed: {self._confusion!r}")
         self._survey()
         self._refuse_hidden_state()
         has_grown = True
@@ -93,6 +99,7 @@ class Checkpointer:
             variables = self._variables.to_save(is_lenient=self._saves_itself)
             settings = self._ambient.settings(), ambient.patched(self._dependencies.patches)
             self._knowledge.may_hold_descriptors = self._dependencies.opens_descriptors
+            self._knowledge.may_resize_arrays = self._dependencies.resizes
             try:
                 pickler, spotted = self._pickle((state, tuple(variables), settings))
             except Exception as error:

@@ -73,7 +73,7 @@ class Dependencies:
 
     def _extent(self) -> tuple[Any, ...]:
         variables = sum(map(len, self._globals.values())), self._named_count
-        return variables, len(self.patches), self.takes_addresses, self.opens_descriptors
+        return variables, len(self.patches), self.takes_addresses, self.opens_descriptors, self.resizes
 
     def _reach(self, variables: dict[str, Any], names: set[str]) -> None:
         reached = self._globals.setdefault(id(variables), set())
@@ -146,6 +146,10 @@ class Dependencies:
     @property
     def opens_descriptors(self) -> bool:
         return not self._names.isdisjoint(_OPENERS)
+
+    @property
+    def resizes(self) -> bool:
+        return "resize" in self._names
 
     def _key(self, value: Any) -> Any:
         """Closures and the functions in arguments come and go, and those of one `def` have the same names in them."""

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import abc
 import collections
 import dataclasses
+import enum
 import functools
 import io
 import mmap
@@ -26,6 +28,7 @@ from upwell._worker.checkpoints.tensors import Tensors
 Reducer = Callable[[Any], Any]
 
 _CACHED_CLASSES = 1024
+_PLAIN_METACLASSES = type, abc.ABCMeta, enum.EnumMeta
 
 first_reducers: list[Reducer] = []
 """Each is asked about every object but those of the built-in types, and gives a reduction or `NotImplemented`."""
@@ -51,6 +54,7 @@ class Knowledge:
     passed_over: set[type] = dataclasses.field(default_factory=set)
     """The classes whose hooks have been asked, and have neither refused nor had anything to add."""
     may_hold_descriptors: bool = False
+    may_resize_arrays: bool = False
 
 
 class StateUnpickler(pickle.Unpickler):
@@ -88,8 +92,8 @@ class StatePickler(Pickler):
         """Files and maps."""
         self.doubtful: dict[type, Any] = {}
         """The last instance of each class whose hooks may leave out what cannot be saved."""
-        self.hooked: dict[type, Any] = {}
-        """And of each whose hooks must load it."""
+        self.hooked: dict[Any, Any] = {}
+        """And of each whose hooks must load it, and each class that a metaclass must make again."""
         self._knowledge, self._shared = knowledge, shared
         self._cells: dict[int, CellType] = collections.defaultdict(CellType)
         self._elsewhere = randomness.names()
@@ -134,7 +138,7 @@ class StatePickler(Pickler):
 
     def _note_module(self, module: ModuleType) -> Any:
         self.code.append(module)
-        return NotImplemented
+        return super().reducer_override(module)
 
     def _note_holder(self, holder: Any) -> Any:
         self.holders.append(holder)
@@ -151,6 +155,8 @@ class StatePickler(Pickler):
             reduced = self._shared.reduce(array) if self._shared else NotImplemented
             if (reduced := arrays.reduce_alone(array) if reduced is NotImplemented else reduced) is not NotImplemented:
                 return reduced
+        if is_plain and self._knowledge.may_resize_arrays and array.flags.owndata and not array.dtype.hasobject:
+            return arrays.reduce_owner(array)
         return NotImplemented if is_plain else instances.reduce_by_hooks(array, instances.ask_hooks(array), ())
 
     def _reduce_instance(self, obj: Any) -> Any:
@@ -186,6 +192,8 @@ class StatePickler(Pickler):
             reduced = reduce(definition)
         else:
             reduced = cloudpickle.Pickler.reducer_override(self, definition)
+        if is_class and reduced is not NotImplemented and type(definition) not in _PLAIN_METACLASSES:
+            self.hooked[definition.__module__, definition.__qualname__] = definition
         return reduced if is_class or reduced is NotImplemented else self._in_its_scopes(definition, *reduced)
 
     def _in_its_scopes(self, function: Any, make: Any, arguments: Any, state: Any, *rest: Any) -> Any:
@@ -215,7 +223,7 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return "_reduce_as_value", False
     if kind in _REDUCERS:
         return "_reduce_outside" if kind in (io.FileIO, mmap.mmap) else _REDUCERS[kind], False
-    if kind is ModuleType:
+    if issubclass(kind, ModuleType):
         return "_note_module", False
     if kind in cloudpickle.Pickler.dispatch_table:
         return None, False

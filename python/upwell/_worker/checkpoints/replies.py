@@ -35,6 +35,6 @@ class Watch:
     def is_due(self) -> bool:
         if self._is_always_due or any(map(sets.follows_addresses, self._sets)):
             return True
-        if any(type(value) is set and sets.follows_addresses(value) for value in self._attributes.values()):
+        if any(type(value) is set and sets.follows_addresses(value) for value in list(self._attributes.values())):
             return True
         return any(file.closed or os.lseek(file.fileno(), 0, os.SEEK_CUR) != position for file, position in self._files)

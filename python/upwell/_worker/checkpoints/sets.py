@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 from collections.abc import Iterable, Iterator
+from types import FunctionType
 from typing import Any
 
 from upwell._native import lay_out_set, set_layout
@@ -30,7 +31,8 @@ def _is_hashed_by_address(value: Any) -> bool:
     kind: Any = type(value)
     if isinstance(value, tuple | frozenset):
         return any(map(_is_hashed_by_address, value))
-    return kind.__hash__ is object.__hash__
+    # A set of classes or of functions is a constant that things are looked up in.
+    return kind.__hash__ is object.__hash__ and value is not None and not isinstance(value, type | FunctionType)
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ from typing import Any
 from upwell._canonical.forms import Reduced
 from upwell._worker.checkpoints.arrays import SharedMemory
 
+_HOOKS = "_backward_hooks", "_post_accumulate_grad_hooks"
 _SEARCHED_NODES = 64
 
 
@@ -28,7 +29,7 @@ class Tensors:
             if not any(map(_is_spent, _graph_of(obj.grad_fn))):
                 raise pickle.PicklingError("a tensor would lose the graph that computed it: keep its detach() instead")
             return _with_spent_graph, (obj.detach(),)
-        hooks = [list((each or {}).values()) for each in (obj._backward_hooks, obj._post_accumulate_grad_hooks)]
+        hooks = [list((getattr(obj, name, None) or {}).values()) for name in _HOOKS]
         is_plain = type(obj) in (torch.Tensor, torch.nn.Parameter) and obj.layout == torch.strided
         if not is_plain or obj.is_quantized or obj.is_nested or obj.is_meta or obj.is_conj() or obj.is_neg():
             if any(hooks):

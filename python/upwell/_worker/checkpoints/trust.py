@@ -87,7 +87,8 @@ def try_round_trip(obj: Any, copy: Callable[[Any], Any], needed: Collection[str]
     os.close(reading)
     os.waitpid(child, 0)
     if complaint != "\n":
-        raise pickle.PicklingError(f"a pickled {type(obj).__name__} {complaint or 'crashes or hangs as it is loaded'}")
+        name = obj.__name__ if isinstance(obj, type) else type(obj).__name__
+        raise pickle.PicklingError(f"a pickled {name} {complaint or 'crashes or hangs as it is loaded'}")
 
 
 def _report(pipe: int, obj: Any, copy: Callable[[Any], Any], needed: Collection[str]) -> NoReturn:
@@ -98,9 +99,8 @@ def _report(pipe: int, obj: Any, copy: Callable[[Any], Any], needed: Collection[
         process.attachment = (None,)  # type: ignore[assignment]  # Or a hook that used the API would start a cluster.
         sys.addaudithook(_spare_files)
         loaded = copy(obj)
-        before, after = instances.attributes_of(obj), instances.attributes_of(loaded)
         for name in needed:
-            if type(after.get(name)) is not type(before[name]):
+            if type(instances.attributes_of(loaded).get(name)) is not type(instances.attributes_of(obj)[name]):
                 complaint = f"comes back without its {name}"
     except BaseException as error:
         complaint = f"does not load: {error!r}"
