@@ -15,7 +15,8 @@ again, a sentinel was another object, and a memory map no longer led to its file
 
 **Chosen.** Definitions are named by a path, as long as they are still bound where the import left them. Data is saved by
 value, in one pickle with the instance, so that whatever was one object still is. That is all that sentinels need. Two kinds of
-data are left out. One is over a megabyte and has the digest that it had when it was loaded, which a restore checks. The other is
+data are left out. One is large and has the digest that it had when it was loaded, which a restore checks. (Large is 1 MB in a script,
+whose copy travels with the class. In a module it is 64 MB, since unseeded weights would fail that check.) The other is
 out of reach of the actor's code, going by the names in its instructions, and is saved only if it is seen to have changed.
 
 An actor now unpickles its code afresh, even in a worker that has run tasks of the same script, since those may have changed its

@@ -403,6 +403,26 @@ def test_large_data_that_came_with_the_code_is_not_copied_until_it_changes():
     assert upwell.get(reader.size.remote(0)) < 100_000 < upwell.get(reader.size.remote(1)) < weights.nbytes
 
 
+def test_what_an_import_draws_is_saved_unless_it_is_huge_and_then_it_is_checked(make_module):
+    source = "import os; SMALL, HUGE, CONSTANT = os.urandom(2 << 20), os.urandom(8) * (9 << 20), bytes(72 << 20)"
+    module = make_module("tables", source)
+
+    class Small:
+        def __init__(self):
+            self.first = module.SMALL[:8]
+
+        def step(self):
+            return self.first == module.SMALL[:8], len(module.CONSTANT)
+
+    class Huge:
+        def step(self):
+            return module.HUGE[:8]
+
+    assert_checkpointed_exactly(Small)
+    with pytest.raises(upwell.exceptions.RayActorError, match=r"tables\.HUGE is large"):
+        replies_of(Huge, is_killed=True)
+
+
 def test_a_global_that_is_used_and_cannot_be_saved_is_named_and_its_actor_replayed(make_module):
     module = make_module("tickets", "TICKETS = (number for number in range(100))")
 

@@ -116,7 +116,7 @@ class Checkpointer:
 
         met_sets = [it for it in spotted if type(it) in (set, frozenset) and not self._path_of(it)] + pickler.sets
         tag, pieces, buffers, refs = self._finish(pickler, (sets.layouts_of(met_sets), pickler.outside))
-        self.size_bytes = sum(map(len, pieces)) + sum(buffer.nbytes for buffer in buffers)
+        self.size_bytes = _size_bytes(*pieces, *buffers)
         self._met = met_sets, pickler.outside
         preface = pickle.dumps(
             (tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler), self._dependencies.findings())
@@ -217,14 +217,14 @@ class Checkpointer:
         try:
             payload = pickler.payload(value)
         except _LargeError:
-            return Measure(True, None)
+            return Measure(LARGE_BYTES + 1, None)
         except Exception as error:
-            return Measure(False, None, str(error) or type(error).__name__)
+            return Measure(0, None, str(error) or type(error).__name__)
         finally:
             self._knowledge.spotter.take_spotted()
             pickler.release()
-        is_large = sum(map(len, payload[1])) + sum(buffer.nbytes for buffer in payload[2]) > LARGE_BYTES
-        return Measure(is_large, digest(payload) if even_if_large or not is_large else None)
+        size_bytes = _size_bytes(*payload[1], *payload[2])
+        return Measure(size_bytes, digest(payload) if even_if_large or size_bytes <= LARGE_BYTES else None)
 
     def load(self, checkpoint: Any) -> Any:
         """Puts everything outside the instance back, and returns the state that was given to `save`."""
@@ -243,7 +243,7 @@ class Checkpointer:
         self._ambient.restore(settings)
         ambient.patch(patches)
         self._met = [each for each, _, _ in layouts], outside
-        self.size_bytes = sum(memoryview(part).nbytes for part in (stream, *buffers))
+        self.size_bytes = _size_bytes(stream, *buffers)
         return state
 
 
@@ -251,6 +251,10 @@ class _TrialUnpickler(StateUnpickler):
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         return bytes if found is adopt else found  # A fork has no session.
+
+
+def _size_bytes(*parts: Any) -> int:
+    return sum(memoryview(part).nbytes for part in parts)
 
 
 @contextlib.contextmanager

@@ -23,14 +23,21 @@ from upwell._worker.checkpoints.scopes import ABSENT, Path
 
 LARGE_BYTES = 1 << 20
 """Data of this size is worth hashing, to learn that it need not be copied."""
+_HUGE_BYTES = 64 << 20
+"""Only data of this size is left to an import, which unlike the actor's code need not give the same again."""
 _CACHES = frozenset({"__slotnames__", "__warningregistry__", "__annotations__", "__builtins__", "__annotate_func__"})
 
 
 class Measure(NamedTuple):
-    is_large: bool
+    size_bytes: int
+    """Or no less than this, if it is large."""
     digest: bytes | None
     """None if it cannot be pickled, or if it is large and was not worth finishing."""
     error: str = ""
+
+    @property
+    def is_large(self) -> bool:
+        return self.size_bytes > LARGE_BYTES
 
 
 @dataclasses.dataclass(eq=False)
@@ -227,10 +234,11 @@ class Variables:
         if measure and measure.error:
             self.suspects[measure.error] = _describe(scope, name)
             return None if is_lenient else fates.saved  # Its class's hooks may yet cope.
-        if measure and measure.is_large and measure.digest:
-            if _is_frozen(value) or self._measure(value, True) == measure:
+        least_bytes = LARGE_BYTES if type(scope.path[0]) is int else _HUGE_BYTES
+        if measure and measure.size_bytes > least_bytes and measure.digest:
+            if _is_frozen(value) or self._measure(value, True).digest == measure.digest:
                 return fates.left
-            scope.data[name] = value, Measure(False, None)  # It would not pay to hash it again.
+            scope.data[name] = value, Measure(0, None)  # It would not pay to hash it again.
         return fates.saved
 
     def _changed(self, spare: list[_Variable]) -> list[_Variable]:
@@ -244,7 +252,7 @@ class Variables:
 
     def restore(self, saved: Saved, definitions: list[Any]) -> None:
         for path, measure in saved.expected:
-            if self._measure(scopes.follow(path, definitions), True) != measure:
+            if self._measure(scopes.follow(path, definitions), True).digest != measure.digest:
                 raise pickle.UnpicklingError(
                     f"{'.'.join(map(str, path))} is large and had not changed, so it was left to its module to make it "
                     "again, but that gave another value. Make it in the actor's constructor."
