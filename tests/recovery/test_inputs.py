@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import datetime
 import http.server
+import multiprocessing.pool
 import os
 import pathlib
 import queue
@@ -214,6 +215,28 @@ def from_threads_with_one_queue(sink):
             step(thread)
 
 
+def through_queues_both_ways(sink):
+    work, results = queue.Queue(), queue.Queue(2)
+
+    def serve():
+        while (index := work.get()) is not None:
+            time.sleep(random.Random().random() / 100)
+            results.put(upwell.get(sink.add.remote((index, time.time()))))
+
+    for index in [*range(30), None, None, None]:
+        work.put(index)
+    for _ in range(3):
+        threading.Thread(target=serve).start()
+    for _ in range(30):
+        upwell.get(sink.add.remote(results.get()))
+
+
+def from_a_thread_pool(sink):
+    with multiprocessing.pool.ThreadPool(3) as pool:
+        for count in pool.imap_unordered(lambda index: upwell.get(sink.add.remote((index, time.time()))), range(30)):
+            upwell.get(sink.add.remote(count))
+
+
 def as_futures_complete(sink):
     order, pending = [], {slow.remote(index).future() for index in range(30)}
     for future in pending:
@@ -238,7 +261,17 @@ def from_coroutines(sink):
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("program", [from_a_pool, from_threads_with_one_queue, as_futures_complete, from_coroutines])
+@pytest.mark.parametrize(
+    "program",
+    [
+        from_a_pool,
+        from_threads_with_one_queue,
+        through_queues_both_ways,
+        from_a_thread_pool,
+        as_futures_complete,
+        from_coroutines,
+    ],
+)
 def test_calls_that_race_within_a_task_take_effect_once(testbed, program):
     _, sent = run_through_a_death(testbed, 40, program)
     assert len(sent) == 60

@@ -18,6 +18,7 @@ from upwell._native import Restore, Run
 from upwell._process import process, thread
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
+from upwell._worker.inputs import queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 
@@ -56,6 +57,7 @@ class HostedActor:
         self._loaded = loaded
         self._stage = stage
         self._past = past
+        queues.uninstall()
         self.inputs = CallInputs(self.cls.__name__, self._save_unless_hopeless)
         self._cleaning = threading.Lock()
 

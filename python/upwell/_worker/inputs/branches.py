@@ -6,6 +6,7 @@ A branch has the same name in every attempt, and its own inputs and history, so 
 from __future__ import annotations
 
 import contextvars
+import functools
 import sys
 import threading
 from collections.abc import Callable
@@ -13,11 +14,14 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._native import Recorder
 from upwell._process import process
+from upwell._recording import site_of
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
 
 if TYPE_CHECKING:
     from upwell._native import Branch
+
+_POOLED = site_of("pooled work")
 
 _of_task: contextvars.ContextVar[Branch | None] = contextvars.ContextVar("upwell_branch", default=None)
 
@@ -26,6 +30,7 @@ def install() -> None:
     _follow_threads()
     when_imported("concurrent.futures", _follow_callbacks)
     when_imported("concurrent.futures.thread", _follow_executors)
+    when_imported("multiprocessing.pool", _follow_thread_pools)
     when_imported("asyncio", _follow_tasks)
 
 
@@ -75,6 +80,33 @@ def _follow_executors(module: Any) -> None:
         return future
 
     sites.replace(module.ThreadPoolExecutor, "submit", submit)
+
+
+def _follow_thread_pools(module: Any) -> None:
+    pool = module.ThreadPool
+    real_apply, real_generate, real_unordered = pool.apply_async, pool._guarded_task_generation, pool.imap_unordered
+
+    def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
+        branch = start("work")
+        return real_apply(self, functools.partial(run_as, branch, func) if branch else func, *args, **keywords)
+
+    def generate(self: Any, *args: Any) -> Any:
+        """The pool's own thread draws on this, so each piece is named by its place."""
+        pieces, whole = real_generate(self, *args), Recorder.start_branch(_POOLED, False)
+        if not whole:
+            return pieces
+        return (
+            (job, place, functools.partial(run_as, whole.sibling(site_of(whole.id, place)), function), *rest)
+            for job, place, function, *rest in pieces
+        )
+
+    def imap_unordered(self: Any, *args: Any, **keywords: Any) -> Any:
+        """The order given is one that a replay can repeat."""
+        return self.imap(*args, **keywords) if Recorder.branch() else real_unordered(self, *args, **keywords)
+
+    sites.replace(pool, "apply_async", apply_async)
+    sites.replace(pool, "_guarded_task_generation", generate)
+    sites.replace(pool, "imap_unordered", imap_unordered)
 
 
 def _follow_callbacks(futures: Any) -> None:
