@@ -403,3 +403,14 @@ The order of its sets, its class attributes and globals, its sentinels, its memo
 One whose module printed as it was imported died in the restore, since its worker did not yet know whose output that was. Found in the same
 way. Guarded by `tests/recovery/test_state.py` and `test_trust.py`: see [state outside the instance](state-outside-the-instance.md) and
 [which pickles to trust](trusting-pickles.md).
+
+## A checkpoint lost an actor's thread
+
+A prefetch thread that was not kept on `self` did not stop its actor from being pickled, and nothing started it again. The next call hung, with no
+warning. Found by killing a node under ordinary programs. Guarded by `test_a_prefetch_thread_goes_on_where_it_was`: see
+[overlapping calls](overlapping-calls.md).
+
+## Calls began after `exit_actor()`
+
+An async actor handed every call to its loop as it came, and only later ones were refused. A backlog held up its timers for the same reason. Guarded by
+`test_no_call_begins_after_an_async_actor_has_ended_itself` and `test_a_timer_that_is_due_goes_ahead_of_a_backlog_of_calls`.
