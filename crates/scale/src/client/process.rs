@@ -44,10 +44,6 @@ impl Process {
         Process { caller, script, threads, threads_started, state, orders, bundle, offered, answering }
     }
 
-    pub fn has_unfinished_script(&self) -> bool {
-        self.script.is_some() || self.threads.iter().any(|thread| thread.run.is_none())
-    }
-
     pub fn handle_replies(&mut self, deliveries: Vec<Delivery>, cx: &mut Context) {
         self.caller.wake(cx);
         deliveries.into_iter().for_each(|delivery| self.hear(delivery, cx));

@@ -163,8 +163,6 @@ impl Machine {
         runtime.link.post(cx, mailboxes);
         if runtime.has_ended {
             self.meter.add(Count::Restarts, 1);
-            // A simulated driver does not look for another node.
-            self.meter.endings.extend(vec![(end, Default::default()); runtime.sessions.unfinished_scripts()]);
             self.boot(end, false);
         }
     }

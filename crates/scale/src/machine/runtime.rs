@@ -32,7 +32,7 @@ pub struct Runtime {
     disk: Disk,
     blobs: Map<BlobId, Content>,
     partials: Map<PartialBlob, Content>,
-    pub sessions: Sessions,
+    sessions: Sessions,
 
     inbox: Vec<Input>,
     /// What reading the inbox will cost.

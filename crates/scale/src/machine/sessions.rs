@@ -29,10 +29,6 @@ impl Sessions {
         session
     }
 
-    pub fn unfinished_scripts(&self) -> usize {
-        self.clients.values().filter(|client| client.has_unfinished_script()).count()
-    }
-
     pub fn close(&mut self, session: SessionId) {
         self.clients.remove(&session);
     }

@@ -1,6 +1,8 @@
 //! The main job's learner and replay shards. Twice a second the learner takes a sample from each shard of one section
 //! and publishes new weights, which each section's herald offers to its rollouts.
 
+use std::ops::Range;
+
 use upwell_protocol::{ActorId, Duration, ObjectId};
 use upwell_sim::mix;
 
@@ -11,50 +13,46 @@ use crate::meter::Note;
 pub const FRAGMENT_BYTES: u64 = 100_000;
 /// The latest fragment for each of four keys.
 pub const REPLAY_SHARD_BYTES: u64 = 4 * FRAGMENT_BYTES;
-const WEIGHTS_BYTES: std::ops::Range<u64> = 1_000_000..10_000_000;
+const WEIGHTS_BYTES: Range<u64> = 1_000_000..10_000_000;
 const SECTION_NODES: usize = 50;
 const MAX_REPLAY_SHARDS: usize = 16;
 const UPDATE_PERIOD: Duration = Duration::from_millis(500);
 
-/// The actors that one section's rollouts call: the herald, and then the replay shards. The learner is the first herald.
-pub type Services = Vec<ActorId>;
-
-/// The nodes of each section.
-pub fn sections(nodes: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
-    let count = nodes.div_ceil(SECTION_NODES);
-    (0..count).map(move |nth| nodes * nth / count..nodes * (nth + 1) / count)
-}
-
-/// Sorts what [`start_services`] returned by section.
-pub fn services_by_section(nodes: usize, actors: Vec<ObjectId>) -> Vec<Services> {
-    let mut actors = actors.into_iter().filter_map(ObjectId::as_actor);
-    sections(nodes).map(|section| actors.by_ref().take(1 + section.len().min(MAX_REPLAY_SHARDS)).collect()).collect()
-}
-
-pub async fn start_services(port: Port, nodes: usize) -> Datum {
-    let (mut actors, mut weights) = (Vec::new(), None);
-    for section in sections(nodes) {
-        let herald = match weights {
-            None => Order::new(Function::Learner),
-            Some(weights) => Order::new(Function::Herald).needing([weights]),
-        };
-        let herald = port.submit(herald.on(section.end - 1)).await.actor();
-        if weights.is_none() {
-            weights = Some(port.submit(Order::call(herald, Function::Offer)).await.result(0));
+/// The driver. The learner is the first section's herald.
+pub async fn learn(port: Port, nodes: usize) -> Datum {
+    let (count, mut sections, mut first_weights) = (nodes.div_ceil(SECTION_NODES), Vec::new(), None);
+    for machines in (0..count).map(|nth| nodes * nth / count..nodes * (nth + 1) / count) {
+        let herald = Order::new(if sections.is_empty() { Function::Learner } else { Function::Herald });
+        let mut services = vec![port.submit(herald.needing(first_weights).on(machines.end - 1)).await.actor()];
+        if first_weights.is_none() {
+            first_weights = Some(port.submit(Order::call(services[0], Function::Offer)).await.result(0));
         }
-        actors.push(herald);
-        for machine in section.take(MAX_REPLAY_SHARDS) {
-            actors.push(port.submit(Order::new(Function::ReplayShard).on(machine)).await.actor());
+        for machine in machines.clone().take(MAX_REPLAY_SHARDS) {
+            services.push(port.submit(Order::new(Function::ReplayShard).on(machine)).await.actor());
         }
+        let (refs, middle) =
+            (services.iter().map(|actor| actor.object()).collect(), machines.start.midpoint(machines.end));
+        port.submit(Order { refs, ..Order::new(Function::Section(machines)).on(middle) }).await;
+        sections.push(services);
     }
-    Datum { refs: actors.into_iter().map(ActorId::object).collect(), ..Datum::default() }
+    keep_learning(port, sections).await
 }
 
-/// Paces the learner, for ever.
-pub async fn keep_learning(port: Port, sections: Vec<Services>) -> Datum {
-    for actor in sections.iter().flatten() {
-        port.hold(actor.object()).await;
-    }
+/// `services` are the section's herald, and then its replay shards.
+pub async fn start_section(port: Port, machines: Range<usize>, services: Vec<ObjectId>) -> Datum {
+    let herald = services[0].as_actor().expect("it is given one");
+    let offer = port.get(port.submit(Order::call(herald, Function::Offer)).await.result(0)).await;
+    let start = async {
+        for machine in machines {
+            let order = Order::new(Function::Train { machine, version: offer.word }).on(machine);
+            port.submit(Order { refs: [&offer.refs[..], &services].concat(), ..order }).await;
+        }
+    };
+    port.batch(start).await;
+    Datum::default()
+}
+
+async fn keep_learning(port: Port, sections: Vec<Vec<ActorId>>) -> Datum {
     for (version, sampled) in (1..).zip(sections.iter().cycle()) {
         port.sleep_until(port.now() + UPDATE_PERIOD).await;
         let mut samples = Vec::new();

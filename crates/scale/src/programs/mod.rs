@@ -11,6 +11,7 @@ pub mod sharing;
 pub mod training;
 
 use std::future::ready;
+use std::ops::Range;
 use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ pub enum Function {
     ChoreWithLargeCode { token: u64 },
     Reward { observation: u64 },
     Batch { is_shuffled: bool },
+    Section(Range<usize>),
+    Train { machine: usize, version: u64 },
     Learner,
     Herald,
     Offer,
@@ -85,6 +88,8 @@ impl Function {
             Function::Batch { is_shuffled: false } => "batch",
             Function::Batch { is_shuffled: true } => "shuffled_batch",
             Function::Learner | Function::Herald => "Herald",
+            Function::Section(_) => "section",
+            Function::Train { .. } => "train",
             Function::Offer => "offer",
             Function::Learn => "learn",
             Function::Announce => "announce",
@@ -104,7 +109,9 @@ impl Function {
             Function::Simulator { .. } => Role::Actor { name: None, cores: 1 },
             Function::Learner | Function::Herald | Function::ReplayShard => Role::Actor { name: None, cores: 0 },
             Function::Registered => Role::Actor { name: Some(sharing::NAME), cores: 1 },
-            Function::Rollout(_) | Function::Source(_) => Role::Task { cores: 0 },
+            Function::Rollout(_) | Function::Source(_) | Function::Section(_) | Function::Train { .. } => {
+                Role::Task { cores: 0 }
+            }
             _ => Role::Task { cores: 1 },
         }
     }
@@ -140,6 +147,8 @@ impl Function {
                 Box::pin(compute(port, length_us, result))
             }
             Function::Batch { .. } => Box::pin(assemble(port, value.word)),
+            Function::Section(machines) => Box::pin(learning::start_section(port, machines, refs)),
+            Function::Train { machine, version } => Box::pin(training::train(port, machine, work, version, refs)),
             Function::Learner => Box::pin(learning::publish(port, 0)),
             Function::Learn => Box::pin(learning::publish(port, state.word + 1)),
             Function::Herald | Function::Announce => Box::pin(ready(value)),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Duration, ObjectId, Time};
 use upwell_sim::{Rng, mix};
 
-use super::learning::{FRAGMENT_BYTES, Services, replay_shard_for};
+use super::learning::{FRAGMENT_BYTES, replay_shard_for};
 use super::{Function, chore};
 use crate::client::{Datum, Order, Port, Watch};
 use crate::costs::micros;
@@ -21,17 +21,9 @@ const SHUFFLE_EVERY: u64 = 4;
 /// No task may run for ever, so a source hands over to another after this long.
 const ROUND_US: u64 = 500_000;
 
-/// Starts one machine's share of the load, which then keeps itself going.
-pub async fn train(port: Port, machine: usize, work: Work, services: Services) -> Datum {
-    let (mut version, mut shared) = (0, Vec::new());
-    if let Some(herald) = services.first() {
-        for actor in &services {
-            port.hold(actor.object()).await;
-        }
-        let offer = port.get(port.submit(Order::call(*herald, Function::Offer)).await.result(0)).await;
-        (version, shared) = (offer.word, offer.refs);
-        shared.extend(services.iter().map(|actor| actor.object()));
-    }
+/// Starts one machine's share of the load, which then keeps itself going. If there is a learner, `shared` are the weights
+/// of that `version` and the section's services.
+pub async fn train(port: Port, machine: usize, work: Work, version: u64, shared: Vec<ObjectId>) -> Datum {
     let start = async {
         for simulator in (0..work.actors).map(|nth| machine as u32 * work.actors + nth) {
             let state = simulator.into();
