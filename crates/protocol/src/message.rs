@@ -130,6 +130,8 @@ pub struct Load {
     pub capacity: Resources,
     pub queued: u32,
     pub actors: u32,
+    /// Its queue is short only because it keeps passing tasks on.
+    pub is_overflowing: bool,
     /// Changes whenever any resource but CPU does. There may be thousands, which are too many to compare at every turn.
     pub edition: u32,
 }
@@ -137,7 +139,7 @@ pub struct Load {
 impl Load {
     /// The same for two loads of one node only if they are equal.
     pub fn outline(&self) -> impl Eq + use<> {
-        (self.free.cpu, self.capacity.cpu, self.queued, self.actors, self.edition)
+        (self.free.cpu, self.capacity.cpu, self.queued, self.actors, self.is_overflowing, self.edition)
     }
 
     /// Some of these have been taken or given back.

@@ -114,6 +114,7 @@ impl Global {
             // An actor has no reason to stay where it was made, but no reason to leave either.
             if total(*node).is_some_and(|total| is_seated || total.covers(needs))
                 && suits(*node)
+                && !(account.reported.is_overflowing && want.shape.class == Class::Task && asker_slots > 0)
                 && (*node != asker || want.shape.class != Class::Task)
             {
                 candidates.push(Candidate { node: *node, account, granted: 0 });
@@ -306,6 +307,14 @@ mod tests {
         assert_eq!(ask(Time(0)), [(NodeId(2), 8)]);
         assert_eq!(ask(Time(0) + takes / 2), []);
         assert_eq!(ask(Time(0) + takes), [(NodeId(2), 8)]);
+    }
+
+    #[test]
+    fn a_node_that_is_passing_its_own_tasks_on_is_granted_to_nobody() {
+        let mut global = cluster(&[0, 0, 0]);
+        let (free, capacity) = (Resources::cpus(4), Resources::cpus(4));
+        global.handle_report(Time(0), NodeId(2), Load { free, capacity, is_overflowing: true, ..Load::default() });
+        assert_eq!(grant(&mut global, Time(0), Class::Task, 40), [(3, 20)]);
     }
 
     #[test]

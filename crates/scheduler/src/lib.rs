@@ -14,7 +14,7 @@ mod recovery;
 mod silence;
 mod uplink;
 
-pub use bundles::RunTimes;
+pub use bundles::{RunTime, RunTimes};
 pub use gang::{Room, arrange};
 pub use global::Global;
 pub use local::{Local, Mobility};

@@ -18,6 +18,8 @@ const NEAR_DISTRICTS: usize = 2;
 /// ...and what makes one more worth the connections: work for this many more cores, or this much more waiting.
 const CORES_PER_DISTRICT: u32 = 16;
 const WAIT_PER_DISTRICT: Duration = Duration::from_millis(10);
+/// Where moves are slow, so is all else, and a wait counts as that long only after this many.
+const MOVES_PER_DISTRICT: u32 = 8;
 
 /// A *district* is the nodes that report to one scheduler. Each node is in two, so this many cover the cluster.
 pub(crate) fn districts(pool_size: usize) -> usize {
@@ -80,7 +82,7 @@ impl Reporter {
 #[derive(Clone, Copy)]
 pub enum Reach {
     /// For jobs that could run here in the end.
-    Nearby { cores: u32, waited: Duration },
+    Nearby { cores: u32, waited: Duration, move_time: Duration },
     /// For actors, which are placed for life, and for jobs that cannot run here.
     Everywhere,
 }
@@ -115,9 +117,10 @@ impl Asker {
         self.next_at = now + ANSWER_TIMEOUT;
         let lap = districts(schedulers.pool.len());
         let (within, excused) = match reach {
-            Reach::Nearby { cores, waited } => {
+            Reach::Nearby { cores, waited, move_time } => {
+                let wait_per_district = WAIT_PER_DISTRICT.max(move_time * MOVES_PER_DISTRICT);
                 let further =
-                    u128::from(cores / CORES_PER_DISTRICT) + waited.as_micros() / WAIT_PER_DISTRICT.as_micros();
+                    u128::from(cores / CORES_PER_DISTRICT) + waited.as_micros() / wait_per_district.as_micros();
                 (NEAR_DISTRICTS + further as usize, 0)
             }
             Reach::Everywhere => (usize::MAX, lap as u32 - 1),
@@ -177,7 +180,7 @@ mod tests {
 
     #[test]
     fn brief_overflow_goes_to_as_few_nodes_in_a_large_cluster_as_in_a_small_one() {
-        let brief = Reach::Nearby { cores: 3, waited: Duration::ZERO };
+        let brief = Reach::Nearby { cores: 3, waited: Duration::ZERO, move_time: Duration::ZERO };
         assert_eq!([2, 26, 250].map(|pool_size| asked(pool_size, brief)), [(2, 16), (2, 32), (2, 32)]);
     }
 
@@ -185,7 +188,7 @@ mod tests {
     fn a_queue_that_shrinks_as_it_spreads_goes_on_outwards() {
         let (pool, mut asker): (Vec<_>, _) = ((0..14).map(NodeId).collect(), Asker::default());
         let asked = (1..=100).rev().step_by(16).map(|jobs| {
-            let reach = Reach::Nearby { cores: jobs, waited: Duration::ZERO };
+            let reach = Reach::Nearby { cores: jobs, waited: Duration::ZERO, move_time: Duration::ZERO };
             let (scheduler, _) = asker.ask(Time(0), Schedulers { pool: &pool, first: 0 }, reach).unwrap();
             asker.handle_answer(Time(0), jobs, jobs.min(16), false);
             scheduler
@@ -195,8 +198,8 @@ mod tests {
 
     #[test]
     fn a_long_queue_a_long_wait_and_an_actor_each_reach_every_node() {
-        let long_queue = Reach::Nearby { cores: 10_000, waited: Duration::ZERO };
-        let long_wait = Reach::Nearby { cores: 1, waited: Duration::from_secs(3) };
+        let long_queue = Reach::Nearby { cores: 10_000, waited: Duration::ZERO, move_time: Duration::ZERO };
+        let long_wait = Reach::Nearby { cores: 1, waited: Duration::from_secs(3), move_time: Duration::ZERO };
         for reach in [long_queue, long_wait, Reach::Everywhere] {
             assert_eq!([4, 250].map(|pool_size| asked(pool_size, reach)), [(2, 32), (125, 2000)]);
         }

@@ -1,16 +1,18 @@
 //! How a node with lasting overflow passes it on: to its helpers, and through a global scheduler only to find more.
 
-use upwell_protocol::{Class, Duration, NodeId, Shape, ShardId, TaskId, Time, Want};
+use upwell_protocol::{Class, Duration, NodeId, Parcel, Shape, ShardId, TaskId, Time, Want};
 
 use super::queue::{End, PATIENCE, Queue, TRIFLE};
 use super::{Local, Mobility};
+use crate::RunTime;
 
 /// Brief tasks wait for a move's time divided by this, so that several leave together.
 const GATHERING: u32 = 2;
 /// A queue that would take the helpers more round trips than this is a flood, and is offered to all.
-const FLOOD_ROUND_TRIPS: u32 = 8;
-/// Otherwise one more helper is sought once the queue has overflowed for a move's time for every so many that it has.
-const HELPERS_PER_MOVE: u32 = 4;
+const FLOOD_ROUND_TRIPS: u32 = 24;
+/// Otherwise one more helper is sought once the queue has overflowed for a while. With this many that is a move's time,
+/// and it grows with their square.
+const USUAL_HELPERS: u32 = 5;
 
 /// Whether a result says all that matters about a node's room for such a task.
 fn can_flow(shape: &Shape) -> bool {
@@ -21,6 +23,7 @@ impl Local {
     /// Call in every turn. A node is `usable` if it works, and can be reached.
     pub fn poll_flow(&mut self, now: Time, usable: impl FnMut(NodeId) -> bool) {
         self.overflow.poll(now);
+        self.load.is_overflowing = self.overflow.is_lasting();
         self.helpers.prune(now, usable);
     }
 
@@ -41,8 +44,25 @@ impl Local {
         self.helpers.handle_passed_on(task);
     }
 
+    /// Each new process has its own copy of a function, and a node that passes nearly everything on is slow to learn of it.
+    /// Until then it is taken to be like the rest, or the flow would break up into single tasks for all the cluster.
+    pub(super) fn assume(&mut self, run_time: RunTime, shape: &Shape) -> RunTime {
+        if run_time.is_known && can_flow(shape) {
+            self.last_run_time = run_time;
+        }
+        let is_assumed = !run_time.is_known && self.last_run_time.is_known && self.overflow.is_lasting();
+        if is_assumed && self.last_run_time.usual >= TRIFLE && can_flow(shape) { self.last_run_time } else { run_time }
+    }
+
     fn flows(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
         self.overflow.is_lasting() && *mobility == Mobility::Free && queue.run_time >= TRIFLE && can_flow(shape)
+    }
+
+    /// From the first sign of lasting overflow, so that the first helpers too are found for parcels.
+    pub(super) fn parcel(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> Option<Parcel> {
+        let may_flow =
+            self.overflow.has_begun() && *mobility == Mobility::Free && queue.run_time >= TRIFLE && can_flow(shape);
+        if may_flow { queue.flow_parcel(self.move_time) } else { queue.parcel(self.move_time) }
     }
 
     /// The queues that a helper has room for, and when each should make use of it. The results of another shard's tasks
@@ -52,7 +72,7 @@ impl Local {
             self.flows(key, queue) && queue.shallowest().owner() == here && self.helpers.have_room_for(&key.0)
         });
         open.map(|(key, queue)| {
-            let gathering = queue.parcel(self.move_time).map_or(Duration::ZERO, |parcel| parcel.takes / GATHERING);
+            let gathering = queue.flow_parcel(self.move_time).map_or(Duration::ZERO, |parcel| parcel.takes / GATHERING);
             (key, queue, queue.shallowest_since() + gathering.max(PATIENCE))
         })
     }
@@ -86,7 +106,7 @@ impl Local {
 
     /// For a queue of brief tasks that flows: how many of them its helpers can be left to deal with.
     pub(super) fn left_to_helpers(&self, key: &(Shape, Mobility), queue: &Queue) -> Option<u32> {
-        let parcel = queue.parcel(self.move_time).filter(|_| self.flows(key, queue))?;
+        let parcel = queue.flow_parcel(self.move_time).filter(|_| self.flows(key, queue))?;
         Some(FLOOD_ROUND_TRIPS * self.helpers.windows() * parcel.jobs)
     }
 
@@ -95,7 +115,8 @@ impl Local {
     pub(super) fn asks_at(&self, key: &(Shape, Mobility), queue: &Queue, overflows_at: Time) -> Time {
         match self.left_to_helpers(key, queue) {
             Some(left) if queue.len <= left => {
-                overflows_at.max(self.helpers.granted_at) + self.move_time * self.helpers.count() / HELPERS_PER_MOVE
+                overflows_at.max(self.helpers.granted_at)
+                    + self.move_time * self.helpers.count().pow(2) / USUAL_HELPERS.pow(2)
             }
             _ => overflows_at,
         }

@@ -13,7 +13,8 @@ use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Tim
 
 use self::helpers::Helpers;
 use self::overflow::OverflowMeter;
-use self::queue::{Arrival, BRIEF, End, PATIENCE, Queue};
+use self::queue::{Arrival, BRIEF, End, PATIENCE, Queue, TRIFLE, travels_in_parcels};
+use crate::RunTime;
 use crate::gpus::Gpus;
 
 /// A job that moves gets its result home about this many saves later than one that starts at once.
@@ -39,7 +40,10 @@ pub enum Mobility {
     Reluctant,
     /// Leaves if it has to wait.
     Free,
-    /// The same, but so brief that it may overcommit a node whose cores are all held by actors.
+    /// The same, but it is brief and another node's overflow, so it gives way for a moment. Were a node's own brief tasks
+    /// to wait behind a parcel, they would soon overflow in their turn.
+    Visitor,
+    /// Free, and so brief that it may overcommit a node whose cores are all held by actors.
     Guest,
 }
 
@@ -51,14 +55,16 @@ pub struct Local {
     move_time: Duration,
     overflow: OverflowMeter,
     helpers: Helpers,
+    /// Of the latest task of this node's own whose function was known.
+    last_run_time: RunTime,
 }
 
 impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
-        let (queues, next_starved_turn, overflow, helpers) = Default::default();
-        Local { load, gpus, queues, next_starved_turn, move_time: PATIENCE, overflow, helpers }
+        let (queues, next_starved_turn, overflow, helpers, last_run_time) = Default::default();
+        Local { load, gpus, queues, next_starved_turn, move_time: PATIENCE, overflow, helpers, last_run_time }
     }
 
     pub fn load(&self) -> &Load {
@@ -68,6 +74,10 @@ impl Local {
     /// Tells how slow the network and the disks are, and so what moving a job costs.
     pub fn set_save_time(&mut self, save_time: Duration) {
         self.move_time = (save_time * SAVES_PER_MOVE).max(PATIENCE);
+    }
+
+    pub fn move_time(&self) -> Duration {
+        self.move_time
     }
 
     /// Those that actors do not hold, or else one.
@@ -85,12 +95,17 @@ impl Local {
 
     /// Whether jobs are waiting that take less time than a letter does.
     pub fn has_brief_queue(&self) -> bool {
-        self.queues.values().any(|queue| queue.is_dear_to_move(self.move_time))
+        self.queues
+            .iter()
+            .any(|((_, mobility), queue)| *mobility == Mobility::Visitor || queue.is_dear_to_move(self.move_time))
     }
 
     /// Whether all that waits here will have run before a task from elsewhere could arrive.
     pub fn is_calm(&self) -> bool {
-        self.queues.values().all(|queue| queue.is_short(self.move_time, self.task_cores()))
+        self.queues.iter().all(|((_, mobility), queue)| match mobility {
+            Mobility::Visitor => queue.is_short_visit(self.move_time, self.task_cores()),
+            _ => queue.is_short(self.move_time, self.task_cores()),
+        })
     }
 
     /// The devices of a job that has started.
@@ -98,17 +113,32 @@ impl Local {
         self.gpus.of(job)
     }
 
-    pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, mobility: Mobility, run_time: Duration) {
+    pub fn push(
+        &mut self,
+        now: Time,
+        job: TaskId,
+        shape: Shape,
+        depth: u16,
+        mobility: Mobility,
+        run_time: impl Into<RunTime>,
+    ) {
+        let run_time = self.assume(run_time.into(), &shape);
         self.enqueue(now, (shape, mobility), Arrival { job, depth, run_time, is_visitor: false });
     }
 
     /// For a job that another node has passed on, and that is still [`Mobility::Free`].
-    pub fn push_visitor(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, run_time: Duration) {
-        self.enqueue(now, (shape, Mobility::Free), Arrival { job, depth, run_time, is_visitor: true });
+    pub fn push_visitor(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, run_time: impl Into<RunTime>) {
+        let run_time = run_time.into();
+        let mobility = if run_time.usual >= TRIFLE && travels_in_parcels(run_time.quick, self.move_time) {
+            Mobility::Visitor
+        } else {
+            Mobility::Free
+        };
+        self.enqueue(now, (shape, mobility), Arrival { job, depth, run_time, is_visitor: true });
     }
 
     fn enqueue(&mut self, now: Time, key: (Shape, Mobility), arrival: Arrival) {
-        self.queues.entry(key).or_insert_with(|| Queue::new(arrival.run_time)).push(now, arrival, self.move_time);
+        self.queues.entry(key).or_insert_with(|| Queue::new(arrival.run_time)).push(now, arrival);
         self.load.queued += 1;
     }
 
@@ -126,6 +156,11 @@ impl Local {
             now - queue.shallowest_since() >= STARVATION && shape.terms.priority == first.0.terms.priority
         };
         let starved = (now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
+        let has_given_way = |((shape, mobility), queue): &(&(Shape, Mobility), &Queue)| {
+            *mobility == Mobility::Visitor && *shape == first.0 && now - queue.shallowest_since() >= self.move_time / 2
+        };
+        let first =
+            self.queues.iter().find(has_given_way).filter(|_| first.1 == Mobility::Free).map_or(first, |(key, _)| key);
         let (key, end) = starved.map_or((first, End::Deepest), |(key, _)| (key, End::Shallowest));
         let key = key.clone();
         if end == End::Shallowest {
@@ -244,6 +279,7 @@ impl Local {
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since.max(queue.served_at) + RELUCTANCE)),
+                Mobility::Visitor => Some((key, queue, queue.visit_ends_at(self.move_time, self.task_cores()))),
                 Mobility::Free => {
                     Some((key, queue, self.asks_at(key, queue, queue.overflows_at(self.move_time, self.task_cores()))))
                 }
@@ -263,13 +299,13 @@ impl Local {
 
     fn want(&self, key: &(Shape, Mobility), queue: &Queue) -> Want {
         let (parcel, beyond_helpers) =
-            (queue.parcel(self.move_time), queue.len.saturating_sub(self.left_to_helpers(key, queue).unwrap_or(0)));
+            (self.parcel(key, queue), queue.len.saturating_sub(self.left_to_helpers(key, queue).unwrap_or(0)));
         let count = beyond_helpers.max(parcel.map_or(0, |parcel| parcel.jobs)).min(queue.len);
         Want { shape: key.0.clone(), count, may_queue: self.may_queue(key, queue), parcel }
     }
 
     fn may_queue(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
-        (*mobility != Mobility::Reluctant && !queue.has_visitors()) || !self.load.capacity.covers(&shape.resources)
+        (*mobility != Mobility::Reluctant && !queue.has_visitors) || !self.load.capacity.covers(&shape.resources)
     }
 
     /// Gives up a job of the kind that credit was asked for, if one is still waiting.

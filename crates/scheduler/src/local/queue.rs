@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::{Duration, Parcel, TaskId, Time};
 
+use crate::RunTime;
+
 /// How long a job waits here, at least, before another node is worth a move.
 pub(super) const PATIENCE: Duration = Duration::from_micros(1000);
 /// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
@@ -19,25 +21,21 @@ pub(super) const STALL: Duration = Duration::from_millis(3);
 /// the shallowest gives another node the most work for one move.
 #[derive(Default)]
 pub(super) struct Queue {
-    levels: BTreeMap<(u16, Rank), VecDeque<(TaskId, Time)>>,
+    levels: BTreeMap<u16, VecDeque<(TaskId, Time)>>,
     pub len: u32,
     /// About how long each of the latest jobs will run.
     pub run_time: Duration,
+    /// The same by [`RunTime::quick`].
+    quick_time: Duration,
     pub served_at: Time,
-    last_was_visitor: bool,
-}
-
-/// Among jobs of one depth. Were a node's own brief tasks to wait behind a parcel, they would soon overflow in their turn.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    BriefVisitor,
-    Usual,
+    /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
+    pub has_visitors: bool,
 }
 
 pub(super) struct Arrival {
     pub job: TaskId,
     pub depth: u16,
-    pub run_time: Duration,
+    pub run_time: RunTime,
     pub is_visitor: bool,
 }
 
@@ -47,21 +45,25 @@ pub(super) enum End {
     Deepest,
 }
 
+pub(super) fn travels_in_parcels(quick_time: Duration, move_time: Duration) -> bool {
+    quick_time < (move_time / 2).max(BRIEF) && move_time > PATIENCE
+}
+
 impl Queue {
-    pub fn new(run_time: Duration) -> Self {
-        Queue { run_time, ..Queue::default() }
+    pub fn new(RunTime { usual, quick, .. }: RunTime) -> Self {
+        Queue { run_time: usual, quick_time: quick, ..Queue::default() }
     }
 
-    pub fn push(&mut self, now: Time, Arrival { job, depth, run_time, is_visitor }: Arrival, move_time: Duration) {
-        self.last_was_visitor = is_visitor;
-        self.run_time = (self.run_time * 15 + run_time) / 16;
-        let rank = if is_visitor && self.is_dear_to_move(move_time) { Rank::BriefVisitor } else { Rank::Usual };
-        self.levels.entry((depth, rank)).or_default().push_back((job, now));
+    pub fn push(&mut self, now: Time, Arrival { job, depth, run_time, is_visitor }: Arrival) {
+        self.has_visitors = is_visitor;
+        self.run_time = (self.run_time * 15 + run_time.usual) / 16;
+        self.quick_time = (self.quick_time * 15 + run_time.quick) / 16;
+        self.levels.entry(depth).or_default().push_back((job, now));
         self.len += 1;
     }
 
     pub fn put_back(&mut self, now: Time, job: TaskId, depth: u16) {
-        let level = self.levels.entry((depth, Rank::Usual)).or_default();
+        let level = self.levels.entry(depth).or_default();
         level.push_front((job, level.front().map_or(now, |(_, since)| *since)));
         self.len += 1;
     }
@@ -96,18 +98,33 @@ impl Queue {
         self.is_dear_to_move(move_time).then(|| Parcel { jobs: jobs(), takes: move_time })
     }
 
+    /// The same for a queue that flows, whose node has no CPU to spare for packets: enough to keep a core busy for as long
+    /// as the move takes, and of tasks that are not quite brief too.
+    pub fn flow_parcel(&self, move_time: Duration) -> Option<Parcel> {
+        let jobs = || move_time.div_duration_f32(self.quick_time.max(TRIFLE)).ceil() as u32;
+        travels_in_parcels(self.quick_time, move_time).then(|| Parcel { jobs: jobs(), takes: move_time })
+    }
+
+    /// When a queue of [`super::Mobility::Visitor`]s should leave, which costs them a second move.
+    pub fn visit_ends_at(&self, move_time: Duration, cores: u32) -> Time {
+        let since = self.shallowest_since();
+        match self.is_short_visit(move_time, cores) {
+            true => (since.max(self.served_at) + move_time).min(since + LONG_PATIENCE),
+            false => since + PATIENCE,
+        }
+    }
+
+    pub fn is_short_visit(&self, move_time: Duration, cores: u32) -> bool {
+        self.quick_time * self.len / cores < 2 * move_time
+    }
+
     pub fn is_dear_to_move(&self, move_time: Duration) -> bool {
         (TRIFLE..BRIEF).contains(&self.run_time) && move_time > PATIENCE
     }
 
-    /// Whether it is of brief jobs that will run here sooner than they would elsewhere. A second move costs visitors more.
+    /// Whether it is of brief jobs that will run here sooner than they would elsewhere.
     pub fn is_short(&self, move_time: Duration, cores: u32) -> bool {
-        self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time * (1 + u32::from(self.has_visitors()))
-    }
-
-    /// Whether it holds other nodes' overflow. Nodes that evened out such queues would all pick the same short one.
-    pub fn has_visitors(&self) -> bool {
-        self.last_was_visitor || self.levels.keys().next().is_some_and(|(_, rank)| *rank == Rank::BriefVisitor)
+        self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time
     }
 
     fn drains_in(&self, cores: u32) -> Duration {

@@ -1,6 +1,6 @@
 use upwell_protocol::{CallerId, Epoch, NodeId, Parcel, ShardId};
 
-use super::queue::{STALL, TRIFLE};
+use super::queue::STALL;
 use super::*;
 
 fn job(position: u64) -> TaskId {
@@ -94,7 +94,7 @@ const HERE: ShardId = ShardId(1);
 const HELPER: NodeId = NodeId(2);
 const BRIEF_TASK: Duration = Duration::from_micros(500);
 
-/// A node of one core, which is taken, where a move takes 6 ms and so a parcel is six tasks.
+/// A node of one core, which is taken, where a move takes 6 ms and so a parcel is twelve tasks.
 struct Hot {
     local: Local,
     now: Time,
@@ -108,10 +108,10 @@ impl Hot {
         hot.local.set_save_time(Duration::from_millis(2));
         hot.make(1);
         hot.local.start(hot.now);
-        let parcel = Some(Parcel { jobs: 6, takes: Duration::from_millis(6) });
+        let parcel = Some(Parcel { jobs: 12, takes: Duration::from_millis(6) });
         let want = Want { parcel, ..want(&one_cpu(Class::Task), true) };
         while hot.now < Time(0) + length {
-            hot.make(6);
+            hot.make(12);
             hot.wait(Duration::from_millis(10));
             while let Some(task) = hot.local.surrender(hot.now + RELUCTANCE, &want) {
                 hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want);
@@ -139,7 +139,7 @@ impl Hot {
 
     /// Makes more tasks than the helper can take, and returns those that leave unasked.
     fn overflow(&mut self) -> Vec<TaskId> {
-        self.make(12);
+        self.make(24);
         self.wait(Duration::from_millis(3));
         std::iter::from_fn(|| self.local.surrender_to_helper(self.now, HERE)).flat_map(|(_, tasks)| tasks).collect()
     }
@@ -158,7 +158,7 @@ fn credit_stands_only_while_overflow_lasts() {
 fn a_helper_is_sent_no_more_until_results_come_back() {
     let mut hot = Hot::flowing();
     let sent = hot.overflow();
-    assert!((6..12).contains(&sent.len()), "{sent:?}");
+    assert!((12..24).contains(&sent.len()), "{sent:?}");
     assert_eq!(hot.overflow(), []);
     sent.into_iter().for_each(|task| hot.local.handle_result(hot.now, task));
     assert_ne!(hot.overflow(), []);
@@ -181,8 +181,18 @@ fn a_node_that_has_helpers_asks_for_one_more_at_a_time_unless_it_is_flooded() {
         hot.make(tasks);
         hot.local.surplus(hot.now + Duration::from_millis(20)).map(|want| want.count).sum::<u32>()
     };
-    assert_eq!(asked_for(40), 6);
-    assert!(asked_for(10_000) >= 9_900);
+    assert_eq!(asked_for(40), 12);
+    assert!(asked_for(10_000) >= 9_500);
+}
+
+#[test]
+fn visitors_do_not_hold_up_the_flow_and_give_way_only_for_a_moment() {
+    let mut hot = Hot::flowing();
+    let visitor = TaskId { caller: CallerId { shard: ShardId(7), ..job(0).caller }, position: 0 };
+    hot.local.push_visitor(hot.now, visitor, one_cpu(Class::Task), 0, BRIEF_TASK);
+    assert_ne!(hot.overflow(), []);
+    hot.local.stop(job(0), &one_cpu(Class::Task));
+    assert_eq!(hot.local.start(hot.now).unwrap().0, visitor);
 }
 
 #[test]

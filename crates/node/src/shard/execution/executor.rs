@@ -79,7 +79,7 @@ impl Executor {
         let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&shape);
         let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
         let mobility = if is_guest { Mobility::Guest } else { mobility };
-        let (local, id, run_time) = (&mut self.staffing.local, job.spec().id, self.run_times.usual(code));
+        let (local, id, run_time) = (&mut self.staffing.local, job.spec().id, self.run_times.estimate(code));
         match (mobility, job.last_move) {
             (Mobility::Free, Some(MoveReason::Overflow)) => local.push_visitor(now, id, shape, job.depth, run_time),
             _ => local.push(now, id, shape, job.depth, mobility, run_time),

@@ -325,7 +325,11 @@ impl Placer {
             let wants: Vec<_> = outbound.chain(executor.staffing.local.surplus(cx.now)).collect();
             self.asked.clone_from(&wants);
             let reach = match executor.staffing.local.surplus_at().filter(|_| self.outbound.is_empty()) {
-                Some(since) => Reach::Nearby { cores: wants.iter().map(Want::cores).sum(), waited: cx.now - since },
+                Some(since) => Reach::Nearby {
+                    cores: wants.iter().map(Want::cores).sum(),
+                    waited: cx.now - since,
+                    move_time: executor.staffing.local.move_time(),
+                },
                 None => Reach::Everywhere,
             };
             if let Some((scheduler, number)) = self.asker.ask(cx.now, Schedulers::of(cx.view, cx.me()), reach) {
