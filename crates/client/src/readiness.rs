@@ -1,4 +1,4 @@
-//! What a driver's last wait found to be ready beyond what it asked for, and the small values that came with that.
+//! What a driver's last wait found to be ready beyond what it asked for, and the small values that came with a read.
 //!
 //! A loop that waits for one of thousands of refs at a time would otherwise send its whole list for each of them.
 

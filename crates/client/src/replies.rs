@@ -28,6 +28,10 @@ pub fn hear_all(state: &mut State) -> Result<(), upwell_link::Error> {
 }
 
 fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), upwell_link::Error> {
+    // A later step must read through the node, which then holds what it has read for its replays.
+    if matches!(reply, Reply::Run(_) | Reply::Bundle(_)) {
+        state.readiness.handle_previews(Vec::new());
+    }
     match reply {
         Reply::Welcome { .. } | Reply::Redirect(_) => return Err(breach("no longer serves this session")),
         Reply::Terminated(reason) => state.end(Ending::Terminated(reason)),

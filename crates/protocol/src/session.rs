@@ -321,7 +321,8 @@ pub enum Reply {
         number: u64,
         reason: String,
     },
-    /// Goes just before a `Ready` to a reader that is no step: the small values that it may be about to get.
+    /// Small values that the reader may be about to get, and that anyone may be shown. Goes just before a `Ready` to a
+    /// reader that is no step, or before the `Values` of one that is getting results in order.
     Previews(Vec<(ObjectId, Value)>),
     Cluster {
         number: u64,

@@ -76,7 +76,13 @@ fn try_all(session: &Session, host: &impl Host, objects: &[ObjectId]) -> Result<
 /// For each object, its value if the node need not be asked for that.
 fn at_hand(session: &Session, objects: &[ObjectId]) -> Result<Vec<Option<Delivery>>, Error> {
     if session.author.role == Role::Worker {
-        return Children(session).values(objects);
+        let mut values = Children(session).values(objects)?;
+        if let ([object], [value @ None]) = (objects, &mut values[..]) {
+            let (state, step) = (session.author.exchange.open()?, session.author.contexts.get().step);
+            let may_read = !step.is_some_and(|step| state.nursery.must_see_reads_of(step));
+            *value = state.readiness.preview(*object).filter(|preview| may_read && !preview.is_error());
+        }
+        return Ok(values);
     }
     let known = &mut session.author.exchange.open()?.readiness;
     known.note_read(objects);

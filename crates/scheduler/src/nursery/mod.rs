@@ -185,6 +185,11 @@ impl Nursery {
         child.result().filter(|_| reader.is_none_or(may_read))
     }
 
+    /// Whether the node must be asked for all that the step reads.
+    pub fn must_see_reads_of(&self, step: TaskId) -> bool {
+        self.parents.get(&step).is_some_and(|parent| parent.has_called)
+    }
+
     /// Must see every request before it is sent. Returns those that must go first.
     pub fn precede(&mut self, within: Option<TaskId>, op: &mut Op) -> News {
         let mut news = News::new();

@@ -8,6 +8,7 @@ mod errors;
 mod long_history;
 mod pairing;
 mod quota;
+mod read_ahead;
 mod reads;
 mod reception;
 mod requests;

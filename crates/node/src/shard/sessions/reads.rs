@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::ErrorWatch;
 use super::long_history::warn_if_long;
+use super::read_ahead::ReadAhead;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost};
 use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
@@ -34,6 +35,7 @@ pub(crate) struct Reads {
     /// Those that wait for room, by the backlog that each must see the shard fall below.
     crowded: BTreeSet<(u64, ReadId)>,
     errors: ErrorWatch,
+    read_ahead: ReadAhead,
 }
 
 struct Read {
@@ -174,6 +176,14 @@ impl Reads {
                         }
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
+                            if let [object] = read.objects[..]
+                                && !matches!(read.reader.sight, Sight::InStreak { .. })
+                            {
+                                let previews = previews_of(ledger, self.read_ahead.after(ledger, object).into_iter());
+                                if !previews.is_empty() {
+                                    cx.reply(id.session, Reply::Previews(previews));
+                                }
+                            }
                             cx.reply(id.session, Reply::Values { number: id.number, values });
                         }
                         return self.close(cx.now, ledger, executor, id);
