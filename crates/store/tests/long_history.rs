@@ -33,6 +33,7 @@ impl Shard {
         for put in puts() {
             shard.apply(Record::Put { by, id: put.task, value: Value::done() });
             shard.apply(Record::Hold {
+                routes: Vec::new(),
                 by,
                 objects: Vec::from_iter(put.task.position.is_multiple_of(3).then_some(put)),
             });

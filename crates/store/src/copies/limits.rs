@@ -46,6 +46,18 @@ pub struct Limits {
     pub timeouts: Timeouts,
 }
 
+impl Limits {
+    /// How many nodes may ask the same one for something that they all want.
+    pub fn group_size(&self) -> usize {
+        self.name_fan_out.pow(2).max(2)
+    }
+
+    /// Whether there are too many nodes for an object's owner to hear from every reader.
+    pub fn is_large(&self, view: &upwell_protocol::View) -> bool {
+        view.members.len() > self.name_fan_out * self.group_size()
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

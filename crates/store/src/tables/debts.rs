@@ -12,10 +12,12 @@ pub(super) struct Debts {
     borrows: BTreeMap<ObjectId, Borrow>,
 }
 
-/// A hold that was asked of an object's owner, and may not be in place yet.
+/// A hold that was asked of another shard, and may not be in place yet.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Borrow {
-    unanswered: u32,
+    unanswered: Vec<ShardId>,
+    /// Shards that have borrowed the object from this one meanwhile, and are not answered yet.
+    borrowers: Vec<ShardId>,
     /// Shards that have lent the object meanwhile. Theirs may be the only holds, so they are not given back yet.
     lenders: Vec<ShardId>,
 }
@@ -41,22 +43,36 @@ impl Debts {
         std::mem::take(&mut self.owed)
     }
 
-    /// The owner is being asked for a hold.
-    pub fn borrow(&mut self, id: ObjectId) {
-        self.borrows.entry(id).or_default().unanswered += 1;
+    pub fn borrow(&mut self, id: ObjectId, from: ShardId) {
+        self.borrows.entry(id).or_default().unanswered.push(from);
     }
 
     pub fn is_borrowing(&self, id: ObjectId) -> bool {
         self.borrows.contains_key(&id)
     }
 
-    /// The owner has taken a hold that this shard asked for.
-    pub fn confirm_borrow(&mut self, id: ObjectId) {
+    /// Returns whether the borrower can be answered now. If not, [`Debts::end_borrow`] will return it.
+    pub fn lend(&mut self, id: ObjectId, borrower: ShardId) -> bool {
+        self.borrows.get_mut(&id).map(|borrow| borrow.borrowers.push(borrower)).is_none()
+    }
+
+    /// The borrows that a shard has yet to answer for other owners, one for each time that it was asked.
+    pub fn relayed_by(&self, relay: ShardId) -> Vec<ObjectId> {
+        let borrows = self.borrows.iter().filter(|(id, _)| id.owner() != relay);
+        borrows
+            .flat_map(|(id, borrow)| borrow.unanswered.iter().filter(|asked| **asked == relay).map(|_| *id))
+            .collect()
+    }
+
+    /// That shard has taken a hold that this one asked for, or never will. Returns the borrowers to answer.
+    pub fn end_borrow(&mut self, id: ObjectId, from: ShardId) -> Vec<ShardId> {
         let borrow = self.borrows.get_mut(&id).expect("only a borrow is answered so");
-        borrow.unanswered -= 1;
-        if borrow.unanswered == 0 {
-            borrow.lenders.iter().for_each(|lender| self.owed.entry(*lender).or_default().push(id));
-            self.borrows.remove(&id);
+        borrow.unanswered.remove(borrow.unanswered.iter().position(|asked| *asked == from).expect("it was asked"));
+        if !borrow.unanswered.is_empty() {
+            return Vec::new();
         }
+        let Borrow { lenders, borrowers, .. } = self.borrows.remove(&id).expect("it was just changed");
+        lenders.into_iter().for_each(|lender| self.owe(lender, id));
+        borrowers
     }
 }

@@ -116,8 +116,8 @@ impl Delivery<'_> {
             Letter::ToActor { actor, errand } => errands::run(self, actor, errand),
             Letter::Hosting(actor) => tables.objects.set_host(actor, from),
             Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
-            Letter::Borrow(id) => self.lend(id, from),
-            Letter::Lent(id) => tables.objects.debts.confirm_borrow(id),
+            Letter::Borrow(id, route) => self.lend(id, from, &route),
+            Letter::Lent(id) => self.end_borrow(id, from),
             Letter::Release(ids) => tables.objects.release_gradually(ids, tables.release_ration()),
             Letter::Want(id) => {
                 if !tables.objects.want(id, Some(Waiter::Shard(from))) {
@@ -150,7 +150,7 @@ impl Delivery<'_> {
     }
 
     /// A borrow from this same shard is only ever of an object that it no longer has.
-    fn lend(&mut self, id: ObjectId, to: ShardId) {
+    fn lend(&mut self, id: ObjectId, to: ShardId, route: &[ShardId]) {
         if to == self.tables.shard {
             if self.tables.objects.is_pending(id) {
                 // Its submission may still be on its way, and must find this answer even if the reader has let go.
@@ -158,8 +158,16 @@ impl Delivery<'_> {
             }
             self.tables.objects.seal(id, Failure::Expired.into(), Marks::at(self.lsn));
         } else {
-            self.tables.objects.hold(id);
-            self.send(to, Letter::Lent(id));
+            self.tables.hold_through(id, route);
+            if self.tables.objects.debts.lend(id, to) {
+                self.send(to, Letter::Lent(id));
+            }
+        }
+    }
+
+    pub fn end_borrow(&mut self, id: ObjectId, from: ShardId) {
+        for borrower in self.tables.objects.debts.end_borrow(id, from) {
+            self.send(borrower, Letter::Lent(id));
         }
     }
 
@@ -211,7 +219,7 @@ impl Delivery<'_> {
     pub fn finish_chores(&mut self) {
         while let Some(chore) = self.tables.objects.chores.pop_front() {
             match chore {
-                Chore::Borrow(id) => self.send(id.owner(), Letter::Borrow(id)),
+                Chore::Borrow(id, lender, route) => self.send(lender, Letter::Borrow(id, route)),
                 Chore::Want(id, lender) => self.send(lender, Letter::Want(id)),
                 Chore::Release(ids, lender) => self.send(lender, Letter::Release(ids)),
                 Chore::EndActor(actor, host) => self.send(host, Letter::ToActor { actor, errand: Errand::End }),

@@ -76,6 +76,8 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
     let unacknowledged = d.tables.post.close(lost);
     d.tables.luggage.abandon(lost, &mut d.tables.objects);
     d.tables.objects.lent_by(lost).into_iter().for_each(|id| replace_lender(d, id));
+    // What is still held has just been borrowed anew, and that is the answer to wait for.
+    d.tables.objects.debts.relayed_by(lost).into_iter().for_each(|id| d.end_borrow(id, lost));
     for envelope in unacknowledged {
         bounce(d, codec::decode::<Envelope>(&envelope).expect("this shard wrote the letter").letter);
     }
@@ -134,7 +136,7 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         | Letter::Ended { killer: Some(task), .. }
         | Letter::Unname { killer: Some(task), .. } => fail(d, task),
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
-        Letter::Borrow(id) | Letter::Want(id) => replace_lender(d, id),
+        Letter::Borrow(id, _) | Letter::Want(id) => replace_lender(d, id),
         Letter::ToActor {
             errand: Errand::End | Errand::Orphan | Errand::Unbook { .. } | Errand::Cancel(_), ..
         }

@@ -329,6 +329,12 @@ impl Tables {
         if self.jobs.actor(actor).is_some() { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
     }
 
+    fn hold_through(&mut self, id: ObjectId, route: &[ShardId]) {
+        let is_open = |shard: &ShardId| *shard != self.shard && !self.post.is_closed(*shard);
+        let route = route.iter().copied().filter(|shard| id.owner() != self.shard && is_open(shard)).collect();
+        self.objects.hold_through(id, route);
+    }
+
     /// How many holds one record may give up. Later [`Record::Settle`]s see to the rest.
     fn release_ration(&self) -> usize {
         self.post.ids_per_part().saturating_mul(PARTS_PER_RELEASE)

@@ -1,6 +1,6 @@
 //! Every object that a shard holds, its own or another's, and who holds it.
 //!
-//! Counts are indirect: a shard that is sent a ref holds it at the sender, its *lender*, and never at the owner. The
+//! Counts are indirect: a shard that is sent a ref holds it at the sender, its *lender*, and not at the owner. The
 //! hold is in place before the ref arrives, so no message can race with a count reaching zero.
 
 use std::collections::{VecDeque, hash_map};
@@ -91,7 +91,8 @@ pub(super) enum Waiter {
 /// A consequence that reaches beyond this table.
 #[derive(Debug)]
 pub(super) enum Chore {
-    Borrow(ObjectId),
+    /// From that shard, with the rest of the route.
+    Borrow(ObjectId, ShardId, Vec<ShardId>),
     Want(ObjectId, ShardId),
     Release(Vec<ObjectId>, ShardId),
     Sealed(ObjectId, ThinVec<Waiter>),
@@ -262,15 +263,21 @@ impl Objects {
 
     /// An ID that nothing here holds came from outside the engine, so only its owner can say if it is still good.
     pub(super) fn hold(&mut self, id: ObjectId) {
+        self.hold_through(id, Vec::new());
+    }
+
+    /// The same, but these other shards are asked in turn, and the owner only if none of them holds it.
+    pub(super) fn hold_through(&mut self, id: ObjectId, mut route: Vec<ShardId>) {
         match self.entries.entry(id) {
             hash_map::Entry::Occupied(mut entry) => entry.get_mut().holds += 1,
             hash_map::Entry::Vacant(vacant) => {
-                let lender = Some(id.owner()).filter(|owner| *owner != self.shard);
+                let asked = if route.is_empty() { id.owner() } else { route.remove(0) };
+                let lender = Some(asked).filter(|asked| *asked != self.shard);
                 vacant.insert(Entry { holds: 1, lender, state: State::unknown(id, lender.is_none()) });
                 if lender.is_some() {
-                    self.debts.borrow(id);
+                    self.debts.borrow(id, asked);
                 }
-                self.chores.push_back(Chore::Borrow(id));
+                self.chores.push_back(Chore::Borrow(id, asked, route));
             }
         }
     }
@@ -396,9 +403,9 @@ impl Objects {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.lender = Some(id.owner()).filter(|owner| *owner != self.shard);
         if entry.lender.is_some() {
-            self.debts.borrow(id);
+            self.debts.borrow(id, id.owner());
         }
-        self.chores.push_back(Chore::Borrow(id));
+        self.chores.push_back(Chore::Borrow(id, id.owner(), Vec::new()));
         if let (State::Pending { asked: true, .. }, Some(lender)) = (&entry.state, entry.lender) {
             self.chores.push_back(Chore::Want(id, lender));
         }

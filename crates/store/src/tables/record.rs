@@ -43,6 +43,8 @@ pub enum Record {
     Hold {
         by: By,
         objects: Vec<ObjectId>,
+        /// By owner, the shards through which to borrow those that nothing here holds yet.
+        routes: Vec<(ShardId, Vec<ShardId>)>,
     },
     Release {
         by: By,
@@ -280,9 +282,10 @@ pub(super) enum Letter {
     /// The actor has ended, so stop forwarding to it.
     Forget(ActorId),
 
-    /// Takes a hold at the owner, for an ID that came from outside the engine.
-    Borrow(ObjectId),
-    /// Answers a borrow.
+    /// Takes a hold, for an ID that came from outside the engine. A shard that has none itself borrows from the first of
+    /// these, or else from the owner.
+    Borrow(ObjectId, Vec<ShardId>),
+    /// Answers a borrow, once holds lead all the way to the owner.
     Lent(ObjectId),
     Release(Vec<ObjectId>),
     Want(ObjectId),

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use upwell_protocol::ObjectId;
+
 use super::delivery::Delivery;
 use super::job::Answer;
 use super::objects::Custody;
@@ -18,7 +20,13 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Submit { by, spec } => submissions::submit(d, by, spec),
         Record::Refuse { by, spec, failure } => submissions::refuse(d, by, &spec, &failure),
         Record::Put { by, id, value } => submissions::put(d, by, id, value),
-        Record::Hold { by, objects } => submissions::hold(tables, by, objects, None),
+        Record::Hold { by, objects, routes } => {
+            let route_of = |id: &ObjectId| Some((*id, &routes.iter().find(|(owner, _)| *owner == id.owner())?.1));
+            let routed: Vec<_> = objects.iter().filter_map(route_of).collect();
+            routed.iter().for_each(|(id, route)| tables.hold_through(*id, route));
+            submissions::hold(tables, by, objects, None);
+            tables.objects.release_all(routed.into_iter().map(|(id, _)| id));
+        }
         Record::Release { by, objects } => {
             if let By::Lease { caller, number, driver } = by {
                 tables.leases.renew(caller, number, driver).release(objects, &mut tables.objects);

@@ -1,5 +1,6 @@
 //! The shard's log: what it holds, how much of it is saved, and the letters that follow from it.
 
+pub(crate) mod borrow_route;
 mod ledger;
 mod lookout;
 mod mailer;

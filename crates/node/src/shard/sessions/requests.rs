@@ -17,7 +17,7 @@ use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline, judge_background};
-use crate::shard::log::{Deferred, Ledger, Sight, Waiter, name_route};
+use crate::shard::log::{Deferred, Ledger, Sight, Waiter, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 
@@ -127,7 +127,7 @@ impl Desk<'_> {
                 self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value });
                 refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
-            Op::Hold(objects) => self.ledger.commit(cx, Record::Hold { by, objects }),
+            Op::Hold(objects) => self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, objects)),
             Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
@@ -295,7 +295,7 @@ impl Desk<'_> {
         let strays: Vec<_> =
             objects.iter().copied().filter(|id| !self.ledger.tables().objects().contains(*id)).collect();
         if matches!(by, By::Step { .. }) && !strays.is_empty() {
-            self.ledger.commit(cx, Record::Hold { by, objects: strays });
+            self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, strays));
         }
     }
 
