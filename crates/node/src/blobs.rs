@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 use upwell_protocol::watch::{Congestion, Transfers};
 use upwell_protocol::{
     BlobId, BlobMessage, BlobRequest, Durability, Duration, Edition, Failure, Map, Message, NodeId, Offer, PartialBlob,
-    Peer, Piece, Purpose, Read, ShardConfig, Time, View, earliest,
+    Peer, Piece, Purpose, Read, ShardConfig, ShardId, Time, View, earliest,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Output;
 use crate::context::Outbox;
 use crate::spreading::{Detour, Tree};
+use crate::trackers::{self, MAX_ASKS, MAX_TRIES, Trackers, Tracking};
 use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, Path, RepairWrites, Stock, Uploads};
 
 /// A blob that makes no progress for this long is sought again. That costs a few small messages, and never its bytes.
@@ -35,6 +36,7 @@ pub(crate) struct Blobs {
     downloads: Downloads,
     uploads: Uploads,
     repair_writes: RepairWrites,
+    trackers: Trackers,
     last_edition: Edition,
     checkpoint_bytes_per_s: Option<u64>,
 }
@@ -80,11 +82,13 @@ struct Pull {
     detour: Detour,
     /// Whether the last request brought a referral or an offer.
     is_answered: bool,
+    /// `None` for a pull that goes to the primary.
+    tracking: Option<Tracking>,
 }
 
 impl Pull {
     fn new(at: Time, source: Option<SocketAddr>) -> Self {
-        Pull { at, tries: 0, source, detour: Detour::default(), is_answered: false }
+        Pull { at, tries: 0, source, detour: Detour::default(), is_answered: false, tracking: None }
     }
 }
 
@@ -114,6 +118,7 @@ impl Blobs {
             downloads,
             uploads,
             repair_writes: RepairWrites::default(),
+            trackers: Trackers::default(),
             last_edition,
             checkpoint_bytes_per_s,
         };
@@ -171,6 +176,14 @@ impl Blobs {
             self.hasten(blob, out);
         }
         settled
+    }
+
+    /// Has a pull that is only beginning ask trackers, of which `lender`'s primary is one.
+    pub fn use_trackers(&mut self, blob: BlobId, lender: Option<ShardId>) {
+        let pull = self.entries.get_mut(&blob).filter(|entry| !entry.kept).and_then(|entry| entry.pull.as_mut());
+        if let Some(pull) = pull.filter(|pull| pull.source.is_none()) {
+            pull.tracking.get_or_insert(Tracking { lender, skips_machine: false, asks: 0, asked: None });
+        }
     }
 
     fn want(&mut self, now: Time, blob: BlobId) -> bool {
@@ -379,7 +392,15 @@ impl Blobs {
         self.events.push_back(BlobEvent::Settled(blob));
     }
 
-    pub fn handle_message(&mut self, now: Time, from: Peer, message: BlobMessage, view: &View, out: &mut Outbox) {
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: Peer,
+        message: BlobMessage,
+        lender_of: impl Fn(BlobId) -> Option<ShardId>,
+        view: &View,
+        out: &mut Outbox,
+    ) {
         match message {
             BlobMessage::Seek { request, passed } => match self.relay_for(now, from, request.blob, passed, view, out) {
                 Some(to) => {
@@ -389,6 +410,11 @@ impl Blobs {
                 }
                 None => self.handle_pull(now, from, request, view, out),
             },
+            BlobMessage::Ask { request, lender } => {
+                let lenders = [lender, lender_of(request.blob)];
+                self.handle_ask(now, from, request, lenders, view, out)
+            }
+            BlobMessage::Redirect { blob, to } => self.handle_redirect(now, from, blob, to, view, out),
             BlobMessage::Refer { blob, to, is_popular } => {
                 if let Some(Entry { pull: Some(pull), lingers_until, kept, .. }) = self.entries.get_mut(&blob) {
                     pull.detour.note_request();
@@ -430,6 +456,7 @@ impl Blobs {
             BlobMessage::Coming { blob } => {
                 if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
                     pull.detour.note_answer();
+                    pull.is_answered = true;
                 }
             }
             BlobMessage::Lacking { blob } => {
@@ -442,6 +469,81 @@ impl Blobs {
             }
             BlobMessage::Gone { blob, failure } => self.give_up(now, blob, failure, out),
         }
+    }
+
+    fn handle_ask(
+        &mut self,
+        now: Time,
+        reader: Peer,
+        request: BlobRequest,
+        [readers_lender, own_lender]: [Option<ShardId>; 2],
+        view: &View,
+        out: &mut Outbox,
+    ) {
+        let (blob, me) = (request.blob, out.me);
+        let is_neighbour = self.trackers.is_neighbour(me.node, reader, view);
+        let readers_lender = readers_lender.filter(|lender| view.primary(*lender) != Some(me));
+        let is_primary = view.primary(blob.owner()) == Some(me);
+        if is_primary || !self.trackers.note_reader(blob, reader.node, is_neighbour) {
+            let to = readers_lender.or(own_lender).filter(|_| !is_primary);
+            return out.send(reader.address, Message::Blob(BlobMessage::Redirect { blob, to }));
+        }
+        let is_new = self.entries.get(&blob).is_none_or(|entry| entry.pull.is_none());
+        let is_settled = self.want(now, blob);
+        let entry = self.entries.get_mut(&blob).expect("it is wanted");
+        entry.lingers_until = (!entry.kept).then_some(now + LINGER);
+        let relay = entry.readers.relays(reader.node, me.node, &[], false, view).into_iter();
+        let relay = relay.filter(|_| entry.failure.is_none()).find(|relay| view.living(*relay).is_some());
+        let may_wait_for_reader =
+            entry.pull.as_ref().and_then(|pull| pull.tracking).is_some_and(|it| !it.skips_machine);
+        if !is_settled && !entry.kept && (is_new || (may_wait_for_reader && self.downloads.stock(blob).is_none())) {
+            let tracking =
+                Tracking { lender: own_lender.or(readers_lender), skips_machine: true, asks: 0, asked: None };
+            self.schedule(blob, Pull { tracking: Some(tracking), ..Pull::new(now, None) });
+        }
+        match relay {
+            Some(to) => out.send(reader.address, Message::Blob(BlobMessage::Refer { blob, to, is_popular: true })),
+            None => self.handle_pull(now, reader, request, view, out),
+        }
+    }
+
+    fn handle_redirect(
+        &mut self,
+        now: Time,
+        from: Peer,
+        blob: BlobId,
+        to: Option<ShardId>,
+        view: &View,
+        out: &mut Outbox,
+    ) {
+        let tracking = self.entries.get_mut(&blob).and_then(|entry| entry.pull.as_mut()?.tracking.as_mut());
+        if tracking.and_then(|tracking| tracking.asked.take_if(|asked| *asked == from)).is_some()
+            && !self.ask(now, blob, trackers::of_lender(blob, to, view), view, out)
+        {
+            let pull = self.stop_pulling(blob).expect("it is being pulled");
+            self.schedule(blob, Pull { at: now, tries: 0, tracking: Some(Tracking::OVER), ..pull });
+        }
+    }
+
+    /// Returns whether there was such a tracker, and the pull could still ask one.
+    fn ask(&mut self, now: Time, blob: BlobId, tracker: Option<Peer>, view: &View, out: &mut Outbox) -> bool {
+        let tracking = self.entries.get_mut(&blob).and_then(|entry| entry.pull.as_mut()?.tracking.as_mut());
+        let Some((tracking, tracker)) = tracking.filter(|it| it.asks < MAX_ASKS).zip(tracker) else { return false };
+        if tracker == out.me || out.bypasses.is_broken(tracker) {
+            return false;
+        }
+        (tracking.asks, tracking.asked) = (tracking.asks + 1, Some(tracker));
+        let (lender, request) = (tracking.lender, self.request(now, blob, None, view, out.me));
+        out.send(tracker.address, Message::Blob(BlobMessage::Ask { request, lender }));
+        true
+    }
+
+    fn first_tracker(&mut self, blob: BlobId, tracking: Tracking, me: Peer, view: &View) -> Option<Peer> {
+        let near = self.trackers.of_machine(me.node, blob, view).filter(|_| !tracking.skips_machine);
+        if near == Some(me) {
+            self.trackers.note_reader(blob, me.node, true);
+        }
+        near.filter(|near| *near != me).or(trackers::of_lender(blob, tracking.lender, view))
     }
 
     /// Whom a primary refers a reader to, unless it should serve that one itself.
@@ -546,16 +648,28 @@ impl Blobs {
     }
 
     fn seek(&mut self, now: Time, blob: BlobId, pull: Pull, view: &View, out: &mut Outbox) {
-        let Pull { tries, source, mut detour, is_answered, .. } = pull;
+        let Pull { tries, source, mut detour, is_answered, tracking, .. } = pull;
         let at = now + FIRST_RETRY * (1 << tries.min(MAX_RETRY_DOUBLINGS));
         let passed = detour.passed();
-        self.schedule(blob, Pull { at, tries: tries + 1, source: None, detour, is_answered: false });
+        self.schedule(blob, Pull { at, tries: tries + 1, source: None, detour, is_answered: false, tracking });
         let Some(config) = view.shards.get(&blob.owner()) else { return };
         if config.lost {
             return self.give_up(now, blob, Failure::Lost, out);
         }
         let (me, kept) = (out.me, self.entries[&blob].kept);
         let primary = config.primary.filter(|primary| *primary != me);
+        let is_going_well = passed == 0 && (tries == 0 || (is_answered && tries < MAX_TRIES));
+        if let Some(tracking) = tracking.filter(|it| is_going_well && it.asks < MAX_ASKS && !kept && primary.is_some())
+        {
+            let tracker = self.first_tracker(blob, tracking, me, view);
+            if self.ask(now, blob, tracker, view, out) {
+                return;
+            }
+        }
+        // Once in the primary's tree, a reader must keep its place there.
+        if let Some(pull) = self.entries.get_mut(&blob).and_then(|entry| entry.pull.as_mut()) {
+            pull.tracking = Some(Tracking::OVER);
+        }
         let source = match (source, primary) {
             (Some(source), _) => Some(source),
             (None, Some(primary)) => {

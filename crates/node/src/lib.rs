@@ -17,6 +17,7 @@ mod shard;
 mod shards;
 mod spreading;
 mod supervisor;
+mod trackers;
 mod transfer;
 
 pub use io::*;

@@ -217,7 +217,8 @@ impl Node {
                     self.commons.copies.handle_blob_lacking(now, from, blob);
                 }
                 if let Some(cx) = self.commons.lend(now) {
-                    cx.blobs.handle_message(now, from, message, cx.view, cx.outbox);
+                    let lender_of = |blob| self.shards.iter().find_map(|shard| shard.lender_of(blob));
+                    cx.blobs.handle_message(now, from, message, lender_of, cx.view, cx.outbox);
                 }
             }
             Message::Notice { driver, notice } => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, Duration, Failure, NodeId};
+use crate::{BlobId, Duration, Failure, NodeId, ShardId};
 
 /// Why bytes are moved. The most urgent comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +32,16 @@ pub enum BlobMessage {
     Seek {
         request: BlobRequest,
         passed: u8,
+    },
+    /// Asks a tracker, which answers as a primary would if the blob is popular there. `lender` is the reader's.
+    Ask {
+        request: BlobRequest,
+        lender: Option<ShardId>,
+    },
+    /// It is not. Ask this shard's primary, or else the blob's.
+    Redirect {
+        blob: BlobId,
+        to: Option<ShardId>,
     },
     /// Pull from this node instead.
     Refer {

@@ -82,6 +82,25 @@ fn what_every_node_wants_leaves_no_node_more_than_five_times() {
 }
 
 #[test]
+fn the_owner_of_what_every_node_reads_by_its_id_hears_from_only_a_few() {
+    let report = scenario::<HotThings>("--nodes 200").run().unwrap();
+    for mail in [report.reference, report.weights].map(|period| period.counts[Count::MailMessages]) {
+        assert!(mail.most <= 100.0, "{mail:?}");
+    }
+}
+
+#[test]
+fn the_learners_node_does_not_hear_from_every_reader_of_the_weights() {
+    let options = "--nodes 150 --actors 1 --rate 0 --rewards --learner --skip-seconds 1.5 --seconds 1";
+    let report = with_kept_children::<Steady>(options).run().unwrap();
+    assert!(
+        report.load.counts[Count::BlobBytesReceived].median >= 1e6 && report.peers.most <= 100.0,
+        "{:?}",
+        report.peers
+    );
+}
+
+#[test]
 fn the_actors_of_one_driver_are_spread_over_the_cluster() {
     let actors = scenario::<ActorStart>("--nodes 100 --cores 64 --actors 20").run().unwrap().actors;
     assert!(actors.total == 2000.0 && actors.most <= 40.0, "{actors:?}");

@@ -16,8 +16,8 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, Need, NodeId, Resources, SessionId, TaskId, Time,
-    earliest,
+    BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, Need, NodeId, Resources, SessionId, ShardId, TaskId,
+    Time, earliest,
 };
 use upwell_store::tables::{Effect, Record};
 
@@ -419,6 +419,10 @@ impl Shard {
 
     pub fn holds(&self, blob: BlobId) -> bool {
         self.ledger.tables().objects().contains(blob.object())
+    }
+
+    pub fn lender_of(&self, blob: BlobId) -> Option<ShardId> {
+        self.ledger.tables().objects().source(blob.object())
     }
 
     /// Whether the client that wrote the blob is still attached.

@@ -301,6 +301,9 @@ impl Ledger {
         for value in &mut values {
             let Some(blob) = value.blob().map(|blob| blob.id) else { continue };
             if !cx.blobs.obtain(cx.now, blob, cx.outbox) {
+                if cx.copies.limits().is_large(cx.view) {
+                    cx.blobs.use_trackers(blob, self.tables.objects().source(blob.object()));
+                }
                 absent = Some(blob);
             } else if let Some(failure) = cx.blobs.failure(blob) {
                 *value = failure.clone().into();
