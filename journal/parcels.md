@@ -36,3 +36,5 @@ which came to seven packets.
 
 **A bug in the probe.** It added up all network interfaces, and a tunnel counts a packet three times. Earlier figures of
 packets on virtual machines were three times too high.
+
+Overflow that goes on for long is now [treated as a flow](standing-credit.md).
