@@ -12,7 +12,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: endurance build test lint test-rust test-python chaos demo bench scale rust-tools system-tools
+.PHONY: endurance build test lint test-rust test-python chaos ordinary demo bench scale rust-tools system-tools
 .PHONY: advisories fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
@@ -54,6 +54,11 @@ CHAOS_SECONDS ?= 180
 CHAOS_SEED ?= 1
 chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
+
+# Thirty ordinary programs, each through the deaths of nodes and workers: see docs/audit.md. It needs root.
+ordinary: build .venv/dev-tools
+	$(BIN)/pip install --quiet pybullet
+	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
 
 # See docs/fuzzing.md. Each target's corpus grows from one run to the next, in build/fuzz.
 FUZZ_RUNS ?= 1000000
