@@ -28,7 +28,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) ·
-[PyTorch in one](pytorch.md) · [old actors](old-actors.md) ·
+[PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [recomputing without a storm](recovery-lane.md)
 

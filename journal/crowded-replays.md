@@ -25,5 +25,5 @@ Putting the values in the letter that moves the job would save one more round tr
 **Limits.** Only a node that may raise priorities can favour a worker. The favour ends a second after the last sign of a
 replay, and applies to the whole process, since a task's threads cannot be told from its neighbours'.
 
-**Checkpoints are the other cost of a crowd.** They are due after 2.5 s of wall-clock time, which here is a dozen steps.
-Rarer ones would raise the useful rate and lengthen these replays. That was not tried.
+**Checkpoints are the other cost of a crowd.** They were due after 2.5 s of wall-clock time, which here is a dozen steps.
+They are now [paced](pacing-checkpoints.md), and the tasks that a replay submits are favoured too.

@@ -5,7 +5,7 @@ broken link kills a healthy node, which restarts, rejoins and is killed again.
 
 **Choice.** Each node beats to two neighbours on a hashed ring, four times a second, and reports a second of silence
 or a refused connection. The leader pings the suspect, and declares it dead after 600 ms or its own refusal. It waits longer
-[when the living are slow too](congestion.md).
+[when the living are slow too](#slow-is-not-dead).
 
 - Joining needs a round trip with the leader too, so a node that was declared dead stays out until the fault heals.
 - A beat says whether the other side's beats are arriving, or a node that can send but not hear would live for ever.
@@ -22,3 +22,33 @@ or a refused connection. The leader pings the suspect, and declares it dead afte
 | 43 of 300 nodes go silent together | 4 views |
 
 [crowds](crowds.md) has the figures for 2,000 nodes.
+
+## Slow is not dead
+
+**The problem.** A [first remedy](congestion.md) had the leader wait longer once eight nodes had answered late. It learnt only from nodes that
+were already suspects, a new leader forgot it all, and it did nothing for a small cluster, for one slow machine, for elections or for backups.
+
+**What we do.** Each beat echoes the neighbour's last, so both ends know their round trip without another message. Two slow ones in a row are
+reported to the leader, who passes them to the other voters. Every wait for a node is then longer by six times its round trip beyond 100 ms: the
+neighbour's before it suspects, the leader's before a verdict, a voter's before an election, and the leader's before it replaces a backup. That
+fades within 30 s. On a healthy network nothing is reported, and the figures above stand.
+
+Congestion can also come faster than news of it. For that there are two comparisons with others:
+
+- The leader pings the voters along with each suspect. No silence convicts until most of them have answered, and their delay counts as the suspect's.
+  A verdict needs those voters anyway, so this delays no real one.
+- A primary whose backups have all stalled waits five times as long before it asks to replace any.
+
+A backup was also evicted after a minute over one blob, which a gigabyte takes at 100 Mbit/s. It now stays for as long as pieces keep coming.
+
+**What failed.** Giving every voter the same longer wait left a cluster with round trips of 6 s leaderless for good. All stood within 150 ms of
+each other, long before any could hear of the rest, and split the vote each time. The seats now spread out over the longer wait.
+
+We considered slowing the coordinator's whole clock instead, since every timer runs on it. That would also have slowed a congested node's
+beats, and so made its healthy neighbours suspect it.
+
+**The price.** For 30 s after its link was slow, a node's silent death takes longer to find: up to 20 s for each wait, which an operator can
+[change](../docs/operating.md#timeouts). A crash is still found at once. One machine whose link alone fills within a second, with queues of
+seconds, looks just like one that is cut off, and is treated so.
+
+`crates/coordinator/tests/cluster/congestion.rs` fills every link at once, with round trips of up to 11 s, and nobody dies.

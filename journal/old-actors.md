@@ -12,7 +12,7 @@ busy machine, with `python -m benchmarks.endurance ages`; an earlier run, under 
 
 Three things are replayed, and each needs its own bound.
 
-1. **The actor's calls since its checkpoint**: 2.5 s of them, or 20,000. That bound had a hole. The order to take a
+1. **The actor's calls since its checkpoint**: [a few seconds of them](pacing-checkpoints.md), or 20,000. That bound had a hole. The order to take a
    checkpoint waits behind the calls that the worker has been sent, and those were up to 256, however slow. Letting the
    order overtake would be exact, but the worker would have to look at its socket between any two calls. Instead the calls
    in flight are kept to 250 ms of work, by the last one's time. Slow calls that follow many quick ones still get through
