@@ -17,6 +17,8 @@ const LONGEST_REST: Duration = Duration::from_secs(10);
 const MAX_UNDER_WAY: usize = 4;
 /// A checkpoint waits behind its actor's calls, which may never end. After this long it holds up no other.
 const ORDER_PATIENCE: Duration = Duration::from_millis(250);
+/// However large the cluster, a dead node's actors bunch up about as if there were only this many nodes to go to.
+const REFUGE_NODES: f32 = 5.0;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// An actor with less to replay is no competition for the others.
 const NOTABLE_WORK: Duration = Duration::from_millis(20);
@@ -41,15 +43,17 @@ struct Neighbourhood {
     view_version: u64,
     /// Those that share this machine's link, and would die with it.
     nodes_here: u32,
-    cores_elsewhere: f32,
+    /// The cores that this node's actors could count on, were the machine to die. Zero if there is no other.
+    refuge_cores: f32,
 }
 
 impl Neighbourhood {
     fn of(view: &View, me: NodeId) -> Self {
         let machine = view.living(me).map(|info| &info.machine);
         let (here, elsewhere): (Vec<_>, Vec<_>) = view.living_nodes().partition(|info| Some(&info.machine) == machine);
-        let cores_elsewhere = elsewhere.iter().map(|info| info.resources.cpu as f32 / UNIT as f32).sum();
-        Neighbourhood { view_version: view.version, nodes_here: here.len() as u32, cores_elsewhere }
+        let cores: f32 = elsewhere.iter().map(|info| info.resources.cpu as f32 / UNIT as f32).sum();
+        let refuge_cores = cores / (here.len() as f32).max(elsewhere.len() as f32 / REFUGE_NODES).max(1.0);
+        Neighbourhood { view_version: view.version, nodes_here: here.len() as u32, refuge_cores }
     }
 }
 
@@ -65,9 +69,8 @@ impl Pacer {
         if self.neighbourhood.view_version != view.version {
             self.neighbourhood = Neighbourhood::of(view, cx.me());
         }
-        let Neighbourhood { nodes_here, cores_elsewhere, .. } = self.neighbourhood;
-        let replays = work.filter(|work| *work >= NOTABLE_WORK).count() as f32 * nodes_here as f32;
-        self.crowding.replays_per_core = if cores_elsewhere > 0.0 { (replays / cores_elsewhere).max(1.0) } else { 1.0 };
+        let (replays, cores) = (work.filter(|work| *work >= NOTABLE_WORK).count(), self.neighbourhood.refuge_cores);
+        self.crowding.replays_per_core = if cores > 0.0 { (replays as f32 / cores).max(1.0) } else { 1.0 };
     }
 
     /// Queues the actor for a turn. It keeps its place if it asks again.
