@@ -167,7 +167,7 @@ impl Worker<'_> {
         let value = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
         let mut state = author.exchange.open()?;
         let took = state.work.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
-        let took_us = took.as_micros().try_into().unwrap_or(u32::MAX);
+        let took_us = state.work.work_of_call_us(took.as_micros().try_into().unwrap_or(u32::MAX));
         if value.is_none() && !self.0.lease.refers_to_own_actor() {
             state.queue(None, Op::Disown);
         }
