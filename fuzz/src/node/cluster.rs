@@ -1,13 +1,13 @@
 //! Real nodes, with a network and disks that take no time and lose nothing.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::{env, net::SocketAddr, sync::LazyLock};
+use std::{env, net::SocketAddr, sync::Arc, sync::LazyLock};
 
 use upwell_node::{Config, Hook, Input, Legacy, Limits, Node, Output};
-use upwell_protocol::session::Reply;
+use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::{
     CallerId, Charter, DiskImage, DiskOp, Durability, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
-    SessionId, TaskId, Time, UNIT,
+    SessionId, Spec, TaskId, Time, UNIT,
 };
 
 pub const NODES: usize = 2;
@@ -27,8 +27,10 @@ pub struct Client {
     pub node: usize,
     pub caller: Option<CallerId>,
     pub requests: u64,
-    /// The steps that it has been given, with how many results each has.
-    pub steps: Vec<(TaskId, u32)>,
+    /// Those that it has been given, and has not finished.
+    pub steps: Vec<Arc<Spec>>,
+    /// The worker at the other end of the last hotline that it was given to call by.
+    pub hotline: Option<SessionId>,
 }
 
 pub struct Cluster {
@@ -77,8 +79,24 @@ impl Cluster {
 
     pub fn open_session(&mut self, node: usize) -> SessionId {
         self.sessions += 1;
-        self.clients.insert(SessionId(self.sessions), Client { node, caller: None, requests: 0, steps: Vec::new() });
+        self.clients.insert(
+            SessionId(self.sessions),
+            Client { node, caller: None, requests: 0, steps: Vec::new(), hotline: None },
+        );
         SessionId(self.sessions)
+    }
+
+    pub fn worker_of(&self, step: TaskId) -> Option<SessionId> {
+        self.clients.iter().find(|(_, client)| client.steps.iter().any(|spec| spec.id == step)).map(|(id, _)| *id)
+    }
+
+    pub fn request(&mut self, session: SessionId, request: Request) {
+        let Some(&Client { node, hotline, .. }) = self.clients.get(&session) else { return };
+        if let (Op::Direct { spec, .. }, Some(callee)) = (&request.op, hotline.and_then(|it| self.clients.get_mut(&it)))
+        {
+            callee.steps.push(spec.clone());
+        }
+        self.tell(node, Input::Request { session, request });
     }
 
     pub fn tell(&mut self, node: usize, input: Input) {
@@ -120,6 +138,9 @@ impl Cluster {
             }
             Output::Close(session) => return drop(self.clients.remove(&session)),
             Output::Reply { session, reply } => return self.hear(session, reply),
+            Output::Hotline([caller, callee]) => {
+                return self.clients.get_mut(&caller).into_iter().for_each(|client| client.hotline = Some(callee));
+            }
             Output::Panicked(line) => return self.panics.push(line),
             Output::Restart { reason, .. } => panic!("a node restarts, since {reason}"),
             _ => return,
@@ -131,8 +152,8 @@ impl Cluster {
         let Some(client) = self.clients.get_mut(&session) else { return };
         match reply {
             Reply::Welcome { caller, applied, .. } => (client.caller, client.requests) = (Some(caller), applied),
-            Reply::Run(run) => client.steps.push((run.spec.id, run.spec.returns)),
-            Reply::Bundle(runs) => client.steps.extend(runs.iter().map(|run| (run.spec.id, run.spec.returns))),
+            Reply::Run(run) => client.steps.push(run.spec),
+            Reply::Bundle(runs) => client.steps.extend(runs.into_iter().map(|run| run.spec)),
             _ => {}
         }
     }

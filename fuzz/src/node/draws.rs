@@ -8,7 +8,7 @@ use super::cluster::NODES;
 use crate::generate::{Choices, Site};
 
 /// Without these, few requests would get anything to run.
-const COMMON_VARIANTS: [&str; 8] = ["Submit", "Finish", "Get", "Task", "Actor", "Call", "Anywhere", "Inline"];
+const COMMON_VARIANTS: [&str; 9] = ["Submit", "Finish", "Get", "Yield", "Task", "Actor", "Call", "Anywhere", "Inline"];
 const EDGES: [u64; 6] = [u64::MAX, u64::MAX - 1, u64::MAX - 2, u64::MAX >> 1, u32::MAX as u64, 1 << 31];
 
 pub struct Draws<'a> {

@@ -6,6 +6,7 @@
 mod cluster;
 mod draws;
 mod requests;
+mod scenes;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -89,7 +90,7 @@ fn hook(shared: Arc<Mutex<Shared>>) -> Hook {
 fn play(input: &[u8], forges_letters: bool) -> (Cluster, bool) {
     let shared = Arc::new(Mutex::new(Shared::default()));
     let (mut cluster, mut draws) = (Cluster::start(&hook(shared.clone())), Draws::new(input));
-    let mut has_worked = false;
+    let mut has_worked = draws.below(2) == 1 && scenes::play(&mut cluster, 0, &mut draws).is_some();
     while !draws.is_spent() && !cluster.is_restless {
         let node = draws.below(NODES);
         let (shard, mut pause_ms) = (peer(node).node.shard(), 0);
@@ -101,7 +102,8 @@ fn play(input: &[u8], forges_letters: bool) -> (Cluster, bool) {
             4 if let Ok(query) = generate::<Query>(&mut draws) => {
                 drop(cluster.nodes[node].account(cluster.now, &query))
             }
-            5..8 if forges_letters => forge_letter(&mut cluster, node, &shared, &mut draws),
+            5 => _ = scenes::play(&mut cluster, node, &mut draws),
+            6..8 if forges_letters => forge_letter(&mut cluster, node, &shared, &mut draws),
             8..16 => pause_ms = PAUSES_MS[draws.below(PAUSES_MS.len())],
             _ => requests::send(&mut cluster, &mut draws),
         }

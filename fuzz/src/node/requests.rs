@@ -41,12 +41,12 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
     let (node, id) = (client.node, TaskId { caller, position: client.requests });
     if !draws.rarely() {
         let index = if draws.rarely() { draws.below(client.steps.len()) } else { 0 };
-        let step = client.steps.get(index).copied();
-        (request.number, request.within) = (client.requests, step.map(|(step, _)| step).or(request.within));
+        let step = client.steps.get(index).cloned();
+        (request.number, request.within) = (client.requests, step.as_ref().map(|step| step.id).or(request.within));
         if step.is_some() && matches!(request.op, Op::Finish(_) | Op::Withdraw) {
             client.steps.remove(index);
         }
-        mend(&mut request.op, id, step.map_or(0, |(_, returns)| returns), draws);
+        mend(&mut request.op, id, step.as_deref(), client.hotline.is_some(), draws);
     }
     for (value, position) in values_of(&mut request.op).zip(id.position << 32..) {
         if let Body::Blob(blob) = &mut value.body
@@ -56,21 +56,25 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
             cluster.tell(node, Input::BlobStored(blob.id, blob.size_bytes));
         }
     }
-    cluster.tell(node, Input::Request { session, request });
+    cluster.request(session, request);
 }
 
-fn mend(op: &mut Op, fresh: TaskId, returns: u32, draws: &mut Draws) {
+fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, has_hotline: bool, draws: &mut Draws) {
     match op {
-        Op::Submit { spec, child, .. } => {
+        Op::Submit { spec, child, digest } => {
             mend_spec(Arc::make_mut(spec), fresh, draws);
             child.take_if(|_| !matches!(spec.kind, Kind::Task(_)));
+            if has_hotline && spec.callee().is_some() && !draws.rarely() {
+                *op = Op::Direct { spec: spec.clone(), digest: *digest };
+            }
         }
         Op::Direct { spec, .. } => mend_spec(Arc::make_mut(spec), fresh, draws),
         Op::Put { id, .. } => {
             *id = fresh;
             draws.objects.push(fresh.result(0));
         }
-        Op::Finish(finish) => finish.results.resize(returns as usize, Value::done()),
+        Op::Finish(finish) => finish.results.resize(step.map_or(0, |step| step.returns as usize), Value::done()),
+        Op::Yield(_) if step.is_some_and(|step| step.stream().is_none()) => *op = Op::Flush,
         // What a rollout does after each call.
         Op::Get(objects) if objects.is_empty() => objects.extend(draws.objects.last().filter(|id| id.is_value())),
         Op::Get(objects) | Op::Wait { objects, .. } => objects.retain(|id| id.is_value()),
@@ -96,10 +100,14 @@ fn mend_spec(spec: &mut Spec, id: TaskId, draws: &mut Draws) {
     draws.objects.extend(spec.creates());
 }
 
+pub fn plain_demand(cpus: u32) -> Demand {
+    Demand { resources: Resources::cpus(cpus), max_retries: 1, ..Demand::default() }
+}
+
 /// Declared, and with no wishes, as the fast paths require.
 fn make_plain(spec: &mut Spec, driver: CallerId, draws: &mut Draws) {
     (spec.deterministic, spec.extras, spec.driver) = (true, None, driver);
-    let demand = Demand { resources: Resources::cpus(draws.below(2) as u32), max_retries: 1, ..Demand::default() };
+    let demand = plain_demand(draws.below(2) as u32);
     let actors: Vec<_> = draws.objects.iter().filter_map(|id| id.as_actor()).collect();
     match &mut spec.kind {
         Kind::Task(asked) => *asked = demand,
