@@ -74,10 +74,14 @@ random inputs that ran once the first finding was mended, 506 made a shard panic
 | A kept child is said to have begun, but lacks an argument | Refused |
 | An ID is used again while letters to its old actor are still being forwarded | Refused |
 | A crash is recorded against a task that has already failed | It is not recorded |
-| Five sums of a client's own numbers overflow | They wrap, saturate or are bounded |
+| Six sums of a client's own numbers overflow | They wrap, saturate or are bounded |
 | A letter's task has four billion results, and failing it asks for 412 GB | The shard panics first |
 | A letter's actor claims more steps than it has, and the node counts through them | The range is bounded |
 
 Catching panics would not have helped with four of them, since a loop and a failed allocation are no panic. We know of no way to
 cause any of these through the Python API. `Tables::check_invariants` saw the freed value in 220 inputs, and the tables' own
 assertion in 34. The simulator now runs it before every record too.
+
+Counting the kinds of record showed that 2,000 random inputs had reached no hotline and no bundle. So half of the inputs now begin
+with a well-behaved scene, and 500 of them open about 250 hotlines. A restored actor's long replay, a lost blob and a lost shard
+are still out of this fuzzer's reach, and are left to the simulator.

@@ -10,6 +10,9 @@ use super::cluster::Cluster;
 use super::draws::Draws;
 use crate::generate::generate;
 
+/// A call by hotline reaches its actor even if the node refuses it.
+const MAX_RESULTS: u32 = 4;
+
 pub fn arrive(cluster: &mut Cluster, node: usize, draws: &mut Draws) {
     let (session, resume) = (cluster.open_session(node), generate(draws).unwrap_or_default());
     cluster.tell(node, Input::DriverArrived { session, resume });
@@ -73,7 +76,9 @@ fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, has_hotline: bool, draw
             *id = fresh;
             draws.objects.push(fresh.result(0));
         }
-        Op::Finish(finish) => finish.results.resize(step.map_or(0, |step| step.returns as usize), Value::done()),
+        Op::Finish(finish) => {
+            finish.results.resize(step.map_or(0, |step| step.returns.min(MAX_RESULTS) as usize), Value::done())
+        }
         Op::Yield(_) if step.is_some_and(|step| step.stream().is_none()) => *op = Op::Flush,
         // What a rollout does after each call.
         Op::Get(objects) if objects.is_empty() => objects.extend(draws.objects.last().filter(|id| id.is_value())),

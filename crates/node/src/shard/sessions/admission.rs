@@ -4,11 +4,13 @@
 //! turned away here, at the cost of that client's session alone.
 
 use upwell_protocol::session::{Op, Request, Stage};
-use upwell_protocol::{Invalid, Kind, SessionId, Spec, require};
+use upwell_protocol::{Invalid, Kind, SessionId, Spec, UNIT, require};
 use upwell_store::tables::{Progress, StepId, Tables};
 
 use super::reads::{ReadId, Reads};
 use crate::shard::execution::Executor;
+
+const MAX_CPU: i64 = (1 << 20) * UNIT;
 
 pub(super) fn check(
     tables: &Tables,
@@ -26,6 +28,9 @@ pub(super) fn check(
             if child.is_some_and(|child| child.stage == Stage::Begun) {
                 let has_values = spec.needs.iter().all(|id| tables.objects().value(*id).is_some());
                 require(has_values, Invalid::Other("a task cannot have begun without its arguments"))?;
+                // It is counted as running without being scheduled, so nothing else compares it with the node.
+                let fits = spec.demand().is_some_and(|demand| demand.resources.cpu <= MAX_CPU);
+                require(fits, Invalid::Other("no node could have begun a task with so many CPUs"))?;
                 require(executor.actor_on(session).is_none(), Invalid::Other("an actor runs no tasks"))?;
             }
             check_is_new(tables, spec)
