@@ -1,7 +1,7 @@
 //! A bug that panics costs one shard, which says so, and no node.
 
 use upwell_node::Applying;
-use upwell_protocol::{Failure, Kind, Peer, ShardId};
+use upwell_protocol::{Durability, Failure, Kind, Peer, ShardId};
 use upwell_sim::{Damage, Plant};
 use upwell_store::tables::Record;
 
@@ -156,4 +156,21 @@ fn a_record_that_panics_only_on_replay_costs_its_shard_whose_log_outlives_every_
         assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
         Ok(())
     });
+}
+
+#[test]
+fn a_node_that_keeps_no_log_ends_its_driver_rather_than_start_again_from_nothing() -> Outcome {
+    let (mut setup, mut library) = (Setup::plain(0, 1), Library::default());
+    (setup.charter.durability, setup.charter.copies) = (Durability::None, 1);
+    let Scene { script, .. } = late_submission(Vec::new())(&mut library);
+    let mut sim = Simulation::new(setup, library, Detail::Faults);
+    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)?;
+    sim.start_driver(script, 0);
+    plant(&mut sim, 0, |record, _| matches!(record, Record::Finish { .. }));
+    sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+    sim.run_for(PAUSE)?;
+    mend(&mut sim, 0);
+    sim.run_for(PAUSE)?;
+    assert_eq!(quarantined(&sim), [0]);
+    Ok(())
 }
