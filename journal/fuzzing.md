@@ -85,3 +85,7 @@ assertion in 34. The simulator now runs it before every record too.
 Counting the kinds of record showed that 2,000 random inputs had reached no hotline and no bundle. So half of the inputs now begin
 with a well-behaved scene, and 500 of them open about 250 hotlines. A restored actor's long replay, a lost blob and a lost shard
 are still out of this fuzzer's reach, and are left to the simulator.
+
+libFuzzer then ran `requests` for 131,000 inputs without the scenes and found nothing. A later `make fuzz` found one thing with each
+target, both after about 26,000 inputs: the sixth overflow, and four billion results in a place that our first check of letters had
+not looked in. That check now stands where the results are counted out. No run has been long enough for coverage to stop growing.

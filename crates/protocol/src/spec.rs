@@ -102,6 +102,8 @@ pub struct Name {
 
 impl Spec {
     pub fn results(&self) -> impl Iterator<Item = ObjectId> + Clone + use<> {
+        // A panic costs a shard. Running out of memory for them would cost its node, and then the next.
+        assert!(self.returns <= crate::MAX_RETURNS, "a submission has too many results");
         let id = self.id;
         (0..self.returns).map(move |index| id.result(index))
     }

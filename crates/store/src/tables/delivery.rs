@@ -1,7 +1,7 @@
 //! Sending letters, and acting on them. A letter to this same shard is opened on the spot.
 
 use bytes::Bytes;
-use upwell_protocol::{Body, Failure, Lsn, MAX_RETURNS, ObjectId, ShardId, Spec, TaskId, Value, codec};
+use upwell_protocol::{Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
 
 use super::actor::Call;
 use super::loss::Leg;
@@ -51,8 +51,6 @@ impl Delivery<'_> {
     pub fn receive(&mut self, from: ShardId, part: &Bytes) {
         let Some(envelope) = self.tables.post.receive(from, part) else { return };
         let envelope: Envelope = codec::decode(&envelope).expect("a shard of this version wrote the letter");
-        // A panic here costs this shard. Running out of memory for the results would cost the node, and then the next.
-        assert!(envelope.letter.specs().all(|spec| spec.returns <= MAX_RETURNS), "a letter has too many results");
         let (holds, objects) = (envelope.holds(), &mut self.tables.objects);
         let is_sure = |id: &ObjectId| envelope.unsure.binary_search(id).is_err();
         let new: Vec<_> = holds.iter().copied().filter(|id| objects.receive(*id, from, is_sure(id))).collect();

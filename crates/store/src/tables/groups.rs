@@ -215,7 +215,7 @@ pub(super) fn ended(d: &mut Delivery, group: GroupId) {
 /// Answers a call to a living group.
 pub(super) fn describe(d: &mut Delivery, group: GroupId, call: &Spec) {
     let layout = d.tables.groups.layout(group, spec(d.tables, group).expect("the group is alive"));
-    let values = vec![Value::inline(codec::encode(&layout)); call.returns as usize];
+    let values = vec![Value::inline(codec::encode(&layout)); call.results().count()];
     d.send(call.id.owner(), Letter::Results { task: call.id, values });
 }
 

@@ -367,13 +367,13 @@ pub(super) enum Kill {
 
 impl Letter {
     /// The submissions that it carries.
-    pub fn specs(&self) -> impl Iterator<Item = &Spec> {
+    fn specs(&self) -> impl Iterator<Item = &Spec> {
         let (job, call) = match self {
             Letter::Job(job) => (Some(job), None),
             Letter::ToActor { errand: Errand::Call(call), .. } => (None, Some(&*call.spec)),
             _ => (None, None),
         };
-        job.into_iter().flat_map(|job| job.specs().chain(job.actor.as_ref().map(|actor| &actor.spec))).chain(call)
+        job.into_iter().flat_map(|job| job.specs()).chain(call)
     }
 
     /// The objects whose values should travel with the letter.
