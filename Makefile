@@ -13,7 +13,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: endurance build test lint test-rust test-python chaos ordinary demo bench scale rust-tools system-tools
-.PHONY: advisories fuzz wheel site test-deployment test-wheel
+.PHONY: advisories formats fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
 build: .venv/built
@@ -67,6 +67,10 @@ fuzz:
 	@cargo fuzz --version > /dev/null 2>&1 || cargo install --locked cargo-fuzz
 	FUZZ_CORPUS=$(CURDIR)/build/fuzz/corpus cargo test --locked -p upwell-fuzz
 	fuzz/run $(FUZZ_RUNS) $(FUZZ_TARGETS)
+
+# After any change to what is sent or stored. The first run raises FORMAT_VERSION if need be, and the second pins it.
+formats:
+	for run in 1 2; do UPDATE_FORMATS=1 cargo test --quiet -p upwell-fuzz --test formats || exit; done
 
 # Known holes in the crates that we use. It fetches RustSec's database, so its verdict can change with no change here.
 advisories:

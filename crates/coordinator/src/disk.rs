@@ -12,7 +12,7 @@ const FILE: &str = "cluster";
 
 /// What a node remembers. It holds no Raft term or vote, because a seat ends with its process.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Record {
+pub struct Record {
     pub cluster: ClusterId,
     /// Where to look for the cluster after a restart.
     pub contacts: Vec<SocketAddr>,

@@ -30,4 +30,5 @@ mod topology;
 mod watch;
 
 pub use coordinator::Coordinator;
+pub use disk::Record as DiskRecord;
 pub use outbox::Event;

@@ -19,6 +19,10 @@ pub use self::recorder::{OwnTape, Recorder, Usage};
 pub use self::tape::Site;
 use self::tape::{Key, Tape};
 pub use self::timeline::Clock;
+
+/// All that recorded inputs are encoded as, for the test that pins the formats.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct InputFormats(tape::Chunk, timeline::Anchor, track::Run);
 use self::timeline::Timeline;
 
 #[derive(Default)]

@@ -29,7 +29,7 @@ const ANCHORS: Key = (0, Site(0));
 const GAP: Key = (0, Site(1));
 
 #[derive(Serialize, Deserialize)]
-struct Chunk {
+pub struct Chunk {
     key: Key,
     offset: usize,
     bytes: Bytes,

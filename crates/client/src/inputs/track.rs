@@ -21,7 +21,7 @@ pub struct Track {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Run {
+pub struct Run {
     flag: bool,
     count: u64,
 }
