@@ -62,12 +62,18 @@ impl Fabric {
         let hops = [[from, to].map(Link::Machine), racks].into_iter().filter(|[up, down]| up != down);
         let mut longest = Duration::ZERO;
         for (link, is_up) in hops.flat_map(|[up, down]| [(up, true), (down, false)]) {
-            let congestion = self.congestions.iter().map(|(it, _)| it).find(|it| it.at.includes(link));
-            let (mbit, strangers) = congestion.map_or((self.usual_mbit, Duration::ZERO), |it| (it.mbit, it.queue));
+            let congestion = self.congestions.iter().find(|(it, _)| it.at.includes(link));
             let free_at = self.free_at.entry((link, is_up)).or_default();
             self.longest_queue = self.longest_queue.max(*free_at - now);
-            *free_at = now.max(*free_at) + Duration::from_micros(8 * size_bytes / mbit);
-            longest = longest.max(*free_at - now + strangers);
+            let sent_at = |mbit| now.max(*free_at) + Duration::from_micros(8 * size_bytes / mbit);
+            let usually = sent_at(self.usual_mbit);
+            // When the strangers go, their queue goes with them, and the cluster's own is sent at full speed.
+            let slowed = |(it, until): &(Congestion, Time)| {
+                [Duration::ZERO, it.queue].map(|wait| (sent_at(it.mbit) + wait).min(*until).max(usually))
+            };
+            let [sent_at, passed_at] = congestion.map_or([usually; 2], slowed);
+            *free_at = sent_at;
+            longest = longest.max(passed_at - now);
         }
         longest
     }
