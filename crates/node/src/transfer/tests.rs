@@ -1,6 +1,7 @@
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use upwell_protocol::{Duration, Incarnation, NodeId, Peer, Purpose, Time};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Path;
 use super::flow::{FlowControl, Lane};
@@ -21,10 +22,14 @@ struct Outcome {
 
 /// Senders whose lanes never run dry share one link. Only the second half of the run is looked at.
 fn saturate(mbit: u64, round_trip: Duration, senders: &[&[Lane]]) -> Outcome {
+    saturate_with(mbit, |_| round_trip, senders)
+}
+
+fn saturate_with(mbit: u64, round_trip_of: impl Fn(u64) -> Duration, senders: &[&[Lane]]) -> Outcome {
     const HALF: Time = Time(10_000_000);
     let mut flows: Vec<_> = senders.iter().map(|_| FlowControl::new(0)).collect();
     let mut outcome = Outcome { shares: vec![[0.0; 3]; senders.len()], longest_queue: Duration::ZERO };
-    let (mut now, mut free_at, mut wire) = (Time(0), Time(0), VecDeque::new());
+    let (mut now, mut free_at, mut wire) = (Time(0), Time(0), BTreeSet::new());
     while now.0 < 2 * HALF.0 {
         for (sender, (flow, lanes)) in flows.iter_mut().zip(senders).enumerate() {
             flow.note_overdue(now);
@@ -39,10 +44,10 @@ fn saturate(mbit: u64, round_trip: Duration, senders: &[&[Lane]]) -> Outcome {
                     outcome.shares[sender][lane.purpose as usize] += (8 * bytes) as f64 / (mbit * HALF.0) as f64;
                 }
                 free_at = free_at.max(now) + Duration::from_micros(8 * bytes / mbit);
-                wire.push_back((free_at + round_trip, sender, number));
+                wire.insert((free_at + round_trip_of(number), sender, number));
             }
         }
-        let (at, sender, number) = wire.pop_front().expect("the link is never idle");
+        let (at, sender, number) = wire.pop_first().expect("the link is never idle");
         now = at;
         flows[sender].land(now, number, None);
     }
@@ -90,4 +95,13 @@ fn a_burst_of_awaited_bytes_has_the_whole_link_after_checkpoints_have_had_it() {
     (0..1_000).for_each(|_| _ = send(&[checkpoint]));
     let burst = (0..1_000).take_while(|_| send(&[awaited, checkpoint]) == awaited).count();
     assert!((300..500).contains(&burst), "{burst}");
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    let round_trip = |number: u64| Duration::from_micros(8_000 + xxh3_64(&number.to_le_bytes()) % 16_000);
+    for purpose in Purpose::ALL {
+        let shares = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]]).shares[0];
+        assert!(shares[purpose as usize] > 0.8, "{shares:?}");
+    }
 }

@@ -13,6 +13,10 @@ const BACKGROUND_DELAY: Duration = Duration::from_millis(5);
 /// On a long path a piece may take this many times the quickest. That is not added to the above, since a node that begins
 /// behind its neighbours' queue takes it for the length of the path, until the link is next idle.
 const DELAY_PER_BASE: f64 = 1.25;
+/// It may take longer by this many times the jitter too, which a smaller window would not cure. A queue changes little
+/// from one piece to the next, so it does not pass for jitter. In case it does, the allowance is bounded by the path.
+const DELAY_PER_JITTER: u32 = 8;
+const MOST_JITTER_PER_BASE: u32 = 2;
 pub const MIN_PIECE_BYTES: u64 = 16 << 10;
 const MAX_PIECE_BYTES: u64 = 1 << 20;
 /// Enough that the link stays busy while one is being acknowledged.
@@ -29,6 +33,10 @@ const MEMORY: Duration = Duration::from_secs(1);
 
 pub fn piece_bytes(window_bytes: u64) -> u64 {
     (window_bytes / PIECES_IN_WINDOW).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES)
+}
+
+fn smoothed(average: Duration, sample: Duration) -> Duration {
+    average.mul_f64(1.0 - SMOOTHING) + sample.mul_f64(SMOOTHING)
 }
 
 /// What one piece showed.
@@ -48,6 +56,9 @@ pub struct Window {
     /// Of the last sample: the time that it was allowed, over the time that it took.
     last_ratio: f64,
     shrunk_at: Time,
+    /// The last sample's delay beyond its base, and the usual difference between one such and the next.
+    last_excess: Duration,
+    jitter: Duration,
     queueing: Duration,
     busy: Duration,
     busy_share: f64,
@@ -56,9 +67,21 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        let (in_flight_bytes, shrunk_at, queueing, busy, busy_share, changed_at) = Default::default();
+        let (in_flight_bytes, shrunk_at, last_excess, jitter, queueing, busy, busy_share, changed_at) =
+            Default::default();
         let (size_bytes, last_ratio) = (FIRST_WINDOW_BYTES, 1.0);
-        Window { size_bytes, in_flight_bytes, last_ratio, shrunk_at, queueing, busy, busy_share, changed_at }
+        Window {
+            size_bytes,
+            in_flight_bytes,
+            last_ratio,
+            shrunk_at,
+            last_excess,
+            jitter,
+            queueing,
+            busy,
+            busy_share,
+            changed_at,
+        }
     }
 }
 
@@ -87,9 +110,15 @@ impl Window {
 
     pub fn adapt(&mut self, now: Time, Sample { bytes, purpose, took, base, was_limited }: Sample) {
         self.count_time(now);
-        self.queueing = self.queueing.mul_f64(1.0 - SMOOTHING) + took.saturating_sub(base).mul_f64(SMOOTHING);
+        let excess = took.saturating_sub(base);
+        self.queueing = smoothed(self.queueing, excess);
+        let change = excess.abs_diff(std::mem::replace(&mut self.last_excess, excess));
+        // In a burst each piece is later than the last by its own time on the link.
+        let own_time = took.mul_f64((bytes as f64 / self.size_bytes as f64).min(1.0));
+        self.jitter = smoothed(self.jitter, change.saturating_sub(own_time));
+        let for_jitter = (self.jitter * DELAY_PER_JITTER).min(base * MOST_JITTER_PER_BASE);
         let least = if purpose == Purpose::Awaited { AWAITED_DELAY } else { BACKGROUND_DELAY };
-        let allowed = least.max(base.mul_f64(DELAY_PER_BASE));
+        let allowed = least.max(base.mul_f64(DELAY_PER_BASE) + for_jitter);
         let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
         // One slow piece may only have waited for a core or a disk.
         let kinder = ratio.max(std::mem::replace(&mut self.last_ratio, ratio));
