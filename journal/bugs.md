@@ -414,3 +414,13 @@ warning. Found by killing a node under ordinary programs. Guarded by `test_a_pre
 
 An async actor handed every call to its loop as it came, and only later ones were refused. A backlog held up its timers for the same reason. Guarded by
 `test_no_call_begins_after_an_async_actor_has_ended_itself` and `test_a_timer_that_is_due_goes_ahead_of_a_backlog_of_calls`.
+
+## A repair that never ended, on a path with jitter
+
+Flow control took round trips that varied from 8 to 24 ms for a queue, and kept its window at the least. Found by the fault simulator, as
+a learner that had not caught up after a minute. Guarded by `jitter_is_not_taken_for_a_queue`. [More](flow-control.md).
+
+## A promoted backup repaired at the priority of awaited values
+
+It remembered why each blob had first been copied, and offered it as that. Found by timing puts during a repair in the scale simulator.
+Guarded by `a_promoted_backup_restores_replicas_in_the_background`.

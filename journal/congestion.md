@@ -26,5 +26,6 @@ The third row's two changes were tried by hand and never committed. They slow ev
 **The wrong guess** was that false deaths were the whole collapse. Without nearly all of them it was still stuck, and we did not find on
 what. Large values have [connections of their own](connections-between-nodes.md), but share the machine's one queue with every save and letter. The next
 thing to build is a limit on the bytes of blobs that a machine has in flight, which shrinks as small messages slow down.
+That has since been [built](flow-control.md).
 
-**Why the simulators missed it.** Neither has a network that can fill.
+**Why the simulators missed it.** Neither had a network that could fill. Both do now.

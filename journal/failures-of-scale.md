@@ -43,6 +43,8 @@ shrinks otherwise. Five of 200 nodes die, with 4 GB in each shard:
 | 32 at a time | 570 to 1,380 ms | 14 GB/s |
 | Paced | 150 to 220 ms | 13 GB/s |
 
+[Flow control](flow-control.md) has since taken its place.
+
 **A batch of overflow goes to one node** (`5c83dab`). A global scheduler gave each task to whichever node was then the
 emptiest, so each had packets and a save of its own. Now a node is filled to half of its room before the next is used.
 `upwell-scale steady --nodes 200 --skewed --task-us 20000`:
