@@ -80,7 +80,7 @@ The medians are 0 to 4% lower, which is within the spread of the runs. It has no
   repair (*simulated*: `upwell-scale disaster --nodes 60 --deaths 2 --stored-mb 4000 --chains 0 --actors 2 --keep-none`). Now only 16 MB of repairs are being
   written at once. That changed nothing until a second bug was found: a promoted backup offered its blobs as awaited. With both mended it takes 115 to 133 ms.
 - **Jitter passed for a queue.** With round trips of 8 to 24 ms the window stayed at its least and used 2% of the link, which the fault simulator found as a
-  repair that never ended. On long paths the allowed delay now includes the jitter.
+  repair that never ended. On long paths the allowed delay now includes the jitter, up to 16 ms. Without that bound, a queue at 10 Mbit/s grew from 223 to 343 ms at worst.
 - **A latecomer takes its neighbours' queue for the length of its path.** When eight nodes start at once on one link that is then never idle, the last gets
   about 65% of it and the others 5% each (*simulated*, in `transfer/tests.rs`). Letting the window run dry once a second left the others 4%, and made a burst
   of 100 ms on long paths. Cutting it by 30% now and then gave them 6%. Neither was kept. One idle moment cures it.

@@ -14,9 +14,11 @@ const BACKGROUND_DELAY: Duration = Duration::from_millis(5);
 /// behind its neighbours' queue takes it for the length of the path, until the link is next idle.
 const DELAY_PER_BASE: f64 = 1.25;
 /// It may take longer by this many times the jitter too, which a smaller window would not cure. A queue changes little
-/// from one piece to the next, so it does not pass for jitter. In case it does, the allowance is bounded by the path.
+/// from one piece to the next, so it does not pass for jitter. But on a slow link the turns of other peers do, so
+/// the allowance has bounds.
 const DELAY_PER_JITTER: u32 = 8;
 const MOST_JITTER_PER_BASE: u32 = 2;
+const MOST_JITTER: Duration = Duration::from_millis(16);
 pub const MIN_PIECE_BYTES: u64 = 16 << 10;
 const MAX_PIECE_BYTES: u64 = 1 << 20;
 /// Enough that the link stays busy while one is being acknowledged.
@@ -116,7 +118,7 @@ impl Window {
         // In a burst each piece is later than the last by its own time on the link.
         let own_time = took.mul_f64((bytes as f64 / self.size_bytes as f64).min(1.0));
         self.jitter = smoothed(self.jitter, change.saturating_sub(own_time));
-        let for_jitter = (self.jitter * DELAY_PER_JITTER).min(base * MOST_JITTER_PER_BASE);
+        let for_jitter = (self.jitter * DELAY_PER_JITTER).min(base * MOST_JITTER_PER_BASE).min(MOST_JITTER);
         let least = if purpose == Purpose::Awaited { AWAITED_DELAY } else { BACKGROUND_DELAY };
         let allowed = least.max(base.mul_f64(DELAY_PER_BASE) + for_jitter);
         let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
