@@ -6,15 +6,29 @@ use upwell_protocol::{Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value
 use super::actor::Call;
 use super::loss::Leg;
 use super::names::Asker;
-use super::objects::{Chore, Marks, Waiter};
+use super::objects::{Chore, Marks, Objects, Waiter};
 use super::record::{Envelope, Errand, Letter};
 use super::{Effect, Tables, absences, cancel, errands, estates, groups, loss, names, streams, succession, warnings};
+
+/// A finished value travels with its ref if it costs little to send in vain. Asking for it would take two letters.
+const MAX_ENCLOSURE_BYTES: usize = 1 << 10;
+const ALL_ENCLOSURES_BYTES: usize = 16 << 10;
 
 /// The tables, while the record at `lsn` is being applied.
 pub(super) struct Delivery<'a> {
     pub tables: &'a mut Tables,
     pub lsn: Lsn,
     pub effects: &'a mut Vec<Effect>,
+}
+
+/// The small values among these. They hold nothing, so they add no holds to their letter.
+fn enclosures(objects: &Objects, ids: impl Iterator<Item = ObjectId>) -> impl Iterator<Item = (ObjectId, Value)> {
+    let values = ids.filter_map(|id| Some((id, objects.value(id)?.0)));
+    let is_small = |value: &Value| (1..=MAX_ENCLOSURE_BYTES).contains(&value.inline_bytes()) && value.refs.is_empty();
+    values.filter(move |(_, value)| is_small(value)).scan(ALL_ENCLOSURES_BYTES, |room, (id, value)| {
+        *room = room.checked_sub(ObjectId::BYTES + value.inline_bytes())?;
+        Some((id, value.clone()))
+    })
 }
 
 impl Delivery<'_> {
@@ -36,9 +50,11 @@ impl Delivery<'_> {
         needs.sort_unstable();
         needs.dedup();
         let objects = &self.tables.objects;
-        let values = needs.into_iter().filter_map(|id| Some((id, objects.value(id)?.0.clone()))).collect();
+        let values = needs.iter().filter_map(|id| Some((*id, objects.value(*id)?.0.clone()))).collect();
         let mut envelope = Envelope { letter, values, hosts: Vec::new(), unsure: Vec::new() };
         let holds = envelope.holds();
+        let optional = holds.iter().copied().filter(|id| id.owner() != to && needs.binary_search(id).is_err());
+        envelope.values.extend(enclosures(objects, optional));
         envelope.hosts = holds.iter().filter_map(|id| id.as_actor()).map(|id| (id, self.tables.host(id))).collect();
         envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
         let written = self.tables.post.write(to, codec::encode(&envelope));
