@@ -57,6 +57,12 @@ BUGS = {
         "self.eventually_after(self.appended, Deferred::Post(to, count))",
         "self.eventually_after(Lsn(0), Deferred::Post(to, count))",
     ),
+    "read-advance-mail-without-witnesses": (
+        "node/src/attestations.rs",
+        "if advance.condition.witnesses.is_empty() {",
+        "if true {",
+    ),
+    "attest-to-what-is-not-durable": ("store/src/copies/follower.rs", "|(at, _)| *at <= durable", "|_| true"),
     "acknowledge-an-unsaved-letter": (
         "node/src/shard/log/mailer.rs",
         "ledger.eventually_after(ledger.appended(), Deferred::Acknowledge",

@@ -49,7 +49,7 @@ fn check_contents(message: Message) {
         Message::Replication(replication::Message { body: replication::Body::ToFollower(body), .. }) => match body {
             ToFollower::Entries { entries, .. } => entries.iter().for_each(|it| _ = stored::check_batch(&it.records)),
             ToFollower::Chunk(chunk) => _ = stored::check_snapshot(&chunk.bytes),
-            ToFollower::Invite | ToFollower::Orders { .. } => {}
+            ToFollower::Invite | ToFollower::Orders { .. } | ToFollower::Attest { .. } => {}
         },
         Message::Mail(mail) => mail.letters.iter().for_each(|letter| _ = stored::check_letter(letter)),
         _ => {}

@@ -1,5 +1,6 @@
 //! One node, as a pure state machine: the real runtime and the simulator drive this same code.
 
+mod attestations;
 mod blobs;
 mod bypasses;
 mod chronicle;

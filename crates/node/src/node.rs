@@ -5,12 +5,13 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Message, NodeId, Peer, PlacementMessage,
+    BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Mail, Message, NodeId, Peer, PlacementMessage,
     Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::{Global, SilenceDetector};
 use upwell_store::copies::{self, Copies};
 
+use crate::attestations::Attestations;
 use crate::blobs::{BlobEvent, Blobs};
 use crate::chronicle::Chronicle;
 use crate::context::{Commons, Context, Outbox};
@@ -25,6 +26,7 @@ pub struct Node {
     coordinator: Coordinator,
     global: Global,
     silence: SilenceDetector,
+    attestations: Attestations,
     commons: Commons,
     shards: Shards,
     stage: Stage,
@@ -42,6 +44,7 @@ impl Node {
             coordinator: Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now),
             global: Global::default(),
             silence: SilenceDetector::default(),
+            attestations: Attestations::default(),
             commons: Commons {
                 view: None,
                 copies,
@@ -206,11 +209,21 @@ impl Node {
         self.shards.with(now, &mut self.commons, id, act);
     }
 
+    fn deliver(&mut self, now: Time, mail: Mail) {
+        self.with_shard(now, mail.to, |shard, cx| shard.handle_mail(cx, mail));
+    }
+
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         match message {
             Message::Coordination(message) => self.coordinator.handle_message(now, from, message),
             Message::Replication(message) => self.commons.copies.handle_message(now, from, message),
-            Message::Mail(mail) => self.with_shard(now, mail.to, |shard, cx| shard.handle_mail(cx, mail)),
+            Message::Mail(mail) => self.deliver(now, mail),
+            Message::AdvanceMail(advance) => {
+                self.attestations.handle_mail(*advance).into_iter().for_each(|mail| self.deliver(now, mail))
+            }
+            Message::Attestation(attestation) => {
+                self.attestations.handle_attestation(from, attestation).into_iter().for_each(|it| self.deliver(now, it))
+            }
             Message::Placement(message) => self.handle_placement(now, from, message),
             Message::Blob(message) => {
                 if let BlobMessage::Lacking { blob } = message {
@@ -329,9 +342,13 @@ impl Node {
     }
 
     fn handle_replication(&mut self, now: Time, event: copies::Event) -> bool {
-        let stirs = !matches!(event, copies::Event::Send { .. } | copies::Event::Disk(_));
+        let stirs =
+            !matches!(event, copies::Event::Send { .. } | copies::Event::Attest { .. } | copies::Event::Disk(_));
         match event {
             copies::Event::Send { to, message } => self.commons.outbox.send(to, Message::Replication(message)),
+            copies::Event::Attest { to, attestation } => {
+                self.commons.outbox.send(to, Message::Attestation(attestation))
+            }
             copies::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Log, op)),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
             copies::Event::Promoted { shard, epoch, contents } => {

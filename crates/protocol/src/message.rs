@@ -26,6 +26,8 @@ pub enum Message {
     Dependency(Box<DependencyProbe>),
     /// To the primaries of the shards of which the sender has a copy.
     DiskSpace(DiskSpace),
+    AdvanceMail(Box<AdvanceMail>),
+    Attestation(replication::Attestation),
 }
 
 /// A message on its way through a third node. It is the same on both hops.
@@ -72,6 +74,13 @@ pub struct Mail {
     /// Each is encoded, since only the store knows what a letter is.
     pub letters: Vec<Bytes>,
     pub inquiry: Option<Inquiry>,
+}
+
+/// Letters that their sender has yet to save. They may be read once the condition is met, and follow as [`Mail`] anyway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdvanceMail {
+    pub mail: Mail,
+    pub condition: replication::SaveCondition,
 }
 
 /// Letters are sent again only once they are known to be lost. A sender that has waited long asks, and numbers its questions.

@@ -3,10 +3,12 @@
 //! A primary feeds each *follower* (a backup or a learner) three streams: entries, the chunks of a snapshot, and orders
 //! about blobs. A follower takes each in order, and answers with a [`Receipt`]. A message with no payload asks for one.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, Epoch, Lsn, ShardId};
+use crate::{BlobId, Epoch, Lsn, Peer, ShardId};
 
 /// The end of an entry. An epoch has one writer, so two logs that share a position are the same up to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +58,21 @@ pub struct Receipt {
     pub gap: bool,
 }
 
+/// Lets a third node learn of a save as soon as the primary does: the log is saved up to `at` once every witness has
+/// attested to that. The primary hands this out only when its own copy is durable so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveCondition {
+    pub at: Position,
+    pub witnesses: Vec<Peer>,
+}
+
+/// The sender's copy of the shard's log is durable this far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub shard: ShardId,
+    pub at: Position,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub shard: ShardId,
@@ -86,6 +103,11 @@ pub enum ToFollower {
         stream: u64,
         first: u64,
         orders: Vec<Order>,
+    },
+    /// Asks the follower to send `reader` an [`Attestation`], once its log is durable this far.
+    Attest {
+        at: Position,
+        reader: SocketAddr,
     },
 }
 

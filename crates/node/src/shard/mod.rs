@@ -23,7 +23,7 @@ use upwell_store::tables::{Effect, Record};
 
 use self::execution::{Executor, Interruptions};
 use self::inspection::Inspection;
-use self::log::{Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, retention};
+use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, retention};
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
@@ -35,6 +35,7 @@ use crate::replay::Inheritance;
 
 pub(crate) struct Shard {
     ledger: Ledger,
+    advances: Advances,
     callers: Callers,
     census: Census,
     executor: Executor,
@@ -86,6 +87,7 @@ impl Shard {
             census: Census::recover(cx.now, &ledger),
             executor: Executor::new(resources.unwrap_or_default(), callers.next_id()),
             ledger,
+            advances: Advances::default(),
             callers,
             intake: Intake::new(ready, cx.copies.limits().open_jobs),
             interruptions: Interruptions::default(),
@@ -189,7 +191,10 @@ impl Shard {
             }
             Effect::Held(actor) => self.interruptions.suspect(cx.now, actor),
             Effect::Cancelled(step) => self.interruptions.cancel(step),
-            Effect::Posted(to, count) => ledger.post(to, count),
+            Effect::Posted(to, count) => {
+                self.advances.handle_posted(to);
+                ledger.post(to, count)
+            }
             Effect::PostedAtLeisure(to, count) => ledger.eventually_after(ledger.appended(), Deferred::Post(to, count)),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
             Effect::GroupNeeded(group) => {
@@ -291,6 +296,7 @@ impl Shard {
         self.mailer.poll(cx, &self.ledger);
         self.pairing.poll(cx.now, &mut self.ledger);
         self.ledger.poll(cx);
+        self.advances.poll(cx, &self.ledger, &self.mailer);
         self.reads.arm(cx.now, &self.ledger);
         self.lookout.arm(cx.now, &self.ledger);
         self.quota_timer.arm(cx, &self.callers);

@@ -11,6 +11,7 @@ mod jobs;
 mod links;
 mod overtaking;
 mod panics;
+mod round_trips;
 mod values;
 
 use upwell_protocol::{Duration, NodeId, Placement};

@@ -136,8 +136,12 @@ impl ShardCopy {
         }
     }
 
+    pub fn durable(&self, durability: Durability) -> Position {
+        if durability == Durability::Disk { self.scribe.durable() } else { self.log.tip() }
+    }
+
     pub fn poll(&mut self, now: Time, durability: Durability, wal: &mut Wal, events: &mut Vec<Event>) {
-        let durable = if durability == Durability::Disk { self.scribe.durable() } else { self.log.tip() };
+        let durable = self.durable(durability);
         match &mut self.role {
             Role::Primary(primary) => primary.poll(now, durable, &mut self.log, &mut self.holdings, events),
             Role::Follower(follower) => follower.poll(durable, self.scribe.keeps_up(), events),

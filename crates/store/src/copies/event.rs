@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use upwell_protocol::replication::{Body, Message, ToFollower, ToPrimary};
+use upwell_protocol::replication::{Attestation, Body, Message, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, DiskOp, Epoch, Lsn, ShardChange, ShardId};
 
 use super::log::Contents;
@@ -12,6 +12,10 @@ pub enum Event {
     Send {
         to: SocketAddr,
         message: Message,
+    },
+    Attest {
+        to: SocketAddr,
+        attestation: Attestation,
     },
     Disk(DiskOp),
     Propose(ShardChange),

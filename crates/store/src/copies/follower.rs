@@ -1,12 +1,13 @@
 //! A backup or a learner. The two behave alike, and have no timers: the primary asks again if it must.
 
-use std::{collections::BTreeMap, mem::take};
+use std::{collections::BTreeMap, mem::take, net::SocketAddr};
 
-use upwell_protocol::replication::{Chunk, Entry, Order, Position, Receipt, ToFollower, ToPrimary};
+use upwell_protocol::replication::{Attestation, Chunk, Entry, Order, Position, Receipt, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, Epoch, Peer, Set, ShardConfig, ShardId};
 
 use super::event::{Channel, Event};
 use super::holdings::Holdings;
+use super::limits::ATTESTATIONS_OWED;
 use super::log::{Log, Snapshot};
 
 pub struct Follower {
@@ -21,6 +22,8 @@ pub struct Follower {
     /// The snapshot that is arriving. The log stays as it is until all of it is here.
     incoming: Option<(Position, Vec<u8>)>,
     orders: Orders,
+    /// Who is to be told once the log is durable this far.
+    readers: Vec<(Position, SocketAddr)>,
 }
 
 /// Whether a stream owes a receipt.
@@ -61,6 +64,7 @@ impl Follower {
             answer: Answer::default(),
             incoming: None,
             orders: Orders::default(),
+            readers: Vec::new(),
         };
         follower.greet(log, events);
         follower
@@ -91,6 +95,9 @@ impl Follower {
             ToFollower::Orders { stream, first, orders } => {
                 self.take_orders(stream, first, orders, holdings, events);
             }
+            ToFollower::Attest { at, reader } => {
+                self.readers.extend((self.readers.len() < ATTESTATIONS_OWED).then_some((at, reader)))
+            }
         }
     }
 
@@ -109,6 +116,9 @@ impl Follower {
         if let Some(receipt) = self.answer.take(self.agreed.unwrap_or(0)) {
             (self.told_durable, self.grown) = (durable, false);
             self.channel.tell_primary(ToPrimary::Entries { receipt, durable, version: self.version }, events);
+        }
+        for (at, to) in self.readers.extract_if(.., |(at, _)| *at <= durable) {
+            events.push(Event::Attest { to, attestation: Attestation { shard: self.channel.shard, at } });
         }
         if let Some(receipt) = self.orders.answer.take(self.orders.received) {
             let mut fetching: Vec<u64> = self.orders.fetching.values().flatten().copied().collect();

@@ -27,6 +27,9 @@ pub const ORDERS_IN_FLIGHT: usize = 256;
 /// The most of those that may be about older blobs, so that there is always room for new ones.
 pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
 
+/// Attestations that a follower may owe. Any more are not given, and their readers hear from the primary instead.
+pub const ATTESTATIONS_OWED: usize = 64;
+
 /// What can be set. A simulation shrinks the sizes, so that short runs reach chunking, snapshots and the removal of
 /// segments.
 #[derive(Clone, Copy, Debug)]

@@ -8,6 +8,9 @@
 //!    highest epoch, and is the longest of those, has every saved record.
 //! 3. A follower gives up an entry only for another that its primary has in the same place.
 //! 4. A snapshot is used only once all that it covers is saved, so it never has to be taken back.
+//!
+//! A third node may apply the first rule for itself, to the word of *witnesses*. So a learner is proven only once it has
+//! all that they have been called for, even if the primary has yet to count that as saved.
 
 mod copy;
 mod disk;
@@ -28,7 +31,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
     BlobId, Durability, Files, Incarnation, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
-    replication::{Message, Position},
+    replication::{Message, Position, SaveCondition},
 };
 
 pub use self::disk::{Piece as LogPiece, format_of};
@@ -200,6 +203,20 @@ impl Copies {
         {
             self.due = Some(now);
         }
+    }
+
+    /// Has the followers that saves wait for tell `reader` when they have all that is flushed. The condition must be
+    /// kept from the reader until [`Self::is_durable_here`]. `None` if there is no such save to tell of.
+    pub fn call_witnesses(&mut self, now: Time, shard: ShardId, reader: SocketAddr) -> Option<SaveCondition> {
+        let (primary, log, _) = self.copies.get_mut(&shard).and_then(ShardCopy::leading)?;
+        self.due = Some(now);
+        primary.call_witnesses(log, reader)
+    }
+
+    pub fn is_durable_here(&self, shard: ShardId, at: Position) -> bool {
+        let durable =
+            self.copies.get(&shard).zip(self.view.as_ref()).map(|(copy, it)| copy.durable(it.charter.durability));
+        durable.is_some_and(|durable| durable.epoch == at.epoch && durable >= at)
     }
 
     pub fn wants_snapshot(&self, shard: ShardId) -> bool {

@@ -150,6 +150,10 @@ impl Ledger {
         self.saved >= Some(lsn.max(self.inherited))
     }
 
+    pub fn is_flushed(&self) -> bool {
+        self.flushed == self.appended
+    }
+
     /// How far somebody is waiting for the log to be saved, unless it is.
     pub fn awaited(&self) -> Option<Lsn> {
         Some(self.awaited).filter(|lsn| !self.is_saved(*lsn))

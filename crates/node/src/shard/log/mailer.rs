@@ -70,6 +70,10 @@ impl Mailer {
         route.sendable = route.sendable.max(count);
     }
 
+    pub fn saved_letters(&self, to: ShardId) -> u64 {
+        self.routes.get(&to).map_or(0, |route| route.sendable)
+    }
+
     pub fn acknowledge(&mut self, now: Time, from: ShardId, count: u64) {
         let route = self.route(from);
         route.received = route.received.max(count);

@@ -1,5 +1,6 @@
 //! The shard's log: what it holds, how much of it is saved, and the letters that follow from it.
 
+mod advance;
 pub(crate) mod borrow_route;
 mod ledger;
 mod lookout;
@@ -10,6 +11,7 @@ mod snapshots;
 mod stopwatch;
 mod sweeper;
 
+pub(crate) use self::advance::Advances;
 pub(crate) use self::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
 pub(crate) use self::lookout::{Lookout, warn_drivers};
 pub(crate) use self::mailer::Mailer;

@@ -1,6 +1,8 @@
 //! A primary's dealings with one follower: greeting it, bringing it up to date,
 //! and asking to have it proven or evicted.
 
+use std::net::SocketAddr;
+
 use upwell_protocol::replication::{Position, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, Duration, Peer, ShardChange, Time, earliest};
 
@@ -33,6 +35,8 @@ pub struct Link {
     invited: bool,
     invite_timer: Timer,
     streams: Option<Streams>,
+    /// The attestations to ask for, behind the entries that they concern.
+    readers: Vec<(Position, SocketAddr)>,
     proposal: Option<ShardChange>,
     proposal_timer: Timer,
 }
@@ -45,6 +49,7 @@ impl Link {
             invited: false,
             invite_timer: Timer::default(),
             streams: None,
+            readers: Vec::new(),
             proposal: None,
             proposal_timer: Timer::default(),
         }
@@ -68,6 +73,13 @@ impl Link {
     pub fn holds_up_saves_at(&self) -> Option<Position> {
         let durable = self.streams.as_ref().map_or(Position::ORIGIN, |streams| streams.feed.durable);
         (self.standing != Standing::Learning).then_some(durable)
+    }
+
+    /// Returns the follower, if saves wait for it.
+    pub fn call_as_witness(&mut self, at: Position, reader: SocketAddr) -> Option<Peer> {
+        self.holds_up_saves_at()?;
+        self.readers.push((at, reader));
+        Some(self.peer)
     }
 
     pub fn holds_up_blob(&self, blob: BlobId) -> bool {
@@ -130,6 +142,9 @@ impl Link {
                 self.standing = Standing::Closing;
             }
         }
+        self.readers
+            .drain(..)
+            .for_each(|(at, reader)| channel.tell_follower(ToFollower::Attest { at, reader }, events));
         let proposal = self.wanted_change(context);
         let changed = proposal != self.proposal;
         if changed {
@@ -187,7 +202,7 @@ impl Streams {
     /// The version matters because a learner that was unlisted for a moment may have deleted what it acknowledged.
     fn are_complete(&self, context: &Context) -> bool {
         self.feed.version == context.config.version
-            && Some(self.feed.durable) >= context.saved
+            && Some(self.feed.durable) >= context.promised
             && self.lacking_named_blobs(context).next().is_none()
             // Once it is proven, a backup that is leaving may delete what it has.
             && !context.blobs.are_sought(context.config)

@@ -11,7 +11,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::Serialize;
-use upwell_protocol::replication::{Entry, Position, ToPrimary};
+use upwell_protocol::replication::{Entry, Position, SaveCondition, ToPrimary};
 use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
 
 use self::{batch::Batch, blobs::Blobs, link::Link};
@@ -34,6 +34,8 @@ pub struct Primary {
     batch: Batch,
     /// `None` until the opening entry is saved.
     saved: Option<Position>,
+    /// The furthest that another node may have taken for saved, on the word of witnesses.
+    witnessed: Option<Position>,
     /// Waits to be saved, and then becomes the log's base.
     snapshot: Option<Snapshot>,
     blobs: Blobs,
@@ -49,7 +51,8 @@ struct Context<'a> {
     limits: Limits,
     log: &'a Log,
     opening: Position,
-    saved: Option<Position>,
+    /// All that anyone may have taken for saved.
+    promised: Option<Position>,
     /// How far the primary's own copy is durable.
     durable: Position,
     blobs: &'a Blobs,
@@ -70,6 +73,7 @@ impl Primary {
             announced: false,
             batch: Batch::new(opening, limits.message_bytes),
             saved: None,
+            witnessed: None,
             snapshot: None,
             blobs: Blobs::default(),
             links: Vec::new(),
@@ -126,6 +130,16 @@ impl Primary {
     /// Whether there was anything to flush.
     pub fn flush(&mut self, log: &mut Log) -> bool {
         self.batch.flush(log)
+    }
+
+    pub fn call_witnesses(&mut self, log: &Log, reader: SocketAddr) -> Option<SaveCondition> {
+        let at = log.tip();
+        if self.config.backups.is_empty() || self.saved.is_none_or(|saved| saved == at) {
+            return None;
+        }
+        self.witnessed = Some(at);
+        let witnesses = self.links.iter_mut().filter_map(|link| link.call_as_witness(at, reader)).collect();
+        Some(SaveCondition { at, witnesses })
     }
 
     pub fn wants_snapshot(&self, log: &Log) -> bool {
@@ -189,10 +203,12 @@ impl Primary {
         }
         self.blobs.search(now, &self.config, holdings, out);
         self.cut(log);
-        let Self { shard, limits, opening, saved, ref config, ref blobs, .. } = *self;
+        let Self { shard, limits, opening, ref config, ref blobs, .. } = *self;
+        let promised = self.saved.max(self.witnessed);
         let is_stalled = |link: &Link| link.has_stalled_for(limits.timeouts.suspicion() / 2);
         let are_all_stalled = self.links.len() > 1 && self.links.iter().all(is_stalled);
-        let context = Context { shard, config, limits, log, opening, saved, durable, blobs, holdings, are_all_stalled };
+        let context =
+            Context { shard, config, limits, log, opening, promised, durable, blobs, holdings, are_all_stalled };
         self.links.iter_mut().for_each(|link| link.poll(now, &context, out));
     }
 

@@ -87,6 +87,7 @@ fn survive(seed: u64, durability: Durability) {
         } else {
             world.write()
         }
+        world.call_witnesses();
         if world.dice.percent(3) {
             run.strike();
         }

@@ -180,6 +180,29 @@ fn a_learner_proven_in_an_unsaved_epoch_has_the_blobs_that_only_another_backups_
     assert_eq!(world.machines[3].disk.blobs.len(), 1);
 }
 
+#[test]
+fn no_learner_is_proven_without_what_a_reader_has_heard_of_from_witnesses() {
+    let mut unknown_to_the_primary = 0;
+    for learning_us in (0..2_000).step_by(20) {
+        let mut world = three_copies(4);
+        world.lose_power(1);
+        world.coordinator.declare_dead(NodeId(1));
+        world.run_for_us(learning_us);
+        world.machines[3].cut_off = true;
+        world.write();
+        world.call_witnesses();
+        world.run_for(0);
+        world.machines[2].cut_off = true;
+        world.run_for(10);
+        unknown_to_the_primary += u32::from(world.witnessed.get(&SHARD).is_some_and(|it| it.lsn > saved(&world)));
+        world.lose_power(0);
+        world.coordinator.declare_dead(NodeId(0));
+        world.machines.iter_mut().for_each(|machine| machine.cut_off = false);
+        world.run_until(|world| world.machines[2..].iter().any(|machine| machine.led.contains_key(&SHARD)));
+    }
+    assert!(unknown_to_the_primary > 0);
+}
+
 /// The primary's only blob has rotted, and machine 3 is to take the place of machine 1.
 fn a_learner_of_a_rotten_primary() -> World {
     let mut world = three_copies(4);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::replication::Message;
+use upwell_protocol::replication::{Attestation, Message, SaveCondition};
 use upwell_protocol::*;
 
 use super::machine::{Led, Machine, Record};
@@ -18,6 +18,8 @@ pub const LIMITS: Limits = Limits {
     open_jobs: 0,
     name_fan_out: 1,
 };
+
+const MAX_HEARINGS: usize = 16;
 
 #[derive(Clone)]
 enum Arrival {
@@ -37,12 +39,23 @@ pub struct Promise {
     epoch: Epoch,
 }
 
+/// A save that a reader is waiting to hear of.
+struct Hearing {
+    shard: ShardId,
+    primary: Option<Peer>,
+    condition: SaveCondition,
+    digest: u64,
+}
+
 pub struct World {
     pub dice: Dice,
     pub now: Time,
     pub machines: Vec<Machine>,
     pub coordinator: Coordinator,
     pub promises: BTreeMap<ShardId, Promise>,
+    /// The furthest that a reader has taken for saved, on the word of witnesses.
+    pub witnessed: BTreeMap<ShardId, Promise>,
+    hearings: Vec<Hearing>,
     pub loss_percent: u64,
     pub jitter_us: u64,
     pub messages: usize,
@@ -68,6 +81,8 @@ impl World {
             machines: (0..machines).map(peer).map(boot).collect(),
             coordinator: Coordinator::new(charter, (0..machines).map(peer).collect(), shards),
             promises: (0..shards as u32).map(|shard| (ShardId(shard), Promise::default())).collect(),
+            witnessed: BTreeMap::new(),
+            hearings: Vec::new(),
             loss_percent: 0,
             jitter_us: 1,
             messages: 0,
@@ -133,6 +148,36 @@ impl World {
                 self.machines[at].append(self.now, shard, &filler);
             }
             self.machines[at].copies.as_mut().unwrap().flush(self.now, shard);
+        }
+    }
+
+    /// Each calls witnesses to what it has flushed. No attestation is lost, so the reader often knows more than it does.
+    pub fn call_witnesses(&mut self) {
+        for (at, shard) in self.leaders() {
+            let Machine { me, copies, led, .. } = &mut self.machines[at];
+            if let Some(condition) = copies.as_mut().unwrap().call_witnesses(self.now, shard, me.address) {
+                let digest = led[&shard].digests[&condition.at.lsn];
+                self.hearings.push(Hearing { shard, primary: Some(*me), condition, digest });
+            }
+        }
+        self.hearings.drain(..self.hearings.len().saturating_sub(MAX_HEARINGS));
+    }
+
+    /// Strikes those who have now spoken from each hearing. One with nobody left has made a promise.
+    fn hear(&mut self, at: usize, attestation: Option<Attestation>) {
+        let Machine { me, copies: Some(copies), .. } = &self.machines[at] else { return };
+        for Hearing { shard, primary, condition, .. } in &mut self.hearings {
+            primary.take_if(|primary| primary == me && copies.is_durable_here(*shard, condition.at));
+            if attestation == Some(Attestation { shard: *shard, at: condition.at }) {
+                condition.witnesses.retain(|witness| witness != me);
+            }
+        }
+        for hearing in self.hearings.extract_if(.., |it| it.primary.is_none() && it.condition.witnesses.is_empty()) {
+            let (Hearing { shard, digest, .. }, at) = (&hearing, hearing.condition.at);
+            let furthest = self.witnessed.entry(*shard).or_default();
+            if (at.epoch, at.lsn) > (furthest.epoch, furthest.lsn) {
+                *furthest = Promise { lsn: at.lsn, digest: *digest, epoch: at.epoch };
+            }
         }
     }
 
@@ -266,6 +311,7 @@ impl World {
             copies.poll(self.now, &mut events);
         }
         events.into_iter().for_each(|event| self.carry_out(at, event));
+        self.hear(at, None);
     }
 
     fn carry_out(&mut self, at: usize, event: Event) {
@@ -276,6 +322,7 @@ impl World {
                 self.messages += 1;
                 self.transmit(at, to.port().into(), Arrival::Message(me, message));
             }
+            Event::Attest { attestation, .. } => self.hear(at, Some(attestation)),
             Event::Propose(change) => self.transmit(at, at, Arrival::Proposal(change)),
             Event::Disk(op) => {
                 self.disk_ops += 1;
@@ -291,6 +338,10 @@ impl World {
                 let promise = self.promises[&shard];
                 if epoch > promise.epoch {
                     assert_eq!(led.digests.get(&promise.lsn), Some(&promise.digest), "saved records were lost");
+                }
+                let in_snapshot = |it: &Promise| led.digests.keys().next().is_some_and(|base| it.lsn < *base);
+                if let Some(it) = self.witnessed.get(&shard).filter(|it| epoch > it.epoch && !in_snapshot(it)) {
+                    assert_eq!(led.digests.get(&it.lsn), Some(&it.digest), "witnessed records were lost");
                 }
                 if Some(me) == self.coordinator.config(shard).primary {
                     assert!(led.tables.blobs.is_subset(&machine.disk.blobs), "a blob was lost");

@@ -1,0 +1,88 @@
+//! Sends letters in advance of their save, so that their reader learns of the save as soon as this shard does.
+//!
+//! The shard's copies tell the reader directly that they have the log. A letter then takes one round trip, where the
+//! save and the journey took one and a half. That costs packets and connections, so it is rationed, and it is only ever
+//! a shortcut: the mailer sends the same letters as usual, and the reader takes whichever come first.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use upwell_protocol::{AdvanceMail, Duration, Mail, Message, Peer, ShardId, Time};
+
+use super::ledger::Ledger;
+use super::mailer::Mailer;
+use crate::context::Context;
+
+/// Where saves are quicker than this, half a round trip is not worth the packets.
+const SLOW_SAVE: Duration = Duration::from_micros(1_500);
+/// Few enough that sending them twice costs next to nothing.
+const MAX_BYTES: usize = 4 << 10;
+/// One mail goes in advance in each such time, on average. A shard that writes more is short of cores, not of time.
+const MAIL_GAP: Duration = Duration::from_millis(2);
+const MAX_BURST_MAILS: u32 = 16;
+/// This bounds the connections that the shard's copies must open.
+const MAX_READERS: usize = 16;
+/// A shard that has not been written to for this long gives up its place among those.
+const READER_LIFE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Advances {
+    /// The shards to which awaited letters have been written since the last flush.
+    written_to: BTreeSet<ShardId>,
+    /// With when each was last written to.
+    readers: BTreeMap<ShardId, Time>,
+    /// When the mails so far would all have gone, at one in each [`MAIL_GAP`].
+    paid_off_at: Time,
+    /// These wait for this node's own disk, which is part of the save too.
+    waiting: VecDeque<(Peer, AdvanceMail)>,
+}
+
+impl Advances {
+    pub fn handle_posted(&mut self, to: ShardId) {
+        self.written_to.insert(to);
+    }
+
+    /// Call once the ledger has had its chance to flush.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, mailer: &Mailer) {
+        while ledger.is_flushed()
+            && let Some(to) = self.written_to.pop_first()
+        {
+            if ledger.stopwatch.mean() >= SLOW_SAVE && self.is_regular(cx.now, to) {
+                let advance = self.prepare(cx, ledger, to, mailer.saved_letters(to));
+                self.waiting.extend(advance);
+            }
+        }
+        while let Some((reader, advance)) =
+            self.waiting.pop_front_if(|(_, advance)| cx.copies.is_durable_here(ledger.shard, advance.condition.at))
+        {
+            if !ledger.is_saved(advance.condition.at.lsn) {
+                cx.outbox.send(reader.address, Message::AdvanceMail(advance.into()));
+            }
+        }
+    }
+
+    /// A first letter would gain nothing, since the copies have no connection to its reader yet.
+    fn is_regular(&mut self, now: Time, to: ShardId) -> bool {
+        self.readers.retain(|_, written_at| now - *written_at < READER_LIFE);
+        (self.readers.len() < MAX_READERS || self.readers.contains_key(&to)) && self.readers.insert(to, now).is_some()
+    }
+
+    fn prepare(&mut self, cx: &mut Context, ledger: &Ledger, to: ShardId, saved: u64) -> Option<(Peer, AdvanceMail)> {
+        let reader = cx.view.primary(to).filter(|it| *it != cx.outbox.me && cx.outbox.bypasses.via(*it).is_none())?;
+        let channel = ledger.tables().post().channel(to)?;
+        let first = saved.max(channel.acknowledged);
+        let unsaved = channel.outbox.range((first - channel.acknowledged) as usize..);
+        let fits = unsaved.clone().try_fold(MAX_BYTES, |room, letter| room.checked_sub(letter.len())).is_some();
+        let is_in_ration =
+            self.paid_off_at < cx.now + MAIL_GAP * MAX_BURST_MAILS && self.waiting.len() < MAX_BURST_MAILS as usize;
+        if first == channel.written() || !fits || !is_in_ration {
+            return None;
+        }
+        let condition = cx.copies.call_witnesses(cx.now, ledger.shard, reader.address)?;
+        self.paid_off_at = self.paid_off_at.max(cx.now) + MAIL_GAP;
+        let letters: Vec<Bytes> = unsaved.cloned().collect();
+        let mail =
+            Mail { from: ledger.shard, to, view: cx.view.version, acknowledged: 0, first, letters, inquiry: None };
+        Some((reader, AdvanceMail { mail, condition }))
+    }
+}

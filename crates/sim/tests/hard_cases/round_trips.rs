@@ -1,0 +1,59 @@
+//! What common operations cost on a long network, in simulated time. The unit is a save, which is one round trip.
+
+use upwell_protocol::{Duration, NodeId, Placement};
+use upwell_sim::workload::{Function, Instruction, Instruction::*, Library};
+use upwell_sim::{Detail, Promise, Setup, Simulation};
+
+use crate::{HOME, PATIENCE};
+
+/// Enough that the two ends of a call keep no copies for each other.
+const MACHINES: usize = 9;
+const FAR: Placement = Placement::Node { node: NodeId(MACHINES as u32 - 1), soft: false };
+const REPEATS: usize = 50;
+
+/// Of a script that repeats what `write` gives. That is told how many times it has been repeated.
+fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>) -> Duration {
+    let mut library = Library::default();
+    let body: Vec<_> = (0..repeats).flat_map(|nth| write(&mut library, nth)).collect();
+    let script = library.add(Function::of(body));
+    let (mut setup, brief) = (Setup::plain(0, MACHINES), Duration::from_micros(10));
+    setup.costs.latency = Duration::from_millis(10);
+    (setup.costs.session_latency, setup.costs.sync, setup.costs.turn) = (brief, brief, brief);
+    (setup.costs.worker_start, setup.costs.bandwidth_bytes_per_us) = (brief, 100_000);
+    let mut sim = Simulation::new(setup, library, Detail::Nothing);
+    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).unwrap();
+    let view = sim.view().unwrap();
+    assert!(view.shards[&NodeId(HOME as u32).shard()].holders().all(|copy| copy.node.0 as usize != MACHINES - 1));
+    let begin = sim.now();
+    sim.start_driver(script, HOME);
+    sim.require(Promise::Recovery, PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap();
+    sim.now() - begin
+}
+
+/// Once connections are open and windows have grown.
+fn round_trips(write: impl Fn(&mut Library, usize) -> Vec<Instruction>) -> f64 {
+    let save = |_: &mut Library, _| vec![Put { large: false, export: None }];
+    let later_half = time(2 * REPEATS, &write) - time(REPEATS, &write);
+    later_half.div_duration_f64(time(2 * REPEATS, save) - time(REPEATS, save))
+}
+
+fn task_far_away(library: &mut Library, function: Function, needs: &[usize]) -> Instruction {
+    Task(library.add(function).with(needs, &[]), FAR)
+}
+
+#[test]
+fn a_task_on_another_node_and_its_get_take_two_round_trips() {
+    let trips = round_trips(|library, nth| vec![task_far_away(library, Function::default(), &[]), Get(vec![nth])]);
+    assert!(trips < 2.4, "{trips}");
+}
+
+#[test]
+fn a_small_value_whose_ref_comes_in_a_result_is_read_without_asking_for_it() {
+    let open = |library: &mut Library, nth| {
+        let parent = Function { export: Some(0), ..Function::of([Put { large: false, export: None }]) };
+        vec![task_far_away(library, parent, &[]), Open(2 * nth)]
+    };
+    let read = |library: &mut Library, nth| [open(library, nth), vec![Get(vec![2 * nth + 1])]].concat();
+    let trips = round_trips(read) - round_trips(open);
+    assert!(trips < 0.25, "{trips}");
+}
