@@ -193,7 +193,7 @@ impl State {
 
     /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
-        for (step, piece) in self.work.inputs.take_ahead_of(within, op) {
+        for (step, piece) in self.work.inputs_ahead_of(within, op) {
             self.begin_write();
             self.ledger.send(outbox(&mut self.connection), Some(step), false, Op::Inputs(piece), None);
         }

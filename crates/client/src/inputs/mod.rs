@@ -12,7 +12,7 @@ mod track;
 use std::time::Instant;
 
 use bytes::Bytes;
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{Branch, Op};
 use upwell_protocol::{Map, TaskId};
 
 pub use self::recorder::{OwnTape, Recorder, Usage};
@@ -55,7 +55,7 @@ struct StepInputs {
     /// For each place, how many branches have been started there.
     started: Map<Key, u64>,
     /// For each global generator, how many outputs had been made when its seed was last seen to.
-    seeded_at: Map<Site, u64>,
+    seeded_at: Map<Key, u64>,
 }
 
 impl StepInputs {
@@ -102,7 +102,12 @@ impl Inputs {
     }
 
     /// What must enter the log before this request does, by step.
-    pub fn take_ahead_of(&mut self, within: Option<TaskId>, op: &Op) -> Vec<(TaskId, Bytes)> {
+    pub fn take_ahead_of(
+        &mut self,
+        within: Option<TaskId>,
+        branch: impl Fn() -> Branch,
+        op: &Op,
+    ) -> Vec<(TaskId, Bytes)> {
         if self.steps.is_empty() || !op.is_output() {
             return Vec::new();
         }
@@ -114,7 +119,10 @@ impl Inputs {
             }
             _ => {}
         }
-        if let Some(outputs) = within.and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut()) {
+        // Other branches race with the main one, so a count of theirs would mark no fixed point.
+        if let Some(outputs) =
+            within.filter(|_| branch() == Branch::MAIN).and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut())
+        {
             *outputs += 1;
             stint::end();
         }

@@ -106,9 +106,9 @@ impl Recorder<'_> {
     /// Where a new seed of this generator would be recorded, if this is a moment at which it may be given one: before
     /// the step's first draw, and in a replay after each output, since that may have been the last of its history.
     pub fn seeding_site(self, generator: Site) -> Option<Site> {
-        self.with_inputs(|inputs, _, _| {
-            let outputs = inputs.outputs.unwrap_or_default();
-            match inputs.seeded_at.insert(generator, outputs) {
+        self.with_inputs(|inputs, branch, _| {
+            let outputs = inputs.outputs.filter(|_| branch == Branch::MAIN.id).unwrap_or_default();
+            match inputs.seeded_at.insert((branch, generator), outputs) {
                 None => Some(generator),
                 Some(last) => (last != outputs).then(|| Site(xxh3_64(&codec::encode(&(generator, outputs))))),
             }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::{sync::Arc, thread::ThreadId, time::Instant};
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Branch, Run};
+use upwell_protocol::session::{BUNDLE_LIFE, Branch, Op, Run};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
 
 use super::bearing::Bearing;
@@ -280,6 +280,12 @@ impl Work {
         let branch = context.branch.filter(|(parent, _)| context.step.is_none_or(|own| own == *parent));
         let (step, branch) = branch.or(context.step.map(|step| (step, Branch::MAIN)))?;
         Some((*self.steps.get(&step).filter(|step| !step.deterministic && !self.keeps_no_history)?, branch))
+    }
+
+    /// What must enter the log before this request does, by step.
+    pub fn inputs_ahead_of(&mut self, within: Option<TaskId>, op: &Op) -> Vec<(TaskId, Bytes)> {
+        let branch = || within.and_then(|step| self.steps.get(&step)).map_or(Branch::MAIN, |step| step.branch);
+        self.inputs.take_ahead_of(within, branch, op)
     }
 
     /// Returns whether the last request of the step came from another.

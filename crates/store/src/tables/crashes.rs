@@ -16,10 +16,6 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     if job.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
-    // Overlapping calls have shown each other their inputs, so none of them can take those back.
-    if let Some(index) = during.filter(|index| job.is_open(*index) && !job.spec().is_concurrent()) {
-        job.step_mut(index).note_crash();
-    }
     if has_limits(job, during) {
         return crash_within_limits(d, id, during);
     }

@@ -126,6 +126,8 @@ pub enum Record {
         job: TaskId,
         during: Option<u64>,
     },
+    /// The open step's worker died after it had replayed all of its history, so its inputs may be to blame.
+    Stumble(StepId),
     /// The task's worker died while running it or another, and there is no telling which.
     Suspect(TaskId),
     Fail {

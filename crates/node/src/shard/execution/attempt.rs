@@ -159,6 +159,16 @@ impl Attempt {
         self.position >= step.history.len() && self.unclaimed.is_empty()
     }
 
+    /// One that died before it had caught up was killed by something else, since an earlier attempt got further. And
+    /// overlapping calls have shown each other their inputs, so none of them can take those back.
+    pub fn may_have_died_of_its_inputs(&self, ledger: &Ledger) -> bool {
+        let Some((job, step)) = ledger.tables().job(self.step.job).zip(ledger.tables().step(self.step)) else {
+            return false;
+        };
+        let has_caught_up = step.events().next().is_some() && self.is_past(step);
+        step.progress == Progress::Open && !step.inputs.is_empty() && has_caught_up && !job.spec().is_concurrent()
+    }
+
     /// Tells the worker, once, that there is no more history to follow. It then draws its inputs afresh.
     pub fn news_of_catching_up(&mut self, step: &Step) -> Option<Reply> {
         let forked = self.has_forked || self.diverged;

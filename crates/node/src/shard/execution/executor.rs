@@ -429,7 +429,12 @@ impl Executor {
         let blame = Blame::new(ledger, on_worker, self.nurseries.remove(&session));
         for task in blame.running() {
             self.take_back(cx.now, ledger, task);
-            self.end_attempt(cx.now, ledger, task);
+            let attempt = self.end_attempt(cx.now, ledger, task);
+            let is_running = |host: &Host| host.running() == Some(attempt.step);
+            let is_to_blame = self.hosts.get(&attempt.step.job).map_or(blame.falls_on(task), is_running);
+            if crashed && is_to_blame && attempt.may_have_died_of_its_inputs(ledger) {
+                ledger.commit(cx, Record::Stumble(attempt.step));
+            }
         }
         self.staffing.forget(session);
 
