@@ -63,6 +63,11 @@ first and then in each other's.
   Streams are now seeded again when the replay catches up, and the point at which that happened is itself recorded.
 - **That a PID can be left out of a comparison wherever it appears.** In a container a PID is a small number, which a counter passes
   through in one attempt and not in the other. The first run records which parts of a value it left out, and a replay leaves out those.
+- **That two crashes at one point are the input's fault.** When all of a node's workers are killed together, a task is moved to an idle one
+  that is dying too. The independent audit hit that in two runs of four, and the task lost its inputs. A crash now counts only if the
+  attempt had got through its whole history.
+- **That a task's threads can share one stream, and a response can be read ahead.** Threads race for draws, so each has its own unless the
+  task chose a seed. A response of unknown length may never end, so it is recorded piece by piece as it is read.
 - **That the end of the tape marks the end of the replay.** One seed may last for a hundred calls. The node now says when the
   history is used up.
 

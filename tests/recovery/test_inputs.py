@@ -23,7 +23,7 @@ import numpy as np
 import pytest
 
 import upwell
-from support import until
+from support import attempt, until
 
 
 @upwell.remote(num_cpus=0)
@@ -188,6 +188,38 @@ def test_code_that_crashes_on_a_draw_gets_past_it(testbed):
     assert len(upwell.get(sink.read.remote())) == 1
 
 
+def test_a_task_that_always_crashes_of_an_input_that_it_has_logged_is_given_others(testbed):
+    fatal = pathlib.Path(testbed.cluster.directory, "fatal")
+
+    @upwell.remote
+    def task(sink):
+        draw = os.urandom(8)
+        upwell.get(sink.add.remote("the same every time"))
+        with upwell.unrecorded():
+            fatal.exists() or fatal.write_bytes(draw)
+            if fatal.read_bytes() == draw:
+                os._exit(1)
+
+    sink = Sink.remote()
+    upwell.get(task.remote(sink))
+    assert len(upwell.get(sink.read.remote())) == 1
+
+
+def test_a_task_keeps_its_inputs_if_it_is_killed_again_before_it_has_caught_up(testbed):
+    @upwell.remote
+    def task(sink, tally):
+        number = attempt(tally)
+        if number == 2:
+            os._exit(1)
+        upwell.get(sink.add.remote(os.urandom(8)))
+        if number == 1:
+            os._exit(1)
+
+    sink = Sink.remote()
+    upwell.get(task.remote(sink, os.path.join(testbed.cluster.directory, "tally")))
+    assert len(upwell.get(sink.read.remote())) == 1
+
+
 @upwell.remote(num_cpus=0)
 def slow(index):
     time.sleep(0.03 * (7 * index % 5))
@@ -221,7 +253,7 @@ def through_queues_both_ways(sink):
     def serve():
         while (index := work.get()) is not None:
             time.sleep(random.Random().random() / 100)
-            results.put(upwell.get(sink.add.remote((index, time.time()))))
+            results.put(upwell.get(sink.add.remote((index, random.random(), np.random.rand()))))
 
     for index in [*range(30), None, None, None]:
         work.put(index)
@@ -285,7 +317,8 @@ def test_a_task_sees_files_commands_and_servers_as_they_were(testbed):
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             self.send_response(200)
-            self.send_header("Content-Length", "8")
+            if self.path == "/sized":
+                self.send_header("Content-Length", "8")
             self.end_headers()
             self.wfile.write(os.urandom(8))
 
@@ -298,7 +331,9 @@ def test_a_task_sees_files_commands_and_servers_as_they_were(testbed):
             os.makedirs(folder / "out")
         with open(folder / "out" / "log", "a") as log:
             print("once", file=log)
-        seen += [subprocess.check_output(["date", "+%N"]), urllib.request.urlopen(url).read()]
+        seen.append(subprocess.check_output(["date", "+%N"]))
+        for path in "/sized", "/unsized":
+            seen.append(urllib.request.urlopen(url + path).read())
         upwell.get(sink.add.remote(seen))
         return seen
 

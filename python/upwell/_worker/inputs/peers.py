@@ -7,15 +7,14 @@ the answer that was recorded. A conversation on a bare socket or pipe cannot be 
 from __future__ import annotations
 
 import hashlib
-import io
 import sys
 from typing import Any
 
 from upwell._native import Recorder
 from upwell._process import process
-from upwell._recording import recall, record, replayed, site_of, unrecorded
+from upwell._recording import replayed, site_of, unrecorded
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import outside, sites
+from upwell._worker.inputs import outside, responses, sites
 from upwell._worker.overlap.spawning import here
 
 _RECEIVED = site_of("received")
@@ -28,7 +27,7 @@ _open_pipes: set[int] = set()
 def install() -> None:
     when_imported("subprocess", _record_subprocesses)
     when_imported("socket", _check_sockets)
-    when_imported("http.client", _record_responses)
+    when_imported("http.client", responses.install)
 
 
 def end_call() -> None:
@@ -118,45 +117,3 @@ def _check_sockets(socket: Any) -> None:
 
     watch(socket.socket)
     when_imported("ssl", lambda ssl: watch(ssl.SSLSocket))
-
-
-def _record_responses(client: Any) -> None:
-    real = client.HTTPConnection.getresponse
-
-    def getresponse(self: Any) -> Any:
-        if not Recorder.is_recording():
-            return real(self)
-        site, method = sites.at(sys._getframe(1), "response", self.host), self._method
-        outside.touch()
-        with unrecorded():
-            response = real(self)
-            # A body of unknown length may be a stream, which its reader must see as it comes.
-            is_whole = response.length is not None and response.length <= outside.MAX_RECORDED_BYTES
-            text = _text_of(response) if is_whole else None
-        (text,) = recall(site) or (record(site, text),)
-        if text is None and not is_whole:
-            return response
-        if text is None:
-            outside.report_change(f"the response of {self.host}")
-        response.close()
-        stand_in = client.HTTPResponse(_Canned(text or b""), method=method)
-        stand_in.begin()
-        return stand_in
-
-    sites.replace(client.HTTPConnection, "getresponse", getresponse)
-
-
-def _text_of(response: Any) -> bytes:
-    lines = [f"HTTP/{response.version / 10} {response.status} {response.reason}"]
-    lines += [f"{name}: {value}" for name, value in response.getheaders()]
-    return "\r\n".join([*lines, "", ""]).encode("latin-1") + bytes(response.read())
-
-
-class _Canned:
-    """As much of a socket as a response needs."""
-
-    def __init__(self, text: bytes) -> None:
-        self._text = text
-
-    def makefile(self, _mode: str) -> Any:
-        return io.BufferedReader(io.BytesIO(self._text))

@@ -72,6 +72,7 @@ class NumPyGenerator(Generator):
 class TorchGenerator(Generator):
     """Its draws are made in C, so it is claimed before each step, and again whenever the step has called the engine."""
 
+    has_a_stream_for_each_branch = False
     _MARK = 0x5EED5E << 40
     """The top of each seed that is not the user's."""
     _HEAD = struct.Struct("=QiiQ")

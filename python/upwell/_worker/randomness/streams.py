@@ -5,14 +5,21 @@ from __future__ import annotations
 import abc
 import sys
 import threading
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from upwell._native import GeneratorGuard, Recorder
 from upwell._process import process, thread
 from upwell._recording import site_of
 from upwell._worker.inputs import entropy, sites
 
+if TYPE_CHECKING:
+    from upwell._native import Branch
+
 SEED_BYTES = 32
+_CHOSEN = -1
+"""In place of a branch: the stream that all of a task's share."""
+_MAX_BRANCHES = 1024
+"""A task keeps the streams of no more. The oldest are almost sure to be over."""
 
 drawers: set[bytes] = set()
 """The tasks that have a stream."""
@@ -44,13 +51,16 @@ class Stream:
 
 
 class Generator(abc.ABC):
+    has_a_stream_for_each_branch = True
+
     def __init__(self, name: str, instance: Any, lock: Any = None) -> None:
         self.name = name
         self.instance = instance
         self.guard = GeneratorGuard(self._claim, lock)
         self._resident = Stream(None)
         """The actor's stream, or else that of whatever is not recorded."""
-        self._of_tasks: dict[bytes, Stream] = {}
+        self._of_tasks: dict[bytes, dict[int, Stream]] = {}
+        """By task and by branch."""
         self._holder: Stream | None = None
         self._site = site_of("generator", name)
         self._lock = threading.RLock()
@@ -75,17 +85,27 @@ class Generator(abc.ABC):
         with self._lock:
             self.guard.mark()
             entropy.note_draw()
-            stream, is_new = self._resident, False
-            if not process.actor and (branch := Recorder.branch()):
-                is_new = branch.step not in self._of_tasks
-                stream = self._of_tasks.setdefault(branch.step, Stream(None))
-                drawers.add(branch.step)
+            branch = Recorder.branch()
+            stream, is_new = self._stream_of(branch) if branch and not process.actor else (self._resident, False)
             self._switch_to(stream)
-            if site := Recorder.seeding_site(self._site):
+            # A branch that only shares another's stream leaves its seeding to that one.
+            is_guest = branch and branch.id and not is_new
+            if not is_guest and (site := Recorder.seeding_site(self._site)):
                 self._renew(stream, site, is_new)
             if stream.seed:
                 self.set_seed(stream.seed + self.name.encode())
                 stream.seed = None
+
+    def _stream_of(self, branch: Branch) -> tuple[Stream, bool]:
+        """And whether it is new. Branches race, so each has its own, unless the task has chosen a seed for them all."""
+        streams = self._of_tasks.setdefault(branch.step, {})
+        drawers.add(branch.step)
+        key = branch.id if self.has_a_stream_for_each_branch else 0
+        if stream := streams.get(_CHOSEN) or streams.get(key):
+            return stream, False
+        if len(streams) > _MAX_BRANCHES:
+            del streams[next(filter(None, streams))]
+        return streams.setdefault(key, Stream(None)), True
 
     def _switch_to(self, stream: Stream) -> None:
         if self._holder is not stream:
@@ -108,7 +128,7 @@ class Generator(abc.ABC):
 
     def forget(self, step: bytes) -> None:
         with self._lock:
-            if self._of_tasks.pop(step, None) is self._holder:
+            if self._holder in self._of_tasks.pop(step, {}).values():
                 self._holder = None
                 self.guard.unmark()
 
@@ -135,6 +155,8 @@ class Generator(abc.ABC):
             is_chosen = name != "seed" or any(value is not None for value in (*args, *keywords.values()))
             if self._holder:
                 self._holder.is_chosen = is_chosen
+                if is_chosen and (branch := Recorder.branch()) and branch.step in self._of_tasks:
+                    self._of_tasks[branch.step][_CHOSEN] = self._holder
             if is_chosen:
                 return real(*args, **keywords)
             return self.set_seed(entropy.draw(sites.at(sys._getframe().f_back, "seed", self.name), SEED_BYTES))
