@@ -54,7 +54,8 @@ awaited bursts had the whole link. Every run ended right, and no living node was
 
 An update waits for 5.5 MB of weights to leave the learner's machine, which takes 0.46 s at 100 Mbit/s, and the driver then rests for 0.5 s.
 So a little over half of the uncapped updates is the most that any protocol could keep there, and we are on either side of half.
-A later undeclared run kept 28 of 61.
+On four cores of a busy machine, a later undeclared run kept 28 of 61. The last runs kept 31 of 61, declared and undeclared alike, and
+a death stalled them for 8.8 and 7.2 s.
 
 ## What it costs with no cap
 
