@@ -17,7 +17,7 @@ from upwell._worker.inputs import sites
 _UNNAMED = 0
 """An item that was put by something other than the step."""
 _PATIENCE_S = 10.0
-"""A replay that waits this long for its item has gone another way, and takes what there is."""
+"""A replay that waits this long for its item has gone another way, and from then on takes what there is."""
 _POLL_S = 0.001
 
 _undo: list[Callable[[], None]] = []
@@ -98,6 +98,8 @@ def _record_queues(module: Any) -> None:
 
 def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
     """Takes the item of this name out, wherever it stands. Gives up when the replay is over."""
+    if getattr(queue, "upwell_has_diverged", False):
+        return None
     deadline, extra_room = time.monotonic() + _PATIENCE_S, 0
     try:
         while Recorder.is_replaying() and time.monotonic() < deadline:
@@ -113,6 +115,7 @@ def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
                     queue.maxsize, extra_room = queue.maxsize + 1, extra_room + 1
                     queue.not_full.notify()
             time.sleep(_POLL_S)
+        queue.upwell_has_diverged = time.monotonic() >= deadline
         return None
     finally:
         with queue.mutex:
