@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import datetime
 import http.server
+import inspect
 import multiprocessing.pool
 import os
 import pathlib
@@ -13,6 +14,7 @@ import secrets
 import socket
 import sqlite3
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -439,3 +441,38 @@ def test_an_unrecorded_secret_reaches_no_disk(testbed):
     )
     assert bytes.fromhex(recorded) in stored
     assert bytes.fromhex(secret) not in stored
+
+
+class Logbook:
+    def __init__(self, path):
+        self._out = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+    def write(self, text):
+        os.write(self._out, text)
+
+
+@pytest.mark.parametrize("is_cached", [True, False])
+def test_a_bare_descriptor_is_never_restored_as_a_number(testbed, is_cached):
+    folder = pathlib.Path(testbed.cluster.directory)
+    source = "import functools, os\n" + inspect.getsource(Logbook)
+    (folder / "logbooks.py").write_text(source + "@functools.cache\ndef shared(path):\n    return Logbook(path)\n")
+
+    @upwell.remote(checkpoint="every_call")
+    class Author:
+        def __init__(self):
+            sys.path.insert(0, str(folder))
+            import logbooks
+
+            self.own = None if is_cached else logbooks.Logbook(folder / "log")
+
+        def write(self, text):
+            import logbooks
+
+            (self.own or logbooks.shared(folder / "log")).write(text)
+
+    author = Author.remote()
+    upwell.get(author.write.remote(b"first"))
+    testbed.kill_node_of("Author")
+    upwell.get(author.write.remote(b"last"))
+    assert (folder / "log").read_bytes().endswith(b"firstlast")
+    assert ["Logbook._out is a file descriptor" in text for text in testbed.warnings()] == ([] if is_cached else [True])

@@ -6,6 +6,8 @@ import functools
 import gc
 from typing import Any
 
+from upwell._worker.inputs import descriptors
+
 CACHE = type(functools.cache(id))
 Entry = tuple[tuple[Any, ...], Any]
 """The arguments and the result."""
@@ -19,6 +21,11 @@ def is_saveable(cached: Any) -> bool:
     if code is None or code.co_freevars or cached.cache_parameters()["typed"]:
         return False
     return _ABOUT_THE_PROCESS.isdisjoint(code.co_names)
+
+
+def holds_descriptors(cached: Any) -> bool:
+    """Then it too is better filled again, however deep in its function they were opened."""
+    return cached.__wrapped__.__code__ in descriptors.openers
 
 
 def entries_of(cached: Any) -> list[Entry]:

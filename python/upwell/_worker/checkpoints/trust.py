@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 from upwell._process import process
 from upwell._worker.checkpoints import instances, origins
+from upwell._worker.inputs import descriptors
 
 _TRIAL_LIMIT_S = 60
 _CONNECTIONS = frozenset({"socket", "ssl", "http", "sqlite3", "concurrent", "threading", "urllib3", "httpx", "grpc"})
@@ -29,7 +30,7 @@ def is_handle(name: str, value: Any) -> bool:
 def refuse_descriptors(obj: Any) -> Any:
     """A reducer, for a class without hooks, in an actor that opens files by their numbers."""
     for name, value in instances.attributes_of(obj).items():
-        if is_handle(name, value) and os.path.lexists(f"/proc/self/fd/{value}"):
+        if descriptors.is_open_in(obj, value) or (is_handle(name, value) and os.path.lexists(f"/proc/self/fd/{value}")):
             raise pickle.PicklingError(f"{type(obj).__name__}.{name} is a file descriptor: keep os.fdopen() of it")
     return instances.reduce_plain(obj)
 

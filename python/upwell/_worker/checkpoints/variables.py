@@ -209,7 +209,7 @@ class Variables:
 
     def _cached(self, is_lenient: bool) -> list[tuple[Any, list[caches.Entry]]]:
         found = []
-        for cache in [it for it in self._caches if it.cache_info().currsize]:
+        for cache in [it for it in self._caches if it.cache_info().currsize and not caches.holds_descriptors(it)]:
             entries = caches.entries_of(cache)
             if is_lenient or not self._dependencies.reaches(cache, None):
                 measure = self._measure(entries, False)

@@ -1,0 +1,43 @@
+"""Notes who has opened a file by its number. In another process that number would mean nothing, or another file."""
+
+from __future__ import annotations
+
+import os
+import sys
+from types import CodeType, FrameType
+from typing import Any
+
+from upwell._process import process
+from upwell._worker.inputs import sites
+
+openers: set[CodeType] = set()
+"""The code of each function in an actor that was running when one was opened."""
+_holders: dict[int, tuple[int, int]] = {}
+"""By descriptor, the `id` of the object whose method opened it, and the inode that it stood for."""
+
+
+def install() -> None:
+    real = os.open
+
+    def opening(*args: Any, **keywords: Any) -> int:
+        descriptor = real(*args, **keywords)
+        if process.actor and (frame := sys._getframe().f_back) and sites.is_by(frame, sites.Author.USER):
+            _note(descriptor, frame)
+        return descriptor
+
+    os.supports_dir_fd.add(sites.replace(os, "open", opening))
+
+
+def is_open_in(holder: object, value: object) -> bool:
+    try:
+        return type(value) is int and value in _holders and _holders[value] == (id(holder), os.fstat(value).st_ino)
+    except OSError:
+        return False
+
+
+def _note(descriptor: int, frame: FrameType | None) -> None:
+    if frame and "self" in frame.f_code.co_varnames:
+        _holders[descriptor] = id(frame.f_locals.get("self")), os.fstat(descriptor).st_ino
+    while frame:
+        openers.add(frame.f_code)
+        frame = frame.f_back
