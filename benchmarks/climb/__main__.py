@@ -19,6 +19,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--me", default=socket.gethostname(), help="this host's line in that file (default: its host name)")
     add("--dir", type=Path, default=Path("/var/tmp/upwell-climb"), help="for data and logs (default: %(default)s)")
     add("--nodes-each", type=int, default=2, help="on every host, each with one core (default: 2)")
+    add("--host-cores", type=int, help="that a host's nodes may use together (default: one for each)")
     add("--engine", choices=["upwell", "ray"], default="upwell")
     verb = parser.add_subparsers(dest="verb", required=True).add_parser
 
@@ -42,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> bool:
     args = parse_arguments()
     names = args.hosts.read_text().split()
-    host = Host(args.engine, names, names.index(args.me), args.dir, args.nodes_each)
+    host = Host(args.engine, names, names.index(args.me), args.dir, args.nodes_each, args.host_cores)
     match args.verb:
         case "up":
             host.up()

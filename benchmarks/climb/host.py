@@ -28,6 +28,8 @@ class Host:
     index: int
     dir: Path
     nodes_each: int
+    # That its nodes share, if not one for each.
+    cores: int | None = None
 
     @property
     def nodes(self) -> int:
@@ -57,7 +59,7 @@ class Host:
                 command = self._ray_command(slot, f"--address={self.address}", "--num-cpus=1")
             else:
                 command = self._upwell_command(slot)
-            self._start(f"node-{slot}", command, cores[: self.nodes_each])
+            self._start(f"node-{slot}", command, cores[: self.cores or self.nodes_each])
 
     def signal_all(self, number: signal.Signals, at_s: float = 0) -> None:
         """The nodes first, and then their workers."""

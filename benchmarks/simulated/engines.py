@@ -30,6 +30,7 @@ ENGINES = {
     # Every reader fetches from the source, and the leader tells every member itself.
     "no-trees": [
         Cut("node/src/spreading.rs", "FAN_OUT: usize = 2", "FAN_OUT: usize = 1 << 20"),
+        Cut("store/src/copies/limits.rs", "view.members.len() >", "false && view.members.len() >"),
         Cut("coordinator/src/topology.rs", "TREE_FANOUT: usize = 6", "TREE_FANOUT: usize = 1 << 20"),
     ],
     # Lineage is never cut, and neither recomputing nor the restoring of copies is rationed.
