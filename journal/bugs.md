@@ -424,3 +424,9 @@ a learner that had not caught up after a minute. Guarded by `jitter_is_not_taken
 
 It remembered why each blob had first been copied, and offered it as that. Found by timing puts during a repair in the scale simulator.
 Guarded by `a_promoted_backup_restores_replicas_in_the_background`.
+
+## Overflow that fed itself
+
+On a full machine nearly every run of a brief task was held up, so it no longer counted as brief, and tasks left one by one for eighty
+nodes, whose packets kept the machine full. Found on 100 real nodes, after the simulator and ten real ones had shown nothing. Guarded by
+`a_task_is_known_to_be_quick_although_nearly_all_its_runs_are_held_up`: see [overflow that lasts](standing-credit.md).

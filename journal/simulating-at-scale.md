@@ -58,11 +58,39 @@ before and after. Four things changed, in `2bc0f6d4` and `3a501cdc`.
 - *Rollouts can make rewards and batches* (`--rewards`), as the main job's do. A batch names every reward, so the node hears
   of them all in the end, a hundred in one write. That is why only the first request of a write pays for cold caches.
 
-**Not corrected: threads that wait for a core.** A virtual machine spends about 60 µs outside its node on each packet that
-it sends or receives, on the cores that the workers need. The tables count that, but nobody waits for it. Giving each piece
-of work the first free core was weighed on paper, and would have put the node behind 10 ms steps, which the real one
-preempts. Anything better is a model of Linux's scheduler. So the model is too hopeful wherever cores are short, and is no
-guide to machines of two cores.
+**Cores and links that fill** came after [the climb](../docs/climb.md), in `742d8c3`, since the model could show neither of its failures.
+
+- *Cores.* Workers book their host's cores in turn, a millisecond at a time while none is idle. A node books its turns too, and the tunnel
+  its packets (`--tunnel-us`), but they wait for nobody, as under their real priorities. Giving each piece of work the first free core would
+  have put the node behind 10 ms steps.
+- *Links.* A packet passes the queue of its host (`--link-mbit`, shared by `--nodes-each` nodes), those of both racks (`--rack-mbit`), and
+  that of the other host. At first each lane for blobs was a TCP connection that filled those queues to `--queue-ms`. That went when the
+  engine got its own flow control.
+- *The rest of the main job* (`--learner`): a learner, a herald and sixteen replay shards for each fifty nodes, and weights twice a second.
+
+With those it gave the collapse before anything was mended, and nothing was fitted to it. Each cell is episodes and then updates of the
+weights. The real runs were in network namespaces on one machine, and had no tunnel. All are one run each.
+
+| Hosts × nodes × simulators; seconds | Link, Mbit/s | *Measured*, at `17597a7` | Simulated, at `742d8c3` | Simulated, at about `ddce99c` |
+|---|---|---|---|---|
+| 4 × 1 × 20; 40 | No cap | 240; 52 | 198; 56 | 196; 54 |
+| | 100 | 67; 3 | 96; 2 | 186; 28 |
+| | 40 | 10; 1 | 29; 1 | 186; 15 |
+| 8 × 2 × 8; 55 | No cap | | 1,204; 74 | 1,210; 75 |
+| | 30, with 1.5 s of queue | 0; 0 | 1; 0 | 996; 6 |
+| 16 × 8 × 20; 20 | No cap | | 3,627; 18 | 3,676; 18 |
+| | 300 | Collapsed | 782; 0 | 3,412; 9 |
+| | 1,200 for each rack of four | | 895; 1 | 3,518; 12 |
+
+```sh
+upwell-scale steady --nodes 128 --nodes-each 8 --actors 20 --cores 1 --copies 3 --rate 0 --rewards --learner --seconds 20 --link-mbit 300
+```
+
+The older runs also had `--queue-ms 50`. At 30 Mbit/s the view changed 21 times although nothing had failed, and now it does not change.
+
+It gave only part of the tail under skew: a p99 of 112 ms on 20 nodes, where 131 was measured, but 140 on 100, where 2,200 was. It had the
+connections right, at 99. What it lacks is [tasks whose runs are stretched by a full machine](standing-credit.md), and machines that are
+slower than others. So it is still too hopeful about machines of two cores.
 
 **Counts, or the host's clock?** Charging what the node's code really took would show scans that no count reflects. But
 the run would differ each time, and the host's caches are colder than a real node's. Both are there. The figures use
@@ -76,6 +104,5 @@ promotions, which a node does on its own thread, are charged only in that way.
   move 50% too much. The real runtime has a lane for each peer and drops such repeats, so that storm was the model's own.
   A smaller one was [real](failures-of-scale.md).
 
-**Left out.** The store never spills, the switch is never full, no packet is lost, every machine is as fast as the next, and
-the dead stay dead. Rollouts call no learner or replay shard, and fetch no weights: a scenario of its own spreads those over
-an idle cluster.
+**Left out.** The store never spills, no packet is lost, every machine is as fast as the next, and the dead stay dead. No driver follows the
+rollouts. The tables above and in [docs/scale.md](../docs/scale.md) were made before cores and links could fill.
