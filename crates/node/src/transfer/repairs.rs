@@ -13,27 +13,29 @@ const WRITING_LIMIT_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct RepairWrites {
-    /// Each with its size.
-    waiting: VecDeque<(BlobId, u64)>,
+    /// Some may have ended since.
+    queue: VecDeque<BlobId>,
+    /// These two have each blob's size.
+    waiting: Map<BlobId, u64>,
     writing: Map<BlobId, u64>,
 }
 
 impl RepairWrites {
     pub fn add(&mut self, blob: BlobId, size_bytes: u64) {
-        self.waiting.push_back((blob, size_bytes));
+        if !self.writing.contains_key(&blob) && self.waiting.insert(blob, size_bytes).is_none() {
+            self.queue.push_back(blob);
+        }
     }
 
     /// The blob is on disk, or is gone.
     pub fn end(&mut self, blob: BlobId) {
-        if self.writing.remove(&blob).is_none() {
-            self.waiting.retain(|(other, _)| *other != blob);
-        }
+        self.writing.remove(&blob);
+        self.waiting.remove(&blob);
     }
 
     pub fn poll(&mut self, out: &mut Outbox) {
-        while let Some((blob, size_bytes)) =
-            self.waiting.pop_front_if(|_| self.writing.values().sum::<u64>() < WRITING_LIMIT_BYTES)
-        {
+        while let Some(blob) = self.queue.pop_front_if(|_| self.writing.values().sum::<u64>() < WRITING_LIMIT_BYTES) {
+            let Some(size_bytes) = self.waiting.remove(&blob) else { continue };
             self.writing.insert(blob, size_bytes);
             out.push(Output::PersistBlob(blob));
         }
