@@ -23,6 +23,9 @@ const MAX_RETRY_DOUBLINGS: u32 = 4;
 /// is longer than a reader ever takes to ask again.
 const LINGER: Duration = Duration::from_secs(5);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// A node that asks for a blob is pushed the next so many that letters to it mention. Whether it reads those is never
+/// heard, so this bounds the waste.
+const PUSHES_PER_REQUEST: u8 = 16;
 /// A link is congested once it is busy for this much of the time.
 const CONGESTED_SHARE: f64 = 0.5;
 
@@ -37,6 +40,8 @@ pub(crate) struct Blobs {
     uploads: Uploads,
     repair_writes: RepairWrites,
     trackers: Trackers,
+    /// How many more blobs each reader may be pushed.
+    push_credits: Map<Peer, u8>,
     last_edition: Edition,
     checkpoint_bytes_per_s: Option<u64>,
 }
@@ -64,6 +69,10 @@ struct Entry {
     readers: Tree,
     /// Set once the blob is known to have several readers.
     lingers_until: Option<Time>,
+    /// It has been pushed here, or is being. Until then it is neither asked for nor discarded as unwanted.
+    expected_until: Option<Time>,
+    /// Some node that is no replica has been pushed it, or has asked for it. Any others share the work of spreading it.
+    has_reader: bool,
     /// The shard's other copies that have said that they do not have it.
     lacking: Vec<Peer>,
 }
@@ -119,6 +128,7 @@ impl Blobs {
             uploads,
             repair_writes: RepairWrites::default(),
             trackers: Trackers::default(),
+            push_credits: Map::default(),
             last_edition,
             checkpoint_bytes_per_s,
         };
@@ -190,8 +200,10 @@ impl Blobs {
         let entry = self.entries.entry(blob).or_default();
         entry.lingers_until = entry.lingers_until.map(|_| now + LINGER);
         let settled = entry.present.is_some() || entry.failure.is_some();
+        entry.expected_until.take_if(|_| settled);
         if !settled && entry.pull.is_none() {
-            self.schedule(blob, Pull::new(now, None));
+            let at = entry.expected_until.unwrap_or(now);
+            self.schedule(blob, Pull::new(at.max(now), None));
             self.suspect(now, blob);
         }
         settled
@@ -205,11 +217,56 @@ impl Blobs {
     }
 
     /// The primary has begun to have the blob copied.
-    pub fn handle_copying(&mut self, now: Time, blob: BlobId, purpose: Purpose) {
+    pub fn handle_copying(&mut self, now: Time, blob: BlobId, purpose: Purpose, view: &View, out: &mut Outbox) {
+        let backups = view.shards.get(&blob.owner()).into_iter().flat_map(|config| &config.backups);
+        for backup in backups.filter(|_| purpose == Purpose::Awaited) {
+            self.push(now, blob, *backup, view, out);
+        }
         if let Some(entry) = self.entries.get_mut(&blob) {
             (entry.purpose, entry.checkpointed_at) = (purpose, (purpose == Purpose::Checkpoint).then_some(now));
             entry.is_being_copied = true;
         }
+    }
+
+    /// A letter that names one of its shard's blobs is about to leave for this node, which may then ask for it.
+    pub fn handle_mentioned(&mut self, now: Time, blob: BlobId, reader: Peer, view: &View, out: &mut Outbox) {
+        let is_replica = view.shards.get(&blob.owner()).is_some_and(|config| config.holders().any(|it| *it == reader));
+        let is_first = self.entries.get(&blob).is_some_and(|entry| !entry.has_reader);
+        let credit = self.push_credits.get(&reader).copied().filter(|credit| *credit > 0 && is_first && !is_replica);
+        if let Some(credit) = credit.filter(|_| !out.bypasses.is_broken(reader))
+            && self.push(now, blob, reader, view, out)
+        {
+            self.push_credits.insert(reader, credit - 1);
+            self.entries.entry(blob).and_modify(|entry| entry.has_reader = true);
+        }
+    }
+
+    fn push(&mut self, now: Time, blob: BlobId, to: Peer, view: &View, out: &mut Outbox) -> bool {
+        let stock = self.entries.get(&blob).and_then(|entry| entry.present);
+        stock.is_some_and(|stock| self.uploads.push(now, Path::new(out.me, to, view), blob, stock, out))
+    }
+
+    fn expect(&mut self, now: Time, blob: BlobId) {
+        let entry = self.entries.entry(blob).or_default();
+        if entry.present.is_none() {
+            entry.expected_until = Some(now + FIRST_RETRY);
+            self.suspect(now, blob);
+        }
+    }
+
+    fn handle_pushed(&mut self, now: Time, piece: &Piece, view: Option<&View>, out: &mut Outbox) {
+        let blob = piece.of.blob;
+        let is_settled =
+            self.entries.get(&blob).is_some_and(|entry| entry.present.is_some() || entry.failure.is_some());
+        if is_settled || piece.range != (0..piece.size_bytes) {
+            self.downloads.repeated_bytes += piece.length_bytes();
+            return out.push(Output::DropPartial(piece.of));
+        }
+        self.downloads.repeated_bytes += self.downloads.cancel(now, blob, out);
+        out.push(Output::CompleteBlob(piece.of));
+        let entry = self.entries.entry(blob).or_default();
+        (entry.purpose, entry.expected_until) = (piece.purpose, entry.pull.is_none().then_some(now + FIRST_RETRY));
+        self.store(now, blob, Stock::whole(piece.of.edition, piece.size_bytes), view, out);
     }
 
     /// Somebody has begun to wait for the blob's replicas to have it.
@@ -245,6 +302,7 @@ impl Blobs {
     /// Asks again at once for the blobs whose source has died, and for those that `has_moved` picks.
     pub fn handle_view(&mut self, now: Time, view: &View, has_moved: impl Fn(BlobId) -> bool) {
         self.uploads.handle_view(now, view);
+        self.push_credits.retain(|reader, _| view.living(reader.node).is_some_and(|info| info.peer == *reader));
         let orphans = BTreeSet::from_iter(self.downloads.handle_view(now, view));
         let pulled = self.pulls.iter().map(|(_, blob)| *blob);
         let blobs: Vec<_> = pulled.filter(|blob| has_moved(*blob) || orphans.contains(blob)).collect();
@@ -261,10 +319,11 @@ impl Blobs {
     ) {
         let entry = self.entries.entry(blob).or_default();
         entry.kept = true;
+        let at = entry.expected_until.take().unwrap_or(now);
         if entry.present.is_some() {
             self.persist(blob, durability, out);
         } else {
-            self.schedule(blob, Pull::new(now, from));
+            self.schedule(blob, Pull::new(at.max(now), from));
         }
     }
 
@@ -312,6 +371,9 @@ impl Blobs {
     }
 
     pub fn handle_piece(&mut self, now: Time, piece: &Piece, view: Option<&View>, out: &mut Outbox) {
+        if piece.of.is_pushed() {
+            return self.handle_pushed(now, piece, view, out);
+        }
         let blob = piece.of.blob;
         match (self.downloads.handle_piece(now, piece, out), view) {
             (Arrival::Completed(stock), _) => {
@@ -453,6 +515,7 @@ impl Blobs {
                 self.uploads.hasten(Path::new(out.me, from, view), blob);
                 self.hasten(blob, out);
             }
+            BlobMessage::Pushing { blob } => self.expect(now, blob),
             BlobMessage::Coming { blob } => {
                 if let Some(Entry { pull: Some(pull), .. }) = self.entries.get_mut(&blob) {
                     pull.detour.note_answer();
@@ -569,6 +632,9 @@ impl Blobs {
             let place = backups.iter().position(|backup| *backup == reader.node).filter(|_| is_large)?;
             backups[..place].iter().rev().copied().collect()
         } else {
+            if !std::mem::replace(&mut entry.has_reader, true) {
+                self.push_credits.insert(reader, PUSHES_PER_REQUEST);
+            }
             entry.readers.relays(reader.node, out.me.node, &backups, is_large, view)
         };
         relays.into_iter().filter(|relay| view.living(*relay).is_some()).nth(passed.into())
@@ -730,7 +796,7 @@ impl Blobs {
     /// Removes a blob that no shard here has a use for, unless it is kept. One that is popular goes in a later sweep.
     pub fn discard(&mut self, now: Time, blob: BlobId, out: &mut Outbox) {
         let Some(entry) = self.entries.get(&blob).filter(|entry| !entry.kept) else { return };
-        if entry.lingers_until.is_some_and(|until| now < until) {
+        if entry.lingers_until.max(entry.expected_until).is_some_and(|until| now < until) {
             self.suspect(now, blob);
         } else {
             self.stop_pulling(blob);

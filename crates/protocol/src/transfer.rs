@@ -81,6 +81,10 @@ pub enum BlobMessage {
     Hasten {
         blob: BlobId,
     },
+    /// The whole blob is on its way unasked, in one piece.
+    Pushing {
+        blob: BlobId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +126,20 @@ pub struct PartialBlob {
     pub download: u64,
     pub blob: BlobId,
     pub edition: Edition,
+}
+
+impl PartialBlob {
+    /// No reader numbers a download so high.
+    const PUSHED: u64 = 1 << 63;
+
+    /// For a piece that nobody has asked for, which its source numbers.
+    pub fn pushed(number: u64, blob: BlobId, edition: Edition) -> Self {
+        PartialBlob { download: Self::PUSHED | number, blob, edition }
+    }
+
+    pub fn is_pushed(&self) -> bool {
+        self.download >= Self::PUSHED
+    }
 }
 
 /// What precedes some of a blob's bytes.

@@ -196,6 +196,11 @@ impl Shard {
                 ledger.post(to, count)
             }
             Effect::PostedAtLeisure(to, count) => ledger.eventually_after(ledger.appended(), Deferred::Post(to, count)),
+            Effect::BlobMentioned(blob, to) => {
+                if let Some(reader) = cx.view.primary(to) {
+                    cx.blobs.handle_mentioned(cx.now, blob, reader, cx.view, cx.outbox);
+                }
+            }
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
             Effect::GroupNeeded(group) => {
                 if self.suspension.handle_needed(cx.now, group) {

@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::watch::Direction;
 use upwell_protocol::{
-    BlobId, BlobMessage, Edition, Message, PartialBlob, Peer, Piece, Purpose, Read, Set, Time, View,
+    BlobId, BlobMessage, Duration, Edition, Message, PartialBlob, Peer, Piece, Purpose, Read, Set, Time, View,
 };
 
 use super::flow::{FlowControl, Lane};
-use super::window::{Window, piece_bytes};
+use super::window::{MAX_PIECE_BYTES, Window, piece_bytes};
 use super::{Path, first_number};
 use crate::Output;
 use crate::context::Outbox;
+
+/// No piece is longer, even in answer to a read.
+const MAX_PUSH_BYTES: u64 = 2 * MAX_PIECE_BYTES;
 
 /// What a node has of a blob.
 #[derive(Clone, Copy)]
@@ -49,6 +52,23 @@ impl Uploads {
         if self.pending.insert((path.peer, read.number)) {
             self.queues.entry(Lane { path, purpose: read.purpose }).or_default().push_back((read, now));
         }
+    }
+
+    /// Returns whether the blob has left. A push never waits: its reader can ask for the blob as for any other.
+    pub fn push(&mut self, now: Time, path: Path, blob: BlobId, stock: Stock, out: &mut Outbox) -> bool {
+        let (lane, window_bytes) = (Lane { path, purpose: Purpose::Awaited }, self.flow.window_bytes(path));
+        let is_next = self.queues.keys().all(|waiting| waiting.purpose != lane.purpose)
+            && self.flow.choose(self.queues.keys().copied().chain([lane])) == Some(lane);
+        if !is_next || stock.available_bytes > window_bytes.min(MAX_PUSH_BYTES) {
+            return false;
+        }
+        let (read, to) = (0, path.peer.address);
+        let ticket = self.flow.launch(now, lane, stock.available_bytes, read);
+        let (of, range) = (PartialBlob::pushed(ticket, blob, stock.edition), 0..stock.available_bytes);
+        let piece = Piece { read, of, range, size_bytes: 0, purpose: lane.purpose, held: Duration::ZERO, window_bytes };
+        out.send(to, Message::Blob(BlobMessage::Pushing { blob }));
+        out.push(Output::SendPiece { to, ticket, from: None, piece: piece.into() });
+        true
     }
 
     pub fn hasten(&mut self, path: Path, blob: BlobId) {

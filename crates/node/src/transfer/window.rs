@@ -20,7 +20,7 @@ const DELAY_PER_JITTER: u32 = 8;
 const MOST_JITTER_PER_BASE: u32 = 2;
 const MOST_JITTER: Duration = Duration::from_millis(16);
 pub const MIN_PIECE_BYTES: u64 = 16 << 10;
-const MAX_PIECE_BYTES: u64 = 1 << 20;
+pub const MAX_PIECE_BYTES: u64 = 1 << 20;
 /// Enough that the link stays busy while one is being acknowledged.
 const PIECES_IN_WINDOW: u64 = 4;
 const MIN_WINDOW_BYTES: u64 = 3 * MIN_PIECE_BYTES;

@@ -1,4 +1,4 @@
-//! What common operations cost on a long network, in simulated time. The unit is a save, which is one round trip.
+//! What common operations cost between machines, in simulated time. The unit is a save, which is one round trip.
 
 use upwell_protocol::{Duration, NodeId, Placement};
 use upwell_sim::workload::{Function, Instruction, Instruction::*, Library};
@@ -17,7 +17,7 @@ fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>)
     let body: Vec<_> = (0..repeats).flat_map(|nth| write(&mut library, nth)).collect();
     let script = library.add(Function::of(body));
     let (mut setup, brief) = (Setup::plain(0, MACHINES), Duration::from_micros(10));
-    setup.costs.latency = Duration::from_millis(10);
+    setup.costs.latency = Duration::from_millis(2);
     (setup.costs.session_latency, setup.costs.sync, setup.costs.turn) = (brief, brief, brief);
     (setup.costs.worker_start, setup.costs.bandwidth_bytes_per_us) = (brief, 100_000);
     let mut sim = Simulation::new(setup, library, Detail::Nothing);
@@ -26,7 +26,7 @@ fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>)
     assert!(view.shards[&NodeId(HOME as u32).shard()].holders().all(|copy| copy.node.0 as usize != MACHINES - 1));
     let begin = sim.now();
     sim.start_driver(script, HOME);
-    sim.require(Promise::Recovery, PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap();
+    assert!(sim.run_until(PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap());
     sim.now() - begin
 }
 
@@ -37,13 +37,13 @@ fn round_trips(write: impl Fn(&mut Library, usize) -> Vec<Instruction>) -> f64 {
     later_half.div_duration_f64(time(2 * REPEATS, save) - time(REPEATS, save))
 }
 
-fn task_far_away(library: &mut Library, function: Function, needs: &[usize]) -> Instruction {
-    Task(library.add(function).with(needs, &[]), FAR)
+fn task_far_away(library: &mut Library, function: Function) -> Instruction {
+    Task(library.add(function).with(&[], &[]), FAR)
 }
 
 #[test]
 fn a_task_on_another_node_and_its_get_take_two_round_trips() {
-    let trips = round_trips(|library, nth| vec![task_far_away(library, Function::default(), &[]), Get(vec![nth])]);
+    let trips = round_trips(|library, nth| vec![task_far_away(library, Function::default()), Get(vec![nth])]);
     assert!(trips < 2.4, "{trips}");
 }
 
@@ -51,9 +51,24 @@ fn a_task_on_another_node_and_its_get_take_two_round_trips() {
 fn a_small_value_whose_ref_comes_in_a_result_is_read_without_asking_for_it() {
     let open = |library: &mut Library, nth| {
         let parent = Function { export: Some(0), ..Function::of([Put { large: false, export: None }]) };
-        vec![task_far_away(library, parent, &[]), Open(2 * nth)]
+        vec![task_far_away(library, parent), Open(2 * nth)]
     };
     let read = |library: &mut Library, nth| [open(library, nth), vec![Get(vec![2 * nth + 1])]].concat();
     let trips = round_trips(read) - round_trips(open);
     assert!(trips < 0.25, "{trips}");
+}
+
+#[test]
+fn a_large_value_is_copied_in_one_round_trip_and_then_saved_in_another() {
+    let trips = round_trips(|_, nth| vec![Put { large: true, export: None }, Release(nth)]);
+    assert!(trips < 2.4, "{trips}");
+}
+
+#[test]
+fn a_large_result_reaches_a_regular_reader_while_its_letter_does() {
+    let trips = round_trips(|library, nth| {
+        let large = Function { large: true, ..Function::default() };
+        vec![task_far_away(library, large), Get(vec![nth]), Release(nth)]
+    });
+    assert!(trips < 3.7, "{trips}");
 }

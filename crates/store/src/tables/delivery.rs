@@ -57,6 +57,10 @@ impl Delivery<'_> {
         envelope.values.extend(enclosures(objects, optional));
         envelope.hosts = holds.iter().filter_map(|id| id.as_actor()).map(|id| (id, self.tables.host(id))).collect();
         envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
+        let results = if let Letter::Results { values, .. } = &envelope.letter { &values[..] } else { &[] };
+        let blobs = results.iter().chain(envelope.values.iter().map(|(_, value)| value)).filter_map(Value::blob);
+        let own = blobs.filter(|blob| blob.id.owner() == self.tables.shard);
+        self.effects.extend(own.map(|blob| Effect::BlobMentioned(blob.id, to)));
         let written = self.tables.post.write(to, codec::encode(&envelope));
         let posted =
             if matches!(envelope.letter, Letter::Release(_)) { Effect::PostedAtLeisure } else { Effect::Posted };

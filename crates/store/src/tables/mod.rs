@@ -115,6 +115,8 @@ pub enum Effect {
     Posted(ShardId, u64),
     /// The same, but nobody is waiting for the last of them.
     PostedAtLeisure(ShardId, u64),
+    /// A letter to that shard has a result or an argument that is this blob, which is this shard's own.
+    BlobMentioned(BlobId, ShardId),
     BlobFreed(BlobId),
     /// What this shard's node is to reserve for the group has changed.
     Reserved(GroupId),

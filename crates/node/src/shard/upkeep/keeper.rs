@@ -62,7 +62,7 @@ impl Keeper {
     /// Returns whether the copies have the blob already.
     fn start_copying(&mut self, cx: &mut Context, blob: BlobId, purpose: Purpose) -> bool {
         let copied = *self.copying.entry(blob).or_insert_with(|| {
-            cx.blobs.handle_copying(cx.now, blob, purpose);
+            cx.blobs.handle_copying(cx.now, blob, purpose, cx.view, cx.outbox);
             cx.copies.keep_blob(cx.now, blob);
             false
         });
