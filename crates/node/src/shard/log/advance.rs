@@ -22,15 +22,18 @@ const MAIL_GAP: Duration = Duration::from_millis(2);
 const MAX_BURST_MAILS: u32 = 16;
 /// This bounds the connections that the shard's copies must open.
 const MAX_READERS: usize = 16;
-/// A shard that has not been written to for this long gives up its place among those.
-const READER_LIFE: Duration = Duration::from_secs(1);
+/// A shard that has not been written to for this long gives up its place among those. Beside such pauses, half a
+/// round trip is nothing.
+const READER_LIFE: Duration = Duration::from_millis(250);
+/// A reader is regular after so many mails with no such pause. A passing exchange is not worth the connections.
+const REGULAR_MAILS: u8 = 6;
 
 #[derive(Default)]
 pub(crate) struct Advances {
     /// The shards to which awaited letters have been written since the last flush.
     written_to: BTreeSet<ShardId>,
-    /// With when each was last written to.
-    readers: BTreeMap<ShardId, Time>,
+    /// With when each was last written to, and how often it has been.
+    readers: BTreeMap<ShardId, (Time, u8)>,
     /// When the mails so far would all have gone, at one in each [`MAIL_GAP`].
     paid_off_at: Time,
     /// These wait for this node's own disk, which is part of the save too.
@@ -61,10 +64,14 @@ impl Advances {
         }
     }
 
-    /// A first letter would gain nothing, since the copies have no connection to its reader yet.
     fn is_regular(&mut self, now: Time, to: ShardId) -> bool {
-        self.readers.retain(|_, written_at| now - *written_at < READER_LIFE);
-        (self.readers.len() < MAX_READERS || self.readers.contains_key(&to)) && self.readers.insert(to, now).is_some()
+        self.readers.retain(|_, (written_at, _)| now - *written_at < READER_LIFE);
+        if self.readers.len() == MAX_READERS && !self.readers.contains_key(&to) {
+            return false;
+        }
+        let (written_at, mails) = self.readers.entry(to).or_default();
+        (*written_at, *mails) = (now, mails.saturating_add(1));
+        *mails >= REGULAR_MAILS
     }
 
     fn prepare(&mut self, cx: &mut Context, ledger: &Ledger, to: ShardId, saved: u64) -> Option<(Peer, AdvanceMail)> {
