@@ -91,7 +91,9 @@ def test_an_actor_whose_replay_differs_fails_naming_the_call_and_the_cure(testbe
     upwell.get(getattr(fickle, method).remote(tmp_path / "ran"))
     before = upwell.get(sink.all.remote())
     upwell.kill(fickle, no_restart=False)
-    with pytest.raises(ActorDiedError, match=rf'Fickle\.{method} was run again.*{difference}.*checkpoint="every_call"'):
+    with pytest.raises(
+        ActorDiedError, match=rf"Fickle\.{method} was run again.*{difference}.*Give the class __upwell_save__"
+    ):
         upwell.get(fickle.all_places.remote())
     assert upwell.get(sink.all.remote()) == before
     assert len(divergences(testbed)) == 1
