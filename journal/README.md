@@ -27,7 +27,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Membership.** [Councils of voters](councils.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
-**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) ·
+**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [What a checkpoint holds](actor-checkpoints.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [recomputing without a storm](recovery-lane.md)

@@ -42,7 +42,7 @@ class HostedActor:
     watch: Watch | None = None
     """Says whether a call needs a checkpoint with its reply."""
     _instance: Any = None
-    _has_failed_to_save = False
+    _has_replayed = _has_unwatched_database = False
 
     def __init__(
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
@@ -58,7 +58,7 @@ class HostedActor:
         self._stage = stage
         self._past = past
         queues.uninstall()
-        self.inputs = CallInputs(self.cls.__name__, self._save_unless_hopeless)
+        self.inputs = CallInputs(self.cls.__name__, self.save)
         self._cleaning = threading.Lock()
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
@@ -132,6 +132,16 @@ class HostedActor:
     def note_functions(self, arguments: Iterable[Any]) -> None:
         self.checkpointer.note_functions(arguments)
 
+    def note_replay(self, *, of_constructor: bool = False) -> None:
+        """A call that had finished is being run again."""
+        if self._has_replayed:
+            return
+        self._has_replayed = True
+        if reader := self.checkpointer.clock_reader(with_constructor=of_constructor):
+            self._warn("clock", checkpoints.explain_clock(reader))
+        if self._has_unwatched_database:
+            self._warn("database", checkpoints.explain_database())
+
     def likenesses(self) -> dict[str, Likeness]:
         """Of the plain data in the instance and in its class."""
         from upwell._likeness import likenesses  # Only a drill needs it.
@@ -152,29 +162,25 @@ class HostedActor:
             checkpoint = self.checkpointer.save(state)
         except Exception as error:
             is_excused = self.background and self.background.excuses(error)
-            if not self._has_failed_to_save and not is_excused:
+            if self.inputs.is_saveable and not is_excused:
                 self._warn("checkpoint", checkpoints.explain(error))
-            self._has_failed_to_save, self.watch = True, None
+            self.inputs.is_saveable, self.watch = False, None
             return None
         if self.background:
             self.background.start_afresh()
         if self.overlap:
             self.overlap.start_afresh()
         self.inputs.note_checkpoint(checkpoint)
-        self._has_failed_to_save = False
+        self.inputs.is_saveable = True
         self._watch_replies()
         return checkpoint
-
-    def _save_unless_hopeless(self) -> Outgoing | None:
-        """After a failure it waits until its node asks for a checkpoint again."""
-        return None if self._has_failed_to_save else self.save()
 
     def _watch_replies(self) -> None:
         self.watch = self.checkpointer.watch(self._instance)
         if self.watch and (self.overlap or not self.watch.is_worth(self.checkpointer.size_bytes)):
             if self.watch.written_maps:
                 self._warn("maps", checkpoints.explain_map(self.watch.written_maps[0]))
-            self.watch = None
+            self._has_unwatched_database, self.watch = bool(self.watch.databases), None
 
     def _warn(self, topic: str, trouble: str) -> None:
         name = self.cls.__name__

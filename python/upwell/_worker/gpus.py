@@ -1,6 +1,7 @@
 """Shows a worker only the GPUs that its task or actor was given, and says when a replay has computed on them."""
 
 import os
+from collections.abc import Callable
 
 from upwell._native import Run
 from upwell._process import attached, process
@@ -25,13 +26,13 @@ def show() -> None:
         os.environ[_VARIABLE] = ",".join(map(str, process.gpu_ids))
 
 
-def note_call(run: Run, class_name: str) -> None:
+def note_call(run: Run, class_name: str, cure: Callable[[], str]) -> None:
     """An actor's weights may differ in their last bits though its replies do not, and no comparison would show it."""
     global _has_replayed
     if _has_replayed and not run.finished and _is_device_open():
         warning = (
             f"The actor {class_name} was recovered by running calls again on a GPU, so the last bits of its state may "
-            'differ from before. To avoid such replays, give it checkpoint="every_call".'
+            f"differ from before. {cure()}"
         )
         attached().session.warn_once(run.driver, f"gpu:{class_name}", warning)
     _has_replayed = run.finished

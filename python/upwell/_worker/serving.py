@@ -78,7 +78,9 @@ class Worker:
             actor = process.actor
             if type(order) is Run:
                 if process.gpu_ids and actor:
-                    gpus.note_call(order, actor.cls.__name__)
+                    gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
+                if actor and actor.recovered and order.finished:
+                    actor.note_replay()
                 if actor and actor.overlap:
                     actor.overlap.start(order, actor.method)
                 else:
@@ -233,6 +235,8 @@ class Worker:
         if failed is not None:
             self._session.exit(f"its constructor could not be run: {_errors.exception_of(failed)}")
         actor = self._become_actor(run, adopt(run.code_id), run.code())
+        if run.finished:
+            actor.note_replay(of_constructor=True)
         positional, keywords = unpack(args, needed)
         actor.construct(*positional, **keywords)
 

@@ -36,14 +36,33 @@ def code_of(checkpoint: Any) -> ObjectRef[Any]:
 
 def explain(error: Exception) -> str:
     """Why an actor cannot be checkpointed, and what to do about it. It follows the actor's name."""
-    cure = "Give it __upwell_save__ and __upwell_restore__ methods"
+    cure, caveat = "Give it __upwell_save__ and __upwell_restore__ methods", ""
     if isinstance(error, HiddenStateError):
-        cure += f", or, if that keeps none, the class attribute __upwell_stateless__ = [{error.library!r}]"
-    return f"cannot be checkpointed ({error}), so all its calls are kept, and would be run again to recover it. {cure}."
+        cure += (
+            f", or, if that keeps nothing that matters, the class attribute __upwell_stateless__ = [{error.library!r}]"
+        )
+    if isinstance(error, HiddenStateError) and not error.variable:
+        caveat = " A clock or entropy that this native code reads itself is not recorded, so a replay reads another."
+    kept = "so all its calls are kept, and would be run again to recover it"
+    return f"cannot be checkpointed ({error}), {kept}.{caveat} {cure}."
+
+
+def explain_clock(function: str) -> str:
+    return (
+        f"was recovered by running calls again, and its {function} asks NumPy for the time, which cannot be recorded. "
+        "So times in its state may be later than they were. Use numpy.datetime64(datetime.datetime.utcnow()) instead."
+    )
 
 
 def explain_map(path: str) -> str:
     return (
         f"writes to {path} through a memory map, and cannot be checkpointed with every reply. After a recovery its "
         "last calls would find their own writes already there. Have them assign to the map, and not add to it."
+    )
+
+
+def explain_database() -> str:
+    return (
+        "was recovered by running calls again, since it is too large or too busy to be checkpointed with every reply. "
+        "What they had written to its SQLite file may now be there twice, and what they read may have changed."
     )

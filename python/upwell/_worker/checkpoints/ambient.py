@@ -11,7 +11,7 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from upwell._worker.checkpoints import origins
+from upwell._worker.checkpoints import library_settings, origins
 
 _JAX_OPTIONS = "jax_enable_x64", "jax_default_prng_impl", "jax_default_matmul_precision", "jax_threefry_partitionable"
 
@@ -117,11 +117,10 @@ _SETTINGS = [
         lambda printing, saved: vars(printing.PRINT_OPTS).update(saved),
     ),
     _Setting("gymnasium", _read_environments, lambda gymnasium, saved: gymnasium.registry.update(saved)),
-    _Setting(
-        "torch",
-        lambda torch: torch._C._get_deterministic_algorithms(),
-        lambda torch, mode: torch._C._set_deterministic_algorithms(mode),
-    ),
+    _Setting("torch", library_settings.read_pytorch, library_settings.write_pytorch),
+    _Setting("matplotlib", library_settings.read_rc_params, lambda library, saved: library.rcParams.update(saved)),
+    _Setting("matplotlib.pyplot", library_settings.read_figures, library_settings.write_figures),
+    _Setting("sqlite3", library_settings.read_sqlite_types, library_settings.write_sqlite_types),
 ]
 
 

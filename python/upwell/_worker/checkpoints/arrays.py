@@ -95,11 +95,6 @@ def reduce_record(record: Any) -> Any:
     return NotImplemented if record.base is None else (operator.getitem, (sys.modules["numpy"].asarray(record), ()))
 
 
-def reduce_table(table: Any) -> Any:
-    """The tables of pandas share memory only until one is written to, and their pickles forget which they are."""
-    return table.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-
-
 def _is_object_view(array: Any, owner: Any) -> bool:
     is_view = owner is not array and type(owner) is type(array) and array.size
     return bool(is_view and array.dtype.kind == owner.dtype.kind == "O" and owner.flags.c_contiguous)

@@ -17,6 +17,7 @@ from upwell._native import ObjectRef, adopt, digest
 from upwell._worker.checkpoints import ambient, caches, instances, origins, replies, scopes, sets, trust
 from upwell._worker.checkpoints.arrays import SharedMemory
 from upwell._worker.checkpoints.dependencies import Dependencies
+from upwell._worker.checkpoints.library_globals import LibraryGlobals
 from upwell._worker.checkpoints.pickling import Knowledge, StatePickler, StateUnpickler
 from upwell._worker.checkpoints.variables import LARGE_BYTES, Measure, Saved, Variables
 
@@ -33,9 +34,11 @@ _DEEP_RECURSION_LIMIT = 12_000
 
 
 class HiddenStateError(pickle.PicklingError):
-    def __init__(self, library: str) -> None:
-        super().__init__(f"it uses {library}, whose native code may keep state that no pickle holds")
-        self.library = library
+    def __init__(self, library: str, variable: str | None = None) -> None:
+        """Without a variable, it is the library's native code that is in doubt."""
+        state = f"global {variable} has changed" if variable else "native code may keep state that no pickle holds"
+        super().__init__(f"it uses {library}, whose {state}")
+        self.library, self.variable = library, variable
 
 
 class _LargeError(Exception):
@@ -71,6 +74,8 @@ class Checkpointer:
         for path in _ALWAYS_THERE:
             known.spotter.name(scopes.follow(path, []), path)
         self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()), known.spotter.name_of)
+        known.names = self._dependencies.names
+        self._library_globals = LibraryGlobals()
         self._variables = Variables(known.spotter, self._dependencies, self._measure)
         self._confusion: Exception | None = None
         try:
@@ -84,6 +89,7 @@ class Checkpointer:
         arrivals, self._arrivals = self._arrivals, {}
         self._dependencies.add([self._knowledge.actor_class, *arrivals.values()], has_imported=has_imported)
         self._variables.measure_new()
+        self._library_globals.watch(self._dependencies.unknown_packages())
 
     def note_functions(self, arguments: Iterable[Any]) -> None:
         """A call may run one and not keep it."""
@@ -110,6 +116,9 @@ class Checkpointer:
             if has_grown := self._dependencies.add([*pickler.reducers, *pickler.code, *code]):
                 pickler.release()
             self._refuse_hidden_state()
+        if not self._saves_itself and (variable := self._library_globals.first_change(self._dependencies.patches)):
+            pickler.release()
+            raise HiddenStateError(origins.package_of(variable), variable)
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)
@@ -126,9 +135,15 @@ class Checkpointer:
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
         (met_sets, outside), self._met = self._met, ([], [])
-        if not met_sets and not outside and not self._dependencies.makes_sets:
+        makes_sets, reads_clock = self._dependencies.makes_sets, self.clock_reader() is not None
+        if not met_sets and not outside and not makes_sets and not reads_clock:
             return None
-        return replies.Watch(met_sets, outside, instance, makes_sets=self._dependencies.makes_sets)
+        return replies.Watch(met_sets, outside, instance, makes_sets=makes_sets, reads_clock=reads_clock)
+
+    def clock_reader(self, *, with_constructor: bool = False) -> str | None:
+        """The name of a function that the actor may run, and that reads a clock which cannot be recorded."""
+        constructor = None if with_constructor else getattr(self._knowledge.actor_class.__init__, "__code__", None)  # type: ignore[misc]
+        return min((code.co_name for code in self._dependencies.clock_readers if code is not constructor), default=None)
 
     def _refuse_hidden_state(self) -> None:
         if (library := self._dependencies.hidden_state) and not self._saves_itself:
@@ -242,6 +257,7 @@ class Checkpointer:
         sets.lay_out(layouts)
         self._ambient.restore(settings)
         ambient.patch(patches)
+        self._library_globals.start_afresh()
         self._met = [each for each, _, _ in layouts], outside
         self.size_bytes = _size_bytes(stream, *buffers)
         return state

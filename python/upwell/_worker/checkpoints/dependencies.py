@@ -30,11 +30,13 @@ class Dependencies:
         """What the functions import as they run."""
         self.patches: set[tuple[str, ...]] = set()
         """The attributes of modules to which they assign, each as a module's name and a chain of attributes."""
+        self.clock_readers: set[types.CodeType] = set()
+        """The functions that have native code read a clock, which cannot be recorded."""
         self._has_path = has_path
         self._stateless = frozenset(stateless)
         self._seen: dict[Any, Any] = {}
         self._named_count = 0
-        self._names: set[str] = set()
+        self.names: set[str] = set()
         self._globals: dict[int, set[str]] = {}
         self._modules: list[types.ModuleType] = []
         self._libraries: set[str] = set()
@@ -56,10 +58,19 @@ class Dependencies:
             while self._pending:
                 self._visit(self._pending.pop())
             for module in self._modules:  # Any attribute of any name may be one of its variables.
-                self._reach(vars(module), self._names)
+                self._reach(vars(module), self.names)
         if self.hidden_state is None and (has_imported or len(self._libraries) > libraries):
             self.hidden_state = self._find_native_code()
         return self._extent() != before
+
+    def unknown_packages(self) -> set[str]:
+        """The libraries that it uses or may import, and for which nobody has vouched."""
+        return (
+            set(map(origins.package_of, self._libraries | self.imports))
+            - origins.KNOWN
+            - self._stateless
+            - {"__main__"}
+        )
 
     def findings(self) -> tuple[Any, ...]:
         """For a checkpoint, since the code in which they were found may have been an argument, and be gone."""
@@ -121,7 +132,7 @@ class Dependencies:
         variables, used = function.__globals__, set()
         for body in map(bytecode.read, bytecode.with_inner(function.__code__)):
             used |= body.globals
-            self._names |= body.names
+            self.names |= body.names
             self.makes_sets |= body.makes_sets
             imported = {name for each in body.imports for name in _meanings(each, body, variables.get("__package__"))}
             self.imports |= imported
@@ -130,6 +141,8 @@ class Dependencies:
                 self._note_assignment(variables.get(root), attributes)
                 if root in imported:
                     self.patches.add((root, *attributes))
+        if any(map(bytecode.asks_numpy_for_the_time, bytecode.with_inner(function.__code__))):
+            self.clock_readers.add(function.__code__)
         self.makes_sets |= "set" in used
         self.takes_addresses |= "id" in used
         if self._has_path(variables):
@@ -145,11 +158,11 @@ class Dependencies:
 
     @property
     def opens_descriptors(self) -> bool:
-        return not self._names.isdisjoint(_OPENERS)
+        return not self.names.isdisjoint(_OPENERS)
 
     @property
     def resizes(self) -> bool:
-        return "resize" in self._names
+        return "resize" in self.names
 
     def _key(self, value: Any) -> Any:
         """Closures and the functions in arguments come and go, and those of one `def` have the same names in them."""
@@ -157,7 +170,7 @@ class Dependencies:
 
     def _find_native_code(self) -> str | None:
         packages = set(map(origins.package_of, self._libraries))
-        if not self._names.isdisjoint(_LOADERS) and "ctypes" in sys.modules and "ctypes" not in self._stateless:
+        if not self.names.isdisjoint(_LOADERS) and "ctypes" in sys.modules and "ctypes" not in self._stateless:
             return "ctypes"
         pending, cleared = sorted(packages - origins.KNOWN), set(origins.KNOWN | self._stateless)
         while pending:

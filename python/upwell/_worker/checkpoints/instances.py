@@ -10,6 +10,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import copyreg
+import dis
 import enum
 import functools
 import pickle
@@ -21,6 +22,7 @@ from typing import Any
 from upwell._worker.checkpoints import origins
 
 _CACHED_CLASSES = 1024
+_CACHED_ATTRIBUTES = 16_384
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 _MAPPINGS = collections.OrderedDict, collections.defaultdict, dict
 _BASES = object, list, set, collections.deque, *_MAPPINGS
@@ -198,6 +200,40 @@ def reduce_by_hooks(obj: Any, reduced: Any, rebuilt: Collection[str]) -> Any:
     is_whole = not rebuilt and _base_of(obj) is object
     whole = attributes_of(obj) if is_whole and hasattr(type(obj), "__setstate__") else None
     return make, arguments, (state, set_state, rest, whole), items, pairs, _set_state
+
+
+def may_drop_attributes(kind: Any) -> bool:
+    """Whether it is a known library's, takes any attribute, and has its own idea of which to pickle."""
+    is_stock = not has_hooks(kind) and all(getattr(kind, name) is getattr(object, name) for name in _REDUCING)
+    is_exempt = issubclass(kind, enum.Enum | BaseException) or kind in copyreg.dispatch_table
+    return bool(kind.__dictoffset__) and origins.is_known(kind) and not is_stock and not is_exempt
+
+
+def added_attributes(obj: Any, users_names: Collection[str]) -> dict[str, Any]:
+    """Those that a library's class knows nothing of, as after `table.source = "lab"`."""
+    kind: Any = type(obj)
+    return {
+        name: value
+        for name, value in object.__getattribute__(obj, "__dict__").items()
+        if type(name) is str and (name[:1] != "_" or name in users_names) and not _is_own_attribute(kind, name)
+    }
+
+
+@functools.lru_cache(_CACHED_ATTRIBUTES)
+def _is_own_attribute(kind: Any, name: str) -> bool:
+    """Its hooks may have good reason to drop one of these, such as a cache or a window."""
+    codes = [it.__code__ for base in kind.__mro__ for it in vars(base).values() if type(it) is FunctionType]
+    uses = (each for code in codes if name in code.co_names for each in dis.get_instructions(code))
+    return hasattr(kind, name) or any(each.opname == "STORE_ATTR" and each.argval == name for each in uses)
+
+
+def with_attributes(reduced: Any, added: dict[str, Any]) -> Any:
+    """`reduced` is from `ask_hooks`."""
+    if type(reduced) is not tuple:
+        return reduced
+    make, arguments, state, items, pairs, set_state = reduced
+    dropped = {name: value for name, value in added.items() if type(state) is not dict or name not in state}
+    return (make, arguments, (state, set_state, dropped, None), items, pairs, _set_state) if dropped else reduced
 
 
 def _set_state(obj: Any, saved: tuple[Any, Callable[[Any, Any], None] | None, dict[str, Any], Any]) -> None:

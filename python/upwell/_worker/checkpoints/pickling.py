@@ -11,7 +11,7 @@ import io
 import mmap
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -21,7 +21,18 @@ from upwell._canonical.forms import Reduced
 from upwell._native import ObjectRef, Spotter, past_scalars
 from upwell._serialization import Pickler, custom_reducers
 from upwell._worker import randomness
-from upwell._worker.checkpoints import arrays, files, instances, locks, origins, scopes, sentinels, standard, trust
+from upwell._worker.checkpoints import (
+    arrays,
+    databases,
+    files,
+    instances,
+    locks,
+    origins,
+    scopes,
+    sentinels,
+    standard,
+    trust,
+)
 from upwell._worker.checkpoints.instances import Way
 from upwell._worker.checkpoints.tensors import Tensors
 
@@ -53,6 +64,8 @@ class Knowledge:
     """The attributes that cannot be saved, and for which their class's hooks are trusted."""
     passed_over: set[type] = dataclasses.field(default_factory=set)
     """The classes whose hooks have been asked, and have neither refused nor had anything to add."""
+    names: Collection[str] = ()
+    """All that are in the actor's code."""
     may_hold_descriptors: bool = False
     may_resize_arrays: bool = False
 
@@ -89,7 +102,7 @@ class StatePickler(Pickler):
         self.sets: list[Any] = []
         """Those of subclasses. The spotter has the rest."""
         self.outside: list[Any] = []
-        """Files and maps."""
+        """Files, maps and databases."""
         self.doubtful: dict[type, Any] = {}
         """The last instance of each class whose hooks may leave out what cannot be saved."""
         self.hooked: dict[Any, Any] = {}
@@ -121,7 +134,7 @@ class StatePickler(Pickler):
         if kind in custom_reducers:
             return super().reducer_override
         if self._shared and issubclass(kind, (_class("pandas", "DataFrame"), _class("pandas", "Series"))):
-            return arrays.reduce_table
+            return self._reduce_table
         reducer, may_be_sentinel = _plan_for(kind)
         if may_be_sentinel:
             self._elsewhere |= sentinels.of_class(kind)
@@ -131,6 +144,15 @@ class StatePickler(Pickler):
 
     def _reduce_as_value(self, obj: Any) -> Any:
         return super().reducer_override(obj)
+
+    def _reduce_table(self, table: Any) -> Any:
+        """The tables of pandas share memory only until one is written to, and their pickles forget which they are."""
+        added = instances.added_attributes(table, self._knowledge.names)
+        return instances.with_attributes(instances.ask_hooks(table.copy()), added)
+
+    def _reduce_known(self, obj: Any) -> Any:
+        added = instances.added_attributes(obj, self._knowledge.names)
+        return instances.with_attributes(instances.ask_hooks(obj), added) if added else NotImplemented
 
     def _reduce_tensor(self, tensor: Any) -> Any:
         self._tensors = self._tensors or Tensors(self._shared)
@@ -147,6 +169,12 @@ class StatePickler(Pickler):
     def _reduce_outside(self, opened: Any) -> Any:
         self.outside.append(opened)
         return _REDUCERS[type(opened)](opened)
+
+    def _reduce_database(self, obj: Any) -> Any:
+        if isinstance(obj, sys.modules["_sqlite3"].Cursor):
+            return databases.reduce_cursor(obj)
+        self.outside.append(obj)
+        return databases.reduce_connection(obj)
 
     def _reduce_array(self, array: Any) -> Any:
         self.arrays.append(array)
@@ -229,6 +257,8 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return None, False
     if kind.__module__ == "_csv" and kind.__name__ in ("reader", "writer"):
         return files.reduce_csv, False
+    if issubclass(kind, (_class("_sqlite3", "Connection"), _class("_sqlite3", "Cursor"))):
+        return "_reduce_database", False
     if issubclass(kind, _class("numpy", "ndarray")):
         return "_reduce_array", False
     if kind is _class("numpy", "void"):
@@ -242,7 +272,9 @@ def _plan_for(kind: Any) -> tuple[Reducer | str | None, bool]:
         return instances.reduce_error, False
     if instances.is_plain(kind) and (not is_a_librarys or kind.__module__ == "argparse"):
         return instances.reduce_plain, False
-    return None if way is Way.STOCK and not issubclass(kind, set | frozenset) else "_reduce_instance", is_a_librarys
+    if way is Way.STOCK and not issubclass(kind, set | frozenset):
+        return "_reduce_known" if instances.may_drop_attributes(kind) else None, is_a_librarys
+    return "_reduce_instance", is_a_librarys
 
 
 def _class(module: str, name: str) -> Any:

@@ -7,7 +7,7 @@ import mmap
 import os
 from typing import Any
 
-from upwell._worker.checkpoints import files, sets
+from upwell._worker.checkpoints import databases, files, sets
 
 _SMALL_STATE_BYTES = 256 << 10
 _MAPPING_STATE_BYTES = 8 << 20
@@ -17,14 +17,17 @@ _WATCHED_SETS = 32
 class Watch:
     """Of what the last checkpoint met."""
 
-    def __init__(self, met_sets: list[Any], outside: list[Any], instance: Any, *, makes_sets: bool) -> None:
+    def __init__(
+        self, met_sets: list[Any], outside: list[Any], instance: Any, *, makes_sets: bool, reads_clock: bool
+    ) -> None:
         maps = [files.mapping_of(it) for it in outside if type(it) is mmap.mmap and not it.closed]
         self.written_maps = [it.path for it in maps if it.path and it.is_writable and it.is_shared]
         """A replay would find its own writes already there."""
-        self._is_always_due = bool(self.written_maps) or any(map(sets.follows_addresses, met_sets))
+        self._is_always_due = reads_clock or bool(self.written_maps) or any(map(sets.follows_addresses, met_sets))
         opened = [it for it in outside if type(it) is io.FileIO and not it.closed and it.writable()]
         self._files = [(file, file.tell()) for file in opened if "a" in file.mode or file.readable()]
         """And would append again what had reached one of these."""
+        self.databases = [databases.Watch(it) for it in outside if databases.is_on_file(it)]
         self._sets = [it for it in met_sets if len(it) <= 1 and isinstance(it, set)][:_WATCHED_SETS]
         self._attributes = getattr(instance, "__dict__", {}) if makes_sets else {}
 
@@ -34,6 +37,8 @@ class Watch:
 
     def is_due(self) -> bool:
         if self._is_always_due or any(map(sets.follows_addresses, self._sets)):
+            return True
+        if any(watch.is_due() for watch in self.databases):
             return True
         if any(type(value) is set and sets.follows_addresses(value) for value in list(self._attributes.values())):
             return True

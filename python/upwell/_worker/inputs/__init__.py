@@ -5,12 +5,23 @@ from __future__ import annotations
 from typing import Any
 
 from upwell._native import Recorder
-from upwell._worker.inputs import branches, clocks, completions, descriptors, entropy, files, locations, peers, queues
+from upwell._worker.inputs import (
+    branches,
+    clocks,
+    completions,
+    databases,
+    descriptors,
+    entropy,
+    files,
+    locations,
+    peers,
+    queues,
+)
 
 
 def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
-    for source in clocks, entropy, branches, completions, queues, files, descriptors, peers, locations:
+    for source in clocks, entropy, branches, completions, queues, files, databases, descriptors, peers, locations:
         source.install()
 
 

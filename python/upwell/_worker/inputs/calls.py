@@ -29,6 +29,8 @@ _UNRECORDED = site_of("unrecorded read")
 
 class CallInputs:
     def __init__(self, class_name: str, save: Callable[[], Outgoing | None]) -> None:
+        self.is_saveable = True
+        """After a checkpoint has failed, none is tried here until one that the node asks for has succeeded."""
         self._class_name = class_name
         self._save = save
         self._native_reads = NativeReads()
@@ -59,10 +61,16 @@ class CallInputs:
             _SMALL_STATE_BYTES, _STATE_PER_BYTE_READ * read_bytes
         )
         is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self._state_bytes)
-        checkpoint = self._save() if is_cheap or is_cheaper or has_gap or (is_unrecorded and self._afford()) else None
+        is_due = self.is_saveable and (is_cheap or is_cheaper or has_gap or (is_unrecorded and self._afford()))
+        checkpoint = self._save() if is_due else None
         if checkpoint is None and is_unrecorded:
             Recorder.record(_UNRECORDED, b"")
         return checkpoint
+
+    def cure_for_replays(self) -> str:
+        if not self._state_bytes:  # The end of its constructor was a chance to have one.
+            return "It has never been checkpointed: give it __upwell_save__ and __upwell_restore__ methods."
+        return 'To avoid such replays, give it checkpoint="every_call", unless you were told that it cannot have one.'
 
     def _afford(self) -> bool:
         cost_s, now_s = self._state_bytes / _ALLOWANCE_BYTES_PER_S, time.monotonic()
@@ -76,7 +84,6 @@ class CallInputs:
             warning = (
                 f"The actor {self._class_name} was recovered by running {thread.label} again, which reads what cannot "
                 "be recorded: a file or a pipe by way of C, or a clock many millions of times. Its replies and calls "
-                "are compared, but its state may differ if the source has changed. To avoid such replays, give it "
-                'checkpoint="every_call".'
+                f"are compared, but its state may differ if the source has changed. {self.cure_for_replays()}"
             )
             attached().session.warn_once(run.driver, f"inputs:{self._class_name}", warning)

@@ -1,0 +1,108 @@
+"""A worker's connections to SQLite. Its own tell nobody how they were opened or set up, and a checkpoint must know."""
+
+from __future__ import annotations
+
+import _sqlite3
+import random
+from collections.abc import Callable
+from typing import Any
+
+_OPTIONS = "timeout", "detect_types", "isolation_level", "check_same_thread", "factory", "cached_statements", "uri"
+_REPEATABLE = (
+    "create_function",
+    "create_aggregate",
+    "create_window_function",
+    "create_collation",
+    "setlimit",
+    "setconfig",
+)
+_UNREPEATABLE = "set_authorizer", "set_progress_handler", "set_trace_callback", "load_extension", "blobopen"
+"""A checkpoint's own queries would set off the first three."""
+
+
+class Dice:
+    """In place of SQLite's `random()` and `randomblob()`. Its seed is drawn when first needed, and so is recorded."""
+
+    generator: random.Random | None = None
+
+    def blob(self, size: Any) -> bytes:
+        self.generator = self.generator or random.Random()
+        return self.generator.randbytes(max(int(size or 0), 1))
+
+    def integer(self) -> int:
+        return max(int.from_bytes(self.blob(8), "little", signed=True), 1 - 2**63)  # So that `abs` cannot overflow.
+
+    def serve(self, connection: Any) -> None:
+        _sqlite3.Connection.create_function(connection, "random", 0, self.integer)
+        _sqlite3.Connection.create_function(connection, "randomblob", 1, self.blob)
+
+
+class Setup:
+    def __init__(self, database: Any, options: dict[str, Any]) -> None:
+        self.database, self.options = database, options
+        self.dice = Dice()
+        self.calls: dict[Any, tuple[str, tuple[Any, ...], dict[str, Any]]] = {}
+        self.obstacle: str | None = None
+        self.is_closed = False
+        self.earlier_changes = 0
+        """Made by way of the connections that this one has been restored from."""
+
+
+class Connection(_sqlite3.Connection):
+    __module__ = "sqlite3"
+    __slots__ = ("__weakref__", "_setup")
+    _setup: Setup
+
+    def close(self) -> None:
+        super().close()
+        self._setup.is_closed = True
+
+    @property
+    def total_changes(self) -> int:
+        return super().total_changes + self._setup.earlier_changes
+
+
+def _noting(name: str) -> Callable[..., Any]:
+    def method(self: Connection, *args: Any, **keywords: Any) -> Any:
+        result = getattr(_sqlite3.Connection, name)(self, *args, **keywords)
+        if name in _UNREPEATABLE:
+            self._setup.obstacle = name
+        else:  # One that is made again replaces the last.
+            key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int))
+            self._setup.calls.pop(key, None)
+            self._setup.calls[key] = name, args, keywords
+        return result
+
+    return method
+
+
+for _name in _REPEATABLE + _UNREPEATABLE:
+    if hasattr(_sqlite3.Connection, _name):
+        setattr(Connection, _name, _noting(_name))
+
+
+def connect(real: Callable[..., Any], database: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    options = dict(zip(_OPTIONS, args, strict=False), **keywords)
+    if options.get("factory", _sqlite3.Connection) is not _sqlite3.Connection:
+        connection = real(database, *args, **keywords)
+        if isinstance(connection, _sqlite3.Connection):
+            Dice().serve(connection)
+        return connection
+    options.pop("factory", None)
+    connection = real(database, factory=Connection, **options)
+    connection._setup = Setup(database, options)
+    connection._setup.dice.serve(connection)
+    return connection
+
+
+class RestoredCursor(_sqlite3.Cursor):
+    """It tells of the last statement that the original ran, until it runs one itself."""
+
+    last: dict[str, Any]
+
+    def __getattribute__(self, name: str) -> Any:
+        last = super().__getattribute__("last")
+        if name.startswith("execute"):
+            for stale in "description", "rowcount", *(["lastrowid"] if name == "execute" else []):
+                last.pop(stale, None)
+        return last[name] if name in last else super().__getattribute__(name)
