@@ -7,7 +7,7 @@ const INTERVAL: Duration = Duration::from_millis(2500);
 /// Up to 255 of these are taken off it.
 const SCATTER_STEP: Duration = Duration::from_micros(2500);
 /// It is overdue once a replay would take this long.
-const LONGEST_REPLAY: Duration = Duration::from_secs(5);
+const LONGEST_REPLAY: Duration = Duration::from_millis(3500);
 /// The actor's owner is warned when it has been overdue for this long.
 const WARN_AFTER: Duration = Duration::from_secs(15);
 /// A checkpoint is worth it when it saves this many times its cost...
