@@ -351,7 +351,7 @@ found two hangs in the coordinator. See [broken links](broken-links.md). Guarded
 ## On a full network, deaths spread round the ring
 
 Found with 39,360 simulators on 246 machines. See [congestion](congestion.md). Guarded by
-`deaths_on_a_slow_network_do_not_spread_round_the_ring`. **Open:** the job makes no progress on such a network even so.
+`deaths_on_a_slow_network_do_not_spread_round_the_ring`. The job's own collapse is guarded by `tests/deployment/test_full_network.py`.
 
 ## A reply could lend a blob that was found damaged in the same turn
 

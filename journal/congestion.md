@@ -26,6 +26,7 @@ The third row's two changes were tried by hand and never committed. They slow ev
 **The wrong guess** was that false deaths were the whole collapse. Without nearly all of them it was still stuck, and we did not find on
 what. Large values have [connections of their own](connections-between-nodes.md), but share the machine's one queue with every save and letter. The next
 thing to build is a limit on the bytes of blobs that a machine has in flight, which shrinks as small messages slow down.
-That has since been [built](flow-control.md).
+That has since been [built](flow-control.md), and so have [paced checkpoints](pacing-checkpoints.md), [longer waits for the slow](failure-detection.md#slow-is-not-dead)
+and [push-back](backpressure.md#holding-a-caller-to-the-pace-of-its-work). The same sixteen capped machines now [keep 98%](../docs/climb.md#on-a-narrow-network) of their useful rate, with no false death.
 
 **Why the simulators missed it.** Neither had a network that could fill. Both do now.
