@@ -36,8 +36,8 @@ The floor was then 5 s. The first three rows ran on four quiet cores of a busy m
 
 Half bought no quicker recovery, so it is a fifth. That variant was one constant, and was not committed.
 
-**The floor** was lowered after runs taken side by side on quiet cores, at `4e1ee00`. With 5 s the longest stall was 8.0 and 8.0 s, and with 3.5 s it was 6.1 and 6.0. That
-cost about 0.6 MB/s, and no updates: 26 in each of four runs, against 25 to 30.
+**The floor** was lowered after runs taken side by side on quiet cores, at `4e1ee00`. With 5 s the longest stall was 8.0, 8.0 and 6.7 s, and with 3.5 s it was 6.1, 6.0 and 5.6. That
+cost about 0.6 MB/s, and no updates: 26 to 29 in five runs, against 25 to 30.
 
 **The price** is the last column. With no cap a death costs 1.4 to 1.9 s of work, much as before (1.7), because checkpoints are then nearly as
 frequent as they were. Under the cap it costs 3 to 5 s. An actor with ten million calls was back in 1.65 s
