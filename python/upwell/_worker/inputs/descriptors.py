@@ -7,11 +7,10 @@ import sys
 from types import CodeType, FrameType
 from typing import Any
 
-from upwell._process import process
 from upwell._worker.inputs import sites
 
 openers: set[CodeType] = set()
-"""The code of each function in an actor that was running when one was opened."""
+"""The code of each function that was running when one was opened, even in a task: its worker may become an actor."""
 _holders: dict[int, tuple[int, int]] = {}
 """By descriptor, the `id` of the object whose method opened it, and the inode that it stood for."""
 
@@ -21,7 +20,7 @@ def install() -> None:
 
     def opening(*args: Any, **keywords: Any) -> int:
         descriptor = real(*args, **keywords)
-        if process.actor and (frame := sys._getframe().f_back) and sites.is_by(frame, sites.Author.USER):
+        if (frame := sys._getframe().f_back) and sites.is_by(frame, sites.Author.USER):
             _note(descriptor, frame)
         return descriptor
 
