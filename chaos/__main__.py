@@ -26,6 +26,7 @@ def parse() -> argparse.Namespace:
         verb.add_argument("--records", type=Path, required=True, help="the folder")
     run.add_argument("--records", type=Path, help="a new folder; by default one that is kept only on failure")
     run.add_argument("--cpus", type=int, default=2, help="of each node; with one, brief tasks move in parcels")
+    run.add_argument("--durability", choices=["disk", "memory"], default="disk")
     run.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="to narrow down a failure")
     client.add_argument("--name", required=True, help="unique in the run, without spaces")
     return parser.parse_args()
@@ -40,7 +41,7 @@ def main() -> bool:
         sandbox.enter("chaos")
         folder = (args.records or Path(tempfile.mkdtemp(prefix="upwell-chaos-"))).absolute()
         print(f"Seed {args.seed}, for {args.seconds:g} s. Records and logs are in {folder}", flush=True)
-        run.run(folder, args.seed, args.seconds, args.only, args.cpus)
+        run.run(folder, args.seed, args.seconds, args.only, args.cpus, args.durability)
         passed = judge(folder)
         if passed and not args.records:
             shutil.rmtree(folder)

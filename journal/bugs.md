@@ -155,7 +155,7 @@ this was too narrow: the lone primary may also be a backup that was promoted, wh
 make an offer is sent its blobs before its log, so no offer can overstate, and the first fix is gone. Guarded by
 `a_copy_that_is_half_restored_when_power_is_lost_is_never_taken_for_the_furthest`.
 
-With `memory` durability a killed node's log can also be ahead of its blobs, since both are written in the background. So there an
+With [the old `memory` durability](two-marks.md) a killed node's log can also be ahead of its blobs, since both are written in the background. So there an
 intact copy now leads, however long the others' logs are. That was found by reading, and seen only in the model.
 
 ## An actor that lost its last handle in mid-replay went on without its history
@@ -300,7 +300,7 @@ Each task waited for the node in its turn. They now share one wait. Found by the
 
 ## A copy that was never told that it was proven
 
-With `memory` durability, partitions alone left a shard waiting to be declared lost (simulator seed 183743, on `1437ec9`). Two
+With [the old `memory` durability](two-marks.md), partitions alone left a shard waiting to be declared lost (simulator seed 183743, on `1437ec9`). Two
 learners were proven just as they were cut off with their primary, and replaced all its other copies. They wrote everything down,
 restarted and offered their logs, but not as intact: a copy claimed that only if it had *seen* a view that listed it as proven.
 

@@ -193,14 +193,20 @@ def test_a_driver_is_told_when_its_shard_lacks_a_second_copy(own_cluster, capfd)
     assert get(task) == 1
 
 
-def test_a_shard_that_was_saved_only_in_memory_says_that_its_tail_is_unknown(own_cluster):
-    own_cluster.up(5, 1, "--copies", 2, "--durability", "memory")
-    home = own_cluster.nodes()[2]["id"]
-    kill_copies(own_cluster, home)
-    done = subprocess.run(own_cluster.command_line("up"), capture_output=True, text=True)
-    assert done.returncode == 1 and "the tail of its log is unknown" in done.stderr
-    own_cluster.command("declare-lost", home)
+def test_with_memory_durability_killing_every_process_loses_nothing_and_needs_no_operator(own_cluster):
+    own_cluster.up(3, 1, "--durability", "memory")
+    upwell.init(own_cluster.address)
+    counter = Counter.remote()
+    large = upwell.put(numpy.arange(100_000))
+    counts = [counter.add.remote() for _ in range(200)]
+    nodes = own_cluster.nodes()
+    counts += [counter.add.remote() for _ in range(20)]
+    send(nodes, signal.SIGSTOP)
+    send(nodes, signal.SIGKILL)
+    until(lambda: not any(is_running(node["pid"]) for node in nodes))
     own_cluster.command("up")
+    assert get(counts, timeout=PATIENCE_S) == list(range(1, 221))
+    assert get(large, timeout=PATIENCE_S)[-1] == 99_999
 
 
 def test_a_shard_that_is_being_served_cannot_be_declared_lost(shared_cluster):

@@ -119,8 +119,8 @@ class Client:
 
 
 class Cluster:
-    def __init__(self, folder: Path, seed: int, cpus: int) -> None:
-        self.folder, self.seed = folder, seed
+    def __init__(self, folder: Path, seed: int, cpus: int, durability: str) -> None:
+        self.folder, self.seed, self.durability = folder, seed, durability
         self.notes = record.Writer(folder, record.FAULTS)
         self.network = Network()
         self.nodes = [Node(number, cpus, self.network, folder, self.notes) for number in range(NODES)]
@@ -135,7 +135,7 @@ class Cluster:
         os.environ.update(RUST_BACKTRACE="1", PYTHONFAULTHANDLER="1")
 
     def found(self) -> None:
-        self.nodes[0].start("--retention-s", RETENTION_S)
+        self.nodes[0].start("--retention-s", RETENTION_S, "--durability", self.durability)
         self.start(self.nodes[1:])
 
     def driver(self, verb: str) -> list:

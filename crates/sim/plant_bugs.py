@@ -31,7 +31,11 @@ BUGS = {
         "&kills, 0).is_err()",
         "&[], 0).is_err()",
     ),
-    "run-an-unsaved-call-with-no-history": ("node/src/shard/execution/actor.rs", "!ledger.is_saved(basis)", "false"),
+    "run-an-unsaved-call-with-no-history": (
+        "node/src/shard/execution/actor.rs",
+        "!ledger.has_reached(Mark::Mirrored, basis)",
+        "false",
+    ),
     "splice-two-runs-of-a-stream": ("store/src/tables/streams.rs", "=> yielded.digest != so_far.digest", "=> false"),
     "cut-turns-that-follow-a-checkpoint": ("store/src/tables/background.rs", "(..covered.turns)", "(..)"),
     "replay-overlapping-calls-in-any-order": (
@@ -44,8 +48,8 @@ BUGS = {
     "forget-the-holds-that-were-put-off": ("store/src/tables/objects.rs", "self.put_off.extend(ids);", ""),
     "confirm-before-saving": (
         "node/src/shard/log/ledger.rs",
-        "self.saved >= Some(lsn.max(self.inherited))",
-        "self.saved.is_some() && lsn <= self.appended",
+        "reached.of(mark) >= lsn.max(self.inherited)",
+        "lsn <= self.appended",
     ),
     "show-an-unsaved-result": (
         "node/src/shard/log/ledger.rs",
@@ -62,7 +66,7 @@ BUGS = {
         "if advance.condition.witnesses.is_empty() {",
         "if true {",
     ),
-    "attest-to-what-is-not-durable": ("store/src/copies/follower.rs", "|(at, _)| *at <= durable", "|_| true"),
+    "attest-to-what-is-not-durable": ("store/src/copies/follower.rs", "|(at, _)| *at <= progress.durable", "|_| true"),
     "acknowledge-an-unsaved-letter": (
         "node/src/shard/log/mailer.rs",
         "ledger.eventually_after(ledger.appended(), Deferred::Acknowledge",
@@ -83,7 +87,7 @@ BUGS = {
     "take-a-letter-twice": ("node/src/shard/log/mailer.rs", ".skip((received - first) as usize)", ""),
     "count-unsynced-writes-as-durable": (
         "store/src/copies/copy.rs",
-        "{ self.scribe.durable() } else { self.log.tip() }",
+        "{ self.log.tip() } else { self.scribe.durable() }",
         "{ self.log.tip() } else { self.log.tip() }",
     ),
     "save-on-one-copy": ("store/src/copies/primary/mod.rs", "!self.config.backups.is_empty()", "true"),
@@ -99,8 +103,8 @@ BUGS = {
     ),
     "take-the-first-disk-to-return": (
         "coordinator/src/plan/shards.rs",
-        "all_offered && has_tail(offer)",
-        "has_tail(offer)",
+        "|_| all_offered",
+        "|_| true",
     ),
     "name-a-blob-before-copying-it": (
         "node/src/shard/upkeep/keeper.rs",
@@ -171,6 +175,22 @@ BUGS = {
     "remember-a-freed-name": ("store/src/tables/names.rs", "listing.told.insert(shard);", ""),
     "never-give-holds-back": ("node/src/shard/log/sweeper.rs", "if tables.objects().owes() {", "if false {"),
 }
+# These can show only with `memory` durability, so they are looked for with `--memory`.
+MEMORY_BUGS = {
+    "show-a-driver-what-is-only-mirrored": ("node/src/shard/log/ledger.rs", "if self == Sight::Driver {", "if false {"),
+    "post-a-letter-that-is-only-mirrored": (
+        "node/src/shard/log/ledger.rs",
+        "self.eventually_after(self.appended, Deferred::Post(to, count))",
+        "self.eventually_once(Mark::Mirrored, self.appended, Deferred::Post(to, count))",
+    ),
+    "tell-a-driver-that-the-mirrored-is-saved": (
+        "node/src/shard/sessions/requests.rs",
+        "lsn, confirmation(Mark::Mirrored))",
+        "lsn, confirmation(Mark::Saved))",
+    ),
+    "mirror-in-the-process": ("store/src/copies/disk/wal.rs", "(DiskOp::Write {", "(DiskOp::Append {"),
+}
+BUGS |= MEMORY_BUGS
 
 
 def copy_workspace(to: Path) -> None:
@@ -181,14 +201,14 @@ def copy_workspace(to: Path) -> None:
         shutil.copytree(ROOT / "crates" / crate, to / "crates" / crate)
 
 
-def first_failure(workspace: Path, seeds: range, threads: int) -> str | None:
+def first_failure(workspace: Path, seeds: range, threads: int, *flags: str) -> str | None:
     quick = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_INCREMENTAL": "true"}
     env = os.environ | quick | {"CARGO_TARGET_DIR": str(workspace / "target"), "RUSTFLAGS": "--cap-lints allow"}
     build = ["cargo", "build", "--quiet", "--release", "--jobs", str(threads), "--package", "upwell-sim"]
     subprocess.run(build, cwd=workspace, env=env, check=True)
     for start in seeds[::SEEDS_PER_ROUND]:
         some = f"{start}..{min(start + SEEDS_PER_ROUND, seeds.stop)}"
-        command = [workspace / "target/release/upwell-sim", "--seeds", some, "--threads", str(threads)]
+        command = [workspace / "target/release/upwell-sim", "--seeds", some, "--threads", str(threads), *flags]
         try:
             run = subprocess.run(command, capture_output=True, text=True, check=False, timeout=ROUND_LIMIT_S)
         except subprocess.TimeoutExpired:
@@ -218,7 +238,7 @@ def main() -> int:
             if text.count(good) != 1:
                 sys.exit(f"{name}: {file} has changed, and no longer says {good!r} exactly once")
             path.write_text(text.replace(good, bad))
-            failure = first_failure(workspace, seeds, options.threads)
+            failure = first_failure(workspace, seeds, options.threads, *["--memory"] * (name in MEMORY_BUGS))
             path.write_text(text)
             missed += failure is None
             print(f"{name}: {failure or 'MISSED'}", flush=True)

@@ -44,7 +44,9 @@ struct Disk {
 impl Disk {
     fn apply(&mut self, op: DiskOp) {
         match op {
-            DiskOp::Append { file, bytes } => self.lasting.entry(file).or_default().extend_from_slice(&bytes),
+            DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } => {
+                self.lasting.entry(file).or_default().extend_from_slice(&bytes)
+            }
             DiskOp::Replace { file, bytes } => _ = self.lasting.insert(file, bytes.into()),
             DiskOp::Remove { file } => _ = self.lasting.remove(&file),
             DiskOp::Sync { .. } => {}

@@ -309,7 +309,7 @@ pub enum Durability {
     /// Once every copy has synced it. Survives losing power everywhere
     #[default]
     Disk,
-    /// Once every copy has it in memory. Faster
+    /// Once every copy has it in memory. Faster, but a power cut to all copies at once may lose the last submissions
     Memory,
 }
 

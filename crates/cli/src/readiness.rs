@@ -16,8 +16,6 @@ pub enum Unready {
     ShardAway(NodeId),
     #[error("the shard of node {} has {proven} proven copies of {wanted}", .node.0)]
     FewCopies { node: NodeId, proven: usize, wanted: usize },
-    #[error("{0}")]
-    NeedsOperator(Outage),
     #[error("there is no leader")]
     NoLeader,
     #[error("there are {found} {role} of {wanted}")]
@@ -30,11 +28,9 @@ pub fn check(status: &Status, nodes: &[NodeId]) -> Result<(), Unready> {
     let is_current = |copy: &&Peer| view.living(copy.node).is_some_and(|info| info.peer == **copy);
     for &node in nodes {
         view.living(node).ok_or(Unready::NotJoined(node))?;
-        match Outage::of(view, node.shard()) {
+        if let Some(Outage { cause: Cause::Lost | Cause::Quarantined(_), .. }) = Outage::of(view, node.shard()) {
             // Its node still votes and keeps copies, and can do no more.
-            Some(Outage { cause: Cause::Lost | Cause::Quarantined(_), .. }) => continue,
-            Some(outage @ Outage { cause: Cause::TailUnknown, .. }) => return Err(Unready::NeedsOperator(outage)),
-            _ => {}
+            continue;
         }
         view.working(node).ok_or(Unready::ShardAway(node))?;
         let proven = 1 + view.shards[&node.shard()].backups.iter().filter(is_current).count();

@@ -19,8 +19,6 @@ use crate::{ports, say};
 const DEFAULT_NODES: u16 = 4;
 /// Long enough for a restarted node to be sent its copies on a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
-/// Long enough for copies that ended in good order to say so, which makes an operator unnecessary.
-const DOUBT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each round costs every node a handshake, and the nodes share this machine.
 const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(5);
 
@@ -130,9 +128,6 @@ fn start_and_wait(cluster: &Cluster, python: &Path) -> Result<Answers, Error> {
             Ok(()) => return Ok(answers),
             Err(reason) if began.elapsed() > READY_TIMEOUT => {
                 return Err(Error::NotReady { waited_s: READY_TIMEOUT.as_secs(), reason });
-            }
-            Err(reason @ Unready::NeedsOperator(_)) if began.elapsed() > DOUBT_TIMEOUT => {
-                return Err(Error::NotReady { waited_s: DOUBT_TIMEOUT.as_secs(), reason });
             }
             Err(_) => thread::sleep(POLL_PERIOD_PER_NODE * ids.len() as u32),
         }

@@ -165,9 +165,19 @@ impl Author {
         self.exchange.lock().map(|mut state| state.note_lone_save(since))
     }
 
-    pub fn await_save(&self, host: &impl Host, &Made { id, step, number, .. }: &Made) -> Result<(), Error> {
+    /// Waits for as much as the cluster's durability asks of a submission.
+    pub fn await_save(&self, host: &impl Host, made: &Made) -> Result<(), Error> {
+        self.await_mark(host, made, Want::Mirrored)
+    }
+
+    pub fn await_mark(
+        &self,
+        host: &impl Host,
+        &Made { id, step, number, .. }: &Made,
+        mark: fn(u64) -> Want,
+    ) -> Result<(), Error> {
         self.exchange.lock()?.ask_confirmation(number);
-        let mut state = self.exchange.wait(host, Want::Saved(number), None).map_err(|error| match error {
+        let mut state = self.exchange.wait(host, mark(number), None).map_err(|error| match error {
             Error::Ended(ending) => Error::OutcomeUnknown { id: id.result(0), ending },
             error => error,
         })?;

@@ -39,6 +39,8 @@ pub struct Ledger {
     keeps_requests: bool,
     last_number: u64,
     last_confirm: u64,
+    /// Never behind `saved`, and ahead of it only with `memory` durability.
+    mirrored: u64,
     saved: u64,
     /// The last logged request that is known to be saved.
     saved_logged: u64,
@@ -189,7 +191,17 @@ impl Ledger {
         self.refusals.iter().find(|(refused, _)| *refused == id).map(|(_, failure)| failure.clone())
     }
 
+    /// The requests are still kept, since a power cut may yet take them.
+    pub fn handle_mirrored(&mut self, number: u64) {
+        self.mirrored = self.mirrored.max(number);
+    }
+
+    pub fn is_mirrored(&self, number: u64) -> bool {
+        number <= self.mirrored
+    }
+
     pub fn handle_saved(&mut self, number: u64) {
+        self.handle_mirrored(number);
         self.saved = self.saved.max(number);
         while let Some(request) = self.unsaved.pop_front_if(|request| request.number <= number) {
             self.saved_logged = request.number;

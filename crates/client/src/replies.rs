@@ -36,6 +36,7 @@ fn handle(state: &mut State, reply: Reply, mut deliveries: Vec<Delivery>) -> Res
         Reply::Welcome { .. } | Reply::Redirect(_) => return Err(breach("no longer serves this session")),
         Reply::Terminated(reason) => state.end(Ending::Terminated(reason)),
         Reply::Refused { id, failure } => state.ledger.handle_refused(id, failure),
+        Reply::Mirrored(number) => state.ledger.handle_mirrored(number),
         Reply::Saved(number) => state.ledger.handle_saved(number),
         Reply::Identity { number, id, replaying } => {
             if !replaying && let Some(step) = state.ledger.end_replay(number) {

@@ -347,13 +347,13 @@ impl Session {
         state.write();
         drop(state);
         let pin = Made { id: object.task, step, number, needs_save: self.author.saves };
-        if pin.needs_save { self.author.await_save(host, &pin) } else { Ok(()) }
+        if pin.needs_save { self.author.await_mark(host, &pin, Want::Saved) } else { Ok(()) }
     }
 
-    /// Waits until all that this process has sent is saved.
+    /// Waits until all that this process has sent is as safe as a submission that has returned.
     pub fn flush(&self, host: &impl Host) -> Result<(), Error> {
         let number = self.author.exchange.open()?.send(None, true, Op::Flush, Vec::new());
-        self.author.exchange.wait(host, Want::Saved(number), None).map(drop)
+        self.author.exchange.wait(host, Want::Mirrored(number), None).map(drop)
     }
 
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {

@@ -332,6 +332,7 @@ impl State {
         match want {
             Want::Answer(ticket) => self.ledger.is_answered(ticket),
             Want::Arrival => self.ledger.has_arrivals(),
+            Want::Mirrored(number) => self.ledger.is_mirrored(number),
             Want::Saved(number) => self.ledger.is_saved(number),
             Want::Allocation(blob) => self.allocations.get(&blob) != Some(&Allocation::Asked),
             Want::Room => self.has_room(),

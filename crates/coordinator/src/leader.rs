@@ -82,8 +82,8 @@ impl Leader {
                     self.has_news = true;
                 }
             }
-            Request::Change(ShardChange::Offer { shard, version, from, reach, intact }) => {
-                self.has_news |= self.offers.record(view, shard, Offer { from, reach, intact, version });
+            Request::Change(ShardChange::Offer { shard, version, from, reach }) => {
+                self.has_news |= self.offers.record(view, shard, Offer { from, reach, version });
             }
             Request::Change(ShardChange::Evict { shard, copy, .. })
                 if !self.may_evict(now, view, shard, copy, delays) => {}

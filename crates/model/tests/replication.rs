@@ -122,36 +122,40 @@ fn feeding_an_emptied_copy_its_log_first_can_make_it_a_primary_without_the_blob(
     }
 }
 
-fn in_memory(budget: Budget) -> Replication {
-    Replication { in_memory: true, ..shard(2, budget) }
+fn in_memory(copies: usize, budget: Budget) -> Replication {
+    Replication { in_memory: true, ..shard(copies, budget) }
 }
 
 #[test]
-fn in_memory_a_shard_goes_on_after_two_deaths_unless_both_were_crashes() {
-    let model = Replication { from_founding: true, ..in_memory(Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
-    assert_sound(model, &[TAIL_UNKNOWN, HANDED_BACK]);
+fn mirrored_records_survive_a_promotion_between_the_marks() {
+    assert_sound(in_memory(3, Budget { deaths: 1, ..ONE_WRITE }), &[BETWEEN_MARKS, TWO_PRIMARIES, HANDED_BACK]);
 }
 
 #[test]
-fn in_memory_no_shard_goes_on_without_its_tail() {
-    assert_sound(in_memory(Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE }), &[TAIL_UNKNOWN, AWAITS_OFFERS]);
+fn mirrored_records_survive_an_eviction_and_a_death_between_the_marks() {
+    assert_sound(in_memory(2, Budget { deaths: 1, evictions: 1, ..ONE_WRITE }), &[BETWEEN_MARKS, EVICTED]);
 }
 
 #[test]
-fn a_copy_that_must_hear_that_it_is_proven_can_leave_its_shard_waiting() {
-    let model = Replication { from_founding: true, ..in_memory(Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
-    assert_broken(Replication { defect: Some(Defect::IntactOnlyIfToldProven), ..model }, HEALS);
+fn after_a_power_cut_between_the_marks_a_shard_goes_on_by_itself_with_all_that_was_saved() {
+    let budget = Budget { writes: 2, power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
+    assert_sound(in_memory(2, budget), &[TAIL_LOST, AWAITS_OFFERS]);
 }
 
 #[test]
-fn trusting_a_good_end_that_followed_a_crash_loses_a_record() {
-    let model = in_memory(Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE });
-    assert_broken(Replication { defect: Some(Defect::IntactAfterAnyGoodEnd), ..model }, NEVER_LOST);
+fn mirroring_in_the_process_and_not_the_kernel_loses_a_record_when_all_are_killed() {
+    let model = in_memory(2, Budget { power_cuts: 1, ..ONE_WRITE });
+    assert_broken(Replication { defect: Some(Defect::MirrorsInTheProcess), ..model }, MIRRORED_IS_KEPT);
 }
 
 #[test]
-fn in_memory_a_blob_survives_two_deaths_only_if_an_intact_copy_is_preferred_to_the_furthest() {
-    let model = Replication { has_blob: true, ..in_memory(Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
-    assert_sound(model, &[HANDED_BACK]);
-    assert_broken(Replication { defect: Some(Defect::PrefersFurthestToIntact), ..model }, BLOB_IS_KEPT);
+fn proving_a_learner_that_lacks_what_is_mirrored_loses_a_record() {
+    let model = in_memory(2, Budget { evictions: 1, ..ONE_WRITE });
+    assert_broken(Replication { defect: Some(Defect::ProvesWithoutWhatIsMirrored), ..model }, MIRRORED_IS_KEPT);
+}
+
+#[test]
+fn calling_a_mirrored_record_saved_loses_it_in_a_power_cut() {
+    let model = in_memory(2, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
+    assert_broken(Replication { defect: Some(Defect::AcknowledgesBeforeSyncing), ..model }, NEVER_LOST);
 }

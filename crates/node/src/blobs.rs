@@ -167,10 +167,6 @@ impl Blobs {
         self.entries.len()
     }
 
-    pub fn are_persisted(&self) -> bool {
-        self.entries.values().all(|entry| entry.persisted || !entry.kept || entry.present.is_none())
-    }
-
     pub fn is_present(&self, blob: BlobId) -> bool {
         self.entries.get(&blob).is_some_and(|entry| entry.present.is_some())
     }
@@ -331,13 +327,11 @@ impl Blobs {
         let Entry { persisted, present, purpose, .. } = self.entries[&blob];
         match present.filter(|_| !persisted && durability != Durability::None) {
             // Otherwise nothing waits for the disk, and so nothing would bound the queue.
-            Some(stock) if purpose == Purpose::Repair && durability == Durability::Disk => {
-                self.repair_writes.add(blob, stock.available_bytes)
-            }
+            Some(stock) if purpose == Purpose::Repair => self.repair_writes.add(blob, stock.available_bytes),
             Some(_) => out.push(Output::PersistBlob(blob)),
             None => {}
         }
-        if persisted || durability != Durability::Disk {
+        if persisted || durability == Durability::None {
             self.events.push_back(BlobEvent::Kept(blob));
         }
     }

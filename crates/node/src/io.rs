@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Incarnation, Message, NodeInfo, PartialBlob, Peer, Piece,
-    SessionId, Volume,
+    BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, SessionId,
+    Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -22,13 +22,7 @@ pub struct Config {
     pub limits: Limits,
     /// Whether a worker that is replaying can be put ahead of the others on its machine.
     pub replays_go_first: bool,
-    /// From the [`Output::Restart`] that ended the last life. After any other end, it is empty.
-    pub legacy: Legacy,
 }
-
-/// The latest lives of a node, as far back as each ended in good order. A disk cannot carry this, since it may be old.
-#[derive(Clone, Debug, Default)]
-pub struct Legacy(pub(crate) Vec<Incarnation>);
 
 #[derive(Debug)]
 pub enum Input {
@@ -139,7 +133,6 @@ pub enum Output {
     /// again from the disk as a new incarnation.
     Restart {
         reason: String,
-        legacy: Legacy,
     },
     /// Answers [`Command::Drain`]: the process should end, and `outcome` says how far the handover got.
     Exit {

@@ -12,7 +12,6 @@ mod node;
 mod panics;
 mod relaying;
 mod replay;
-mod retirement;
 mod scheduling;
 mod shard;
 mod shards;

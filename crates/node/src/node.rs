@@ -17,10 +17,9 @@ use crate::chronicle::Chronicle;
 use crate::context::{Commons, Context, Outbox};
 use crate::departure::{Departure, Step};
 use crate::disks::Disks;
-use crate::retirement::{Stage, write_down};
-use crate::shard::{Shard, Ticket};
+use crate::shard::{Reached, Shard, Ticket};
 use crate::shards::Shards;
-use crate::{Config, Hook, Input, Legacy, Output, panics, relaying, scheduling};
+use crate::{Config, Hook, Input, Output, panics, relaying, scheduling};
 
 pub struct Node {
     coordinator: Coordinator,
@@ -34,12 +33,20 @@ pub struct Node {
     departure: Option<Departure>,
 }
 
+#[derive(PartialEq)]
+enum Stage {
+    Living,
+    /// This life has drained, or the cluster has moved on without it, for this reason.
+    Retiring(String),
+    /// The runtime has been told to start another life, or to exit.
+    Over,
+}
+
 impl Node {
     pub fn new(config: Config, disk: DiskImage, now: Time) -> Self {
-        let Config { info, found, contacts, seed, limits, replays_go_first, legacy } = config;
+        let Config { info, found, contacts, seed, limits, replays_go_first } = config;
         let me = info.peer;
-        let mut copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
-        copies.inherit(legacy.0);
+        let copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
         Node {
             coordinator: Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now),
             global: Global::default(),
@@ -67,8 +74,7 @@ impl Node {
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
-        let ends_write = matches!(input, Input::Synced { .. } | Input::BlobPersisted(_) | Input::BlobDamaged(_));
-        if self.stage != Stage::Living && !ends_write && !matches!(input, Input::Command(Command::Drain)) {
+        if self.stage != Stage::Living && !matches!(input, Input::Command(Command::Drain)) {
             return;
         }
 
@@ -145,7 +151,7 @@ impl Node {
         if self.stage == Stage::Living {
             self.commons.blobs.poll_transfers(now, &mut self.commons.outbox);
         }
-        self.poll_retirement(now);
+        self.poll_retirement();
         for output in &self.commons.outbox.outputs {
             if let Output::Close(session) = output {
                 self.shards.forget(*session);
@@ -156,7 +162,7 @@ impl Node {
 
     pub fn deadline(&self) -> Option<Time> {
         if self.stage != Stage::Living {
-            return self.commons.copies.deadline().filter(|_| self.stage != Stage::Over);
+            return (self.stage != Stage::Over).then_some(Time::default());
         }
         // Nothing can be pulled or probed before the node has joined.
         let Commons { view, blobs, outbox, .. } = &self.commons;
@@ -320,7 +326,7 @@ impl Node {
         match event {
             coordinator::Event::Send { to, message } => self.commons.outbox.send(to, Message::Coordination(message)),
             coordinator::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Coordinator, op)),
-            coordinator::Event::Expelled { reason } => self.restart(now, reason),
+            coordinator::Event::Expelled { reason } => self.restart(reason),
             coordinator::Event::ViewChanged => return self.handle_view(now),
         }
         false
@@ -355,10 +361,12 @@ impl Node {
                 self.shards.promote(now, &mut self.commons, shard, epoch, contents)
             }
             copies::Event::Demoted { shard } if self.is_deposed(shard) => {
-                self.restart(now, "its shard has been given to another node".into())
+                self.restart("its shard has been given to another node".into())
             }
             copies::Event::Demoted { shard } => self.shards.demote(now, &mut self.commons, shard),
-            copies::Event::Saved { shard, through } => self.shards.handle_saved(now, &mut self.commons, shard, through),
+            copies::Event::Saved { shard, through, mirrored } => {
+                self.shards.handle_saved(now, &mut self.commons, shard, Reached { mirrored, saved: through })
+            }
             copies::Event::BlobCopied(blob) => {
                 self.commons.blobs.handle_copied(now, blob);
                 self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_copied(blob))
@@ -419,28 +427,23 @@ impl Node {
         match departure.poll(now, me, self.commons.view.as_deref(), is_drained) {
             Step::Wait => {}
             Step::Ask(duty) => self.coordinator.withdraw(now, duty),
-            Step::Exit(outcome) => self.restart(now, outcome.into()),
+            Step::Exit(outcome) => self.restart(outcome.into()),
         }
     }
 
-    fn restart(&mut self, now: Time, reason: String) {
+    fn restart(&mut self, reason: String) {
         if self.stage == Stage::Living {
             self.stage = Stage::Retiring(reason);
-            self.commons.copies.retire(now);
         }
         self.shards.clear();
     }
 
-    fn poll_retirement(&mut self, now: Time) {
-        let is_in_memory = self.commons.durability() == Durability::Memory;
+    fn poll_retirement(&mut self) {
         let Stage::Retiring(reason) = &mut self.stage else { return };
-        if is_in_memory && !write_down(now, &mut self.commons) {
-            return;
-        }
         let reason = std::mem::take(reason);
         self.commons.outbox.push(match self.departure {
             Some(_) => Output::Exit { outcome: reason },
-            None => Output::Restart { reason, legacy: Legacy(self.commons.copies.legacy()) },
+            None => Output::Restart { reason },
         });
         self.stage = Stage::Over;
     }

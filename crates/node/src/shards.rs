@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::watch::{Account, Query, Subject, What};
 use upwell_protocol::{
-    BlobId, CallerId, Durability, Epoch, Lsn, Map, SessionId, ShardChange, ShardId, Time, Value, View, earliest,
+    BlobId, CallerId, Durability, Epoch, Map, SessionId, ShardChange, ShardId, Time, Value, View, earliest,
 };
 use upwell_store::copies::Contents;
 
 use crate::context::{Commons, Context};
 use crate::replay::{Inheritance, Product, Purpose};
-use crate::shard::Shard;
+use crate::shard::{Reached, Shard};
 use crate::supervisor::{Supervisor, Verdict};
 use crate::{Output, Replay, Replayed, panics};
 
@@ -42,7 +42,7 @@ struct Attachment {
 struct Promotion {
     epoch: Epoch,
     /// How far the log has been saved meanwhile.
-    saved: Option<Lsn>,
+    saved: Option<Reached>,
     since: Time,
 }
 
@@ -194,7 +194,7 @@ impl Shards {
         self.supervisor = Supervisor::default();
     }
 
-    pub fn handle_saved(&mut self, now: Time, commons: &mut Commons, id: ShardId, through: Lsn) {
+    pub fn handle_saved(&mut self, now: Time, commons: &mut Commons, id: ShardId, through: Reached) {
         self.promotions.entry(id).and_modify(|promotion| promotion.saved = Some(through));
         self.with(now, commons, id, |shard, _| shard.handle_saved(through));
     }

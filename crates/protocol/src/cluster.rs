@@ -13,7 +13,8 @@ pub enum Durability {
     /// Saved means synced to every copy's disk.
     #[default]
     Disk,
-    /// Saved means in every copy's memory. Disks are synced in the background.
+    /// The same, but submissions and a node's own workers go on as soon as a record is *mirrored*: handed to every
+    /// copy's kernel.
     Memory,
     /// Nothing is written: an embedded cluster ends with its script.
     None,
@@ -130,9 +131,8 @@ pub enum ShardChange {
     Prove { shard: ShardId, version: u64, learner: Peer },
     /// From the primary: `copy` is too slow or out of reach. Ignored unless `version` is current.
     Evict { shard: ShardId, version: u64, copy: Peer },
-    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. It is `intact` if
-    /// the life named there, and each since, ended in good order and left on disk all that it had in memory.
-    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, intact: bool },
+    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable.
+    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)> },
     /// From an operator: the shard, which has no primary or is quarantined, is lost. Going on from a shorter log is no
     /// alternative, since other shards have counted its letters.
     Abandon { shard: ShardId, version: u64 },

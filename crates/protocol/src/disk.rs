@@ -27,6 +27,12 @@ pub enum DiskOp {
         file: String,
         bytes: Bytes,
     },
+    /// As [`DiskOp::Append`], but the kernel has the bytes before the node's next output takes effect, so they outlast
+    /// the process. One file is never given both.
+    Write {
+        file: String,
+        bytes: Bytes,
+    },
     /// All or nothing.
     Replace {
         file: String,

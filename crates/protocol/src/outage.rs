@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Durability, NodeId, ShardId, View};
+use crate::{NodeId, ShardId, View};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outage {
@@ -21,8 +21,6 @@ pub enum Cause {
     Alone,
     /// No copy is alive, and these nodes may have the furthest log.
     Awaits(Vec<NodeId>),
-    /// Every copy restarted, and what was saved only in their memory may be gone.
-    TailUnknown,
     /// It kept panicking, last with this message.
     Quarantined(String),
     Lost,
@@ -39,7 +37,6 @@ impl Outage {
             Some(_) => Cause::Alone,
             None if config.lost => Cause::Lost,
             None if !absent.is_empty() => Cause::Awaits(absent),
-            None if view.charter.durability == Durability::Memory => Cause::TailUnknown,
             None => Cause::Awaits(config.last_proven.keys().copied().collect()),
         };
         Some(Outage { shard, cause })
@@ -78,11 +75,6 @@ impl fmt::Display for Outage {
                 "has no copy in reach, so what depends on it waits for nodes {} to return. If they never will, \
                  `upwell declare-lost {home}` fails that work instead.",
                 list(nodes)
-            ),
-            Cause::TailUnknown => write!(
-                f,
-                "was saved only in memory and all of its copies died, so the tail of its log is unknown. What depends \
-                 on it waits until `upwell declare-lost {home}` fails it."
             ),
             Cause::Quarantined(message) => write!(
                 f,

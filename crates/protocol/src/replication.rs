@@ -96,6 +96,8 @@ pub enum ToFollower {
     Entries {
         after: Position,
         entries: Vec<Entry>,
+        /// Somebody is waiting for the disks, so the follower is not to put off its sync.
+        sync_now: bool,
     },
     Chunk(Chunk),
     /// `first` orders of `stream` came before these. A higher stream replaces a lower one.
@@ -118,9 +120,11 @@ pub enum ToPrimary {
         base: Position,
         epoch_ends: Vec<Position>,
     },
-    /// `durable` is held as the charter asks. `version` is that of the latest configuration that the follower has seen.
+    /// `mirrored` would outlast the follower's process, and `durable` a power cut. `version` is that of the latest
+    /// configuration that the follower has seen.
     Entries {
         receipt: Receipt,
+        mirrored: Position,
         durable: Position,
         version: u64,
     },

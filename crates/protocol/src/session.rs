@@ -44,7 +44,7 @@ pub struct Request {
     /// whatever it names until the step can no longer be replayed. With `None`, the caller's own lease holds it,
     /// until [`Op::Release`].
     pub within: Option<TaskId>,
-    /// Asks for a [`Reply::Saved`].
+    /// Asks for a [`Reply::Saved`], or a [`Reply::Mirrored`].
     pub confirm: bool,
     pub op: Op,
 }
@@ -298,6 +298,9 @@ pub enum Reply {
     },
     /// Every request up to this number is saved.
     Saved(u64),
+    /// With `memory` durability: every request up to this number is mirrored. A driver keeps them until it hears that
+    /// they are saved. A worker dies with the log's tail, so it need hear no more, unless it has pinned something.
+    Mirrored(u64),
     /// Answers each submit and put of a step that is replaying: use `id` in place of the proposed one, and treat it as
     /// saved. Once `replaying` is false, that step's proposals stand and get no such answer.
     Identity {

@@ -6,7 +6,6 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::net::UnixListener;
 
 use upwell_link::{tls::Tls, unix};
-use upwell_node::Legacy;
 use upwell_protocol::NodeId;
 
 use crate::disk::Folder;
@@ -25,7 +24,6 @@ pub struct Host {
     pub folder: Option<Folder>,
     pub stop_requests: BorrowedFd<'static>,
     pub owner: Option<Process>,
-    pub legacy: Legacy,
     pub has_lived: bool,
 }
 
@@ -53,18 +51,7 @@ impl Host {
         unix.set_nonblocking(true)?;
 
         let (tls, listening) = (Tls::new(&options.key), Listening { node, address, socket });
-        Ok(Host {
-            options,
-            listening,
-            tls,
-            tcp,
-            unix,
-            folder,
-            stop_requests,
-            owner,
-            legacy: Legacy::default(),
-            has_lived: false,
-        })
+        Ok(Host { options, listening, tls, tcp, unix, folder, stop_requests, owner, has_lived: false })
     }
 }
 

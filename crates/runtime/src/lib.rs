@@ -47,9 +47,8 @@ fn drive<C: Core>(
     let mut host = Host::open(options)?;
     on_listening(host.listening.clone());
     os::threads::hurry();
-    while let Ending::Restart { reason, legacy } = Life::begin(&mut host, &mut new_core)?.run()? {
+    while let Ending::Restart { reason } = Life::begin(&mut host, &mut new_core)?.run()? {
         log::log!("node {} starts again: {reason}", host.listening.node);
-        host.legacy = legacy;
     }
     Ok(())
 }

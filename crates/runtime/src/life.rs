@@ -8,7 +8,7 @@ use std::{io, mem, thread};
 
 use mio::{Events, Poll};
 use upwell_link::Spinner;
-use upwell_node::{Config, Input, Legacy, Limits, Node, Output};
+use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
@@ -63,7 +63,7 @@ impl Core for Node {
 
 pub enum Ending {
     Stop,
-    Restart { reason: String, legacy: Legacy },
+    Restart { reason: String },
 }
 
 /// Dropping it kills the workers, closes every connection and waits for the disk, in the order of its fields.
@@ -88,12 +88,12 @@ pub struct Life<C> {
     socket: String,
     incarnation: Incarnation,
     store_bytes: u64,
-    ending: Option<Ending>,
+    ending: Option<Result<Ending, Error>>,
 }
 
 impl<C: Core> Life<C> {
     pub fn begin(host: &mut Host, new_core: impl FnOnce(Config, DiskImage, Time) -> C) -> Result<Self, Error> {
-        let Host { options, listening, folder, legacy, has_lived, .. } = host;
+        let Host { options, listening, folder, has_lived, .. } = host;
         let poll = Poll::new()?;
         let registry = poll.registry();
         let (mailbox, mail) = Mailbox::new(registry, tokens::MAILBOX)?;
@@ -128,7 +128,6 @@ impl<C: Core> Life<C> {
             seed: os::random()?,
             limits: Limits { timeouts: options.timeouts, ..Limits::default() },
             replays_go_first: threads::may_raise_priority(),
-            legacy: mem::take(legacy),
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
         let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
@@ -163,7 +162,7 @@ impl<C: Core> Life<C> {
         loop {
             self.think(clock::now());
             if let Some(ending) = self.ending.take() {
-                return Ok(ending);
+                return ending;
             }
             self.write(clock::now());
             self.spinner.handle_work(woke_at.elapsed());
@@ -219,7 +218,7 @@ impl<C: Core> Life<C> {
                 tokens::SIGNALS if signals::stop_request_count() == 1 => {
                     self.inbox.push(Input::Command(Command::Drain))
                 }
-                tokens::SIGNALS | tokens::STOP => self.ending = Some(Ending::Stop),
+                tokens::SIGNALS | tokens::STOP => self.ending = Some(Ok(Ending::Stop)),
                 // The mailbox is looked at in every turn.
                 _ => {}
             }
@@ -331,7 +330,9 @@ impl<C: Core> Life<C> {
         let inbox = &mut self.inbox;
         match output {
             Output::Send { to, message } => self.peers.send(now, to, &message, inbox),
-            Output::Disk(volume, op) if self.volumes.is_some() => writer(&mut self.volumes, volume).push(op),
+            Output::Disk(volume, op) if self.volumes.is_some() => {
+                self.ending = writer(&mut self.volumes, volume).push(op).err().map(Err)
+            }
             Output::Disk(volume, DiskOp::Sync { ticket }) => inbox.push(Input::Synced { volume, ticket }),
             Output::Disk(..) => {}
             Output::Replay(replay) => {
@@ -379,9 +380,9 @@ impl<C: Core> Life<C> {
                 if self.volumes.is_some() {
                     log!("the node exits: {outcome}");
                 }
-                self.ending = Some(Ending::Stop);
+                self.ending = Some(Ok(Ending::Stop));
             }
-            Output::Restart { reason, legacy } => self.ending = Some(Ending::Restart { reason, legacy }),
+            Output::Restart { reason } => self.ending = Some(Ok(Ending::Restart { reason })),
         }
     }
 

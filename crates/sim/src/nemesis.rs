@@ -54,6 +54,7 @@ enum Kind {
     KillDriver,
     /// A shard panics at one of its next few records, and perhaps again as it starts.
     Panic,
+    PowerOffSeveral,
 }
 
 pub struct Nemesis {
@@ -68,12 +69,12 @@ pub struct Nemesis {
 impl Kind {
     fn is_survivable(self, setup: &Setup) -> bool {
         use Kind::*;
-        let is_on_disk = setup.charter.durability == Durability::Disk;
+        let is_on_disk = setup.charter.durability != Durability::None;
         let has_copies = setup.charter.copies > 1;
         match self {
             CrashWorkers | StallDisk | BreakSession | CutOffDriver | KillDriver | ResetConnections => true,
-            // It has runs of its own.
-            Panic => false,
+            // These have runs of their own.
+            Panic | PowerOffSeveral => false,
             KillSeveral | PowerOffEverything | FailDisk | FillDisk => is_on_disk,
             DamageDisk | DestroyMachine => has_copies,
             WipeLonePrimary => is_on_disk && has_copies,
@@ -85,7 +86,7 @@ impl Kind {
     fn destroys_data(self, setup: &Setup) -> bool {
         match self {
             Kind::DamageDisk | Kind::WipeLonePrimary | Kind::DestroyMachine => true,
-            Kind::KillNode | Kind::PowerOffMachine | Kind::Drain => setup.charter.durability != Durability::Disk,
+            Kind::KillNode | Kind::PowerOffMachine | Kind::Drain => setup.charter.durability == Durability::None,
             _ => false,
         }
     }
@@ -112,6 +113,14 @@ impl Nemesis {
         let damage = rng.pick(&[DamageDisk, DamageDisk, WipeLonePrimary]);
         kinds.extend(Some(damage).filter(|kind| kind.is_survivable(setup) && rng.percent(70)));
         Nemesis { rng, kinds, is_wounded: false, is_dense: true }
+    }
+
+    /// Half of the faults strike between the two marks of `memory` durability, on many nodes at once.
+    pub fn draw_blackouts(setup: &Setup) -> Self {
+        let mut nemesis = if setup.seed.is_multiple_of(4) { Nemesis::draw_dense(setup) } else { Nemesis::draw(setup) };
+        let blackout = nemesis.rng.pick(&[Kind::KillSeveral, Kind::PowerOffEverything, Kind::PowerOffSeveral]);
+        nemesis.kinds.extend(vec![blackout; nemesis.kinds.len()]);
+        nemesis
     }
 
     /// Half of the faults are panics.
@@ -228,10 +237,14 @@ impl Nemesis {
             Kind::KillNode => stop(vec![host], Death::Killed, None),
             Kind::KillSeveral => stop(if self.rng.percent(25) { everyone } else { side }, Death::Killed, None),
             Kind::Drain => {
-                let is_alone = sim.setup.charter.durability != Durability::Disk || self.rng.percent(70);
+                let is_alone = sim.setup.charter.durability == Durability::None || self.rng.percent(70);
                 Fault::Drain(if is_alone { vec![host] } else { side }, span)
             }
             Kind::PowerOffMachine => stop(machine, Death::PowerLost, None),
+            Kind::PowerOffSeveral => {
+                let is_spared = |id: &HostId| machines[*id] == machines[host] && !others.is_empty();
+                stop(everyone.into_iter().filter(|id| !is_spared(id)).collect(), Death::PowerLost, None)
+            }
             Kind::PowerOffEverything => stop(everyone, Death::PowerLost, None),
             Kind::DamageDisk => {
                 stop(machine, how, Some(self.rng.pick(&[Damage::Emptied, Damage::Old, Damage::FlippedBits])))

@@ -4,6 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Mutex, atomic::AtomicU64, atomic::Ordering};
 use std::{ops::Range, thread};
 
+use upwell_protocol::Durability;
+
 use crate::audit::audit;
 use crate::nemesis::{Nemesis, RECOVERY_LIMIT};
 use crate::oracle::{Promise, Violation};
@@ -21,21 +23,28 @@ pub struct Report {
 
 /// Draws a cluster, a workload and faults from the seed, and judges what happens.
 pub fn run_seed(seed: u64, trace: impl Into<Trace>) -> Report {
-    run_against(Nemesis::draw, seed, trace.into())
+    run_against(Nemesis::draw, Setup::draw(seed), trace.into())
 }
 
 /// The same, with faults so dense that recoveries are struck in their turn.
 pub fn run_dense(seed: u64, trace: impl Into<Trace>) -> Report {
-    run_against(Nemesis::draw_dense, seed, trace.into())
+    run_against(Nemesis::draw_dense, Setup::draw(seed), trace.into())
 }
 
 /// The same, with panics planted in shards, and an operator who runs the quarantined ones again.
 pub fn run_panics(seed: u64, trace: impl Into<Trace>) -> Report {
-    run_against(Nemesis::draw_panics, seed, trace.into())
+    run_against(Nemesis::draw_panics, Setup::draw(seed), trace.into())
 }
 
-fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, seed: u64, trace: Trace) -> Report {
-    let setup = Setup::draw(seed);
+/// The same, always with `memory` durability, and with many nodes often killed or losing power at once.
+pub fn run_in_memory(seed: u64, trace: impl Into<Trace>) -> Report {
+    let mut setup = Setup::draw(seed);
+    setup.charter.durability = Durability::Memory;
+    run_against(Nemesis::draw_blackouts, setup, trace.into())
+}
+
+fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) -> Report {
+    let seed = setup.seed;
     let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));
     let Workload { library, scripts } = Workload::draw(seed, nodes, nemesis.crashes_workers());
     let mut simulation = Simulation::new(setup, library, trace);

@@ -3,7 +3,7 @@
 use std::thread;
 
 use upwell_protocol::Failure;
-use upwell_sim::{Detail, Report, run_broken_links, run_catastrophe, run_panics, run_seed, run_seeds};
+use upwell_sim::{Detail, Report, run_broken_links, run_catastrophe, run_in_memory, run_panics, run_seed, run_seeds};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -47,6 +47,17 @@ fn shards_that_panic_and_start_again_keep_every_promise() {
     }
     assert!(runs_with_quarantines > 20, "only {runs_with_quarantines} runs had a quarantine");
     assert!(runs_with_bad_logs > 0, "no snapshot met a panic");
+}
+
+#[test]
+fn with_memory_durability_only_a_power_cut_to_every_copy_loses_anything_and_the_cluster_goes_on() {
+    let mut runs_with_lost_tails = 0;
+    for seed in 0..200 {
+        let Report { verdict, simulation, .. } = run_in_memory(seed, Detail::Faults);
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
+        runs_with_lost_tails += usize::from(simulation.oracle().tails_lost() > 0);
+    }
+    assert!(runs_with_lost_tails > 20, "only {runs_with_lost_tails} runs had a power cut between the marks");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{env, net::SocketAddr, sync::Arc, sync::LazyLock};
 
-use upwell_node::{Config, Hook, Input, Legacy, Limits, Node, Output};
+use upwell_node::{Config, Hook, Input, Limits, Node, Output};
 use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::{
     CallerId, Charter, DiskImage, DiskOp, Durability, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
@@ -62,7 +62,6 @@ fn config(node: usize) -> Config {
         seed: 0,
         limits,
         replays_go_first: true,
-        legacy: Legacy::default(),
     }
 }
 

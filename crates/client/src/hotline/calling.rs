@@ -102,7 +102,7 @@ pub fn call(state: &mut State, task: TaskId, op: &Op) -> Option<u64> {
         (Instant::now(), Some(Call { id: spec.id, response: None, is_shared: false }));
     if let Some(due) = calling.leash.note_call(number) {
         state.read();
-        if !state.ledger.is_saved(due) {
+        if !state.ledger.is_mirrored(due) {
             state.ask_for_save();
             state.write();
         }
@@ -127,7 +127,7 @@ pub fn fetch(
     }
     state.write();
     drop(state);
-    drop(exchange.wait(host, Want::Saved(rests_on), None)?);
+    drop(exchange.wait(host, Want::Mirrored(rests_on), None)?);
     let response = await_response(host, &end, core)?;
 
     let mut state = exchange.open()?;

@@ -118,7 +118,7 @@ impl Exchange {
 fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
-    let asked_at = matches!(want, Want::Saved(_) | Want::Answer(_)).then(Instant::now);
+    let asked_at = matches!(want, Want::Mirrored(_) | Want::Saved(_) | Want::Answer(_)).then(Instant::now);
     let awake_until = state.work.expects_call_by().or_else(|| state.spinner.until(asked_at?));
     let hotline = state.answering.as_ref().and_then(|answering| answering.end.clone());
     let hotline = hotline.as_ref().map(|end| end.as_fd());

@@ -11,6 +11,8 @@ use crate::ledger::Ticket;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
     Answer(Ticket),
+    /// With `disk` durability that is the same as saved.
+    Mirrored(u64),
     Saved(u64),
     /// The answer to any question that nobody waits for by itself.
     Arrival,

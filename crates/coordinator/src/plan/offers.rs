@@ -10,7 +10,6 @@ use crate::topology;
 pub(crate) struct Offer {
     pub from: Peer,
     pub reach: Option<(Epoch, Lsn)>,
-    pub intact: bool,
     pub version: u64,
 }
 

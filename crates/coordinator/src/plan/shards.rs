@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Durability, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
-use super::{Evictions, Offers, offers::Offer, placement::Placement};
+use super::{Evictions, Offers, placement::Placement};
 use crate::topology::is_living;
 
 /// Whether a request was made under the configuration that the shard still has.
@@ -150,14 +150,11 @@ impl Reviser<'_> {
     fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig) -> Option<Peer> {
         let all_offered = self.offers.of(shard).count() == config.last_proven.len();
         let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
-        // Where saved means only in memory, even the furthest disk may lack the tail or its blobs, unless its node had
-        // time to write them down.
-        let has_tail = |offer: &Offer| offer.intact || self.view.charter.durability != Durability::Memory;
-        let furthest = usable.max_by_key(|offer| (has_tail(offer), offer.reach, offer.from.node == shard.home()));
+        let furthest = usable.max_by_key(|offer| (offer.reach, offer.from.node == shard.home()));
         if all_offered {
             config.lost = furthest.is_none();
         }
-        furthest.filter(|offer| all_offered && has_tail(offer)).map(|offer| offer.from)
+        furthest.filter(|_| all_offered).map(|offer| offer.from)
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {

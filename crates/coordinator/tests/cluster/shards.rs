@@ -75,20 +75,9 @@ fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
 }
 
 #[test]
-fn a_shard_that_was_saved_only_in_memory_waits_for_an_operator() {
+fn with_memory_durability_too_the_furthest_disk_leads_without_an_operator() {
     let mut cluster = cluster_with(Charter { durability: Durability::Memory, ..CHARTER });
-    (5..8).for_each(|index| cluster.restart(index));
-    cluster.run_for(ms(5000));
-    assert_eq!(cluster.shard(5).primary, None);
-    cluster.propose(1, ShardChange::Abandon { shard: ShardId(5), version: cluster.shard(5).version });
-    cluster.run_until(|cluster| cluster.shard(5).lost);
-}
-
-#[test]
-fn in_memory_an_intact_copy_leads_though_another_log_is_longer() {
-    let mut cluster = cluster_with(Charter { durability: Durability::Memory, ..CHARTER });
-    cluster.nodes[5].reach = Some((Epoch(1), Lsn(9)));
-    cluster.nodes[6].intact = true;
+    cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
     kill_and_bury(&mut cluster, &[5, 6, 7]);
     (5..8).for_each(|index| cluster.restart(index));
     cluster.run_until(|cluster| cluster.shard(5).primary.is_some());

@@ -1,6 +1,6 @@
 //! The state of the whole model, and what each step does to it.
 
-use super::coordinator::{Coordinator, Request};
+use super::coordinator::{Coordinator, Offer, Request};
 use super::copy::{Role, ShardCopy};
 use super::log::{Entry, Log};
 use super::{Budget, Defect, HOME, NODES, Node, Replication};
@@ -19,7 +19,7 @@ pub enum Step {
         from: Node,
         to: Node,
     },
-    /// A follower makes its log durable, and its primary hears of it.
+    /// A follower makes its log durable, unless the durability is `memory`, and its primary hears how far it is.
     Receipt {
         from: Node,
         to: Node,
@@ -38,8 +38,11 @@ pub enum Step {
 
     /// The coordinator declares the node dead. It may be running all the same.
     Bury(Node),
+    /// The node's machine loses power.
     Crash(Node),
     PowerCut,
+    /// Every process is killed, and no machine.
+    KillAll,
     /// A node that is starting finds only this many entries: its disk is an old copy, or empty.
     Shorten(Node, u8),
     /// A node that is starting finds a disk from before a later epoch rewrote it.
@@ -54,8 +57,13 @@ pub struct Cluster {
     proving: [bool; NODES],
     evicting: [bool; NODES],
     pub left: Budget,
-    /// How many lives have taken what was only in their memory with them. Counted only with `memory` durability.
-    pub crashes: u8,
+    /// The nodes that have lost some of the log with their power or their disks. Kept only with `memory` durability.
+    tailless: [bool; NODES],
+    /// The longest log that any primary has called mirrored, but for what has been lost with an excuse.
+    pub mirrored: Log,
+    pub has_lost_tail: bool,
+    /// No primary of this epoch or an earlier one can be held to what it calls mirrored.
+    excused_epoch: u8,
     /// The longest log that any primary has called saved.
     pub saved: Log,
     /// Some primary called a log saved that neither extends that one nor is part of it.
@@ -103,9 +111,10 @@ impl Cluster {
         }
     }
 
-    pub fn budgeted_steps(&self, steps: &mut Vec<Step>) {
+    pub fn budgeted_steps(&self, model: &Replication, steps: &mut Vec<Step>) {
         let Budget { writes, deaths, power_cuts, evictions, bad_disks } = self.left;
         steps.extend((power_cuts > 0).then_some(Step::PowerCut));
+        steps.extend((power_cuts > 0 && model.in_memory).then_some(Step::KillAll));
         for (node, copy) in self.copies.iter().enumerate() {
             if let Role::Primary(primary) = copy.role {
                 steps.extend((writes > 0).then_some(Step::Write(node)));
@@ -124,6 +133,7 @@ impl Cluster {
 
     pub fn after(mut self, model: &Replication, step: Step) -> Self {
         self.take(model, step);
+        self.excuse_lost_tail(model);
         for node in 0..NODES {
             self.poll(model, node);
         }
@@ -144,7 +154,7 @@ impl Cluster {
             }
             Step::Fetch { from, to } => self.copies[to].lacks_blob &= self.copies[from].lacks_blob,
             Step::Receipt { from, to } => self.send_receipt(model, from, to),
-            Step::Learn(node) if !self.is_member(node) => self.copies[node].retire(model),
+            Step::Learn(node) if !self.is_member(node) => self.copies[node].end_process(model),
             Step::Learn(node) if self.copies[node].view == self.coordinator.config => {}
             Step::Learn(node) => {
                 let full_strength = model.copies.min(self.coordinator.living.iter().flatten().count().max(2));
@@ -176,8 +186,7 @@ impl Cluster {
                 self.revise(model, None);
             }
             Step::Offer(node) => {
-                let proven = self.coordinator.config.last_proven[node];
-                self.coordinator.offers[node] = proven.map(|life| self.copies[node].offer(model, life));
+                self.coordinator.offers[node] = Some(Offer { reach: self.copies[node].log.tip() });
                 self.revise(model, None);
             }
             Step::Bury(node) => {
@@ -189,9 +198,12 @@ impl Cluster {
                 self.left.deaths -= 1;
                 self.crash(model, node);
             }
-            Step::PowerCut => {
+            Step::PowerCut | Step::KillAll => {
                 self.left.power_cuts -= 1;
-                (0..NODES).for_each(|node| self.crash(model, node));
+                match step {
+                    Step::PowerCut => (0..NODES).for_each(|node| self.crash(model, node)),
+                    _ => self.copies.iter_mut().for_each(|copy| copy.end_process(model)),
+                }
                 (0..NODES).for_each(|node| self.coordinator.set_living(node, None));
                 self.revise(model, None);
             }
@@ -201,13 +213,13 @@ impl Cluster {
     }
 
     fn crash(&mut self, model: &Replication, node: Node) {
-        self.crashes += u8::from(model.in_memory);
-        self.copies[node].lacks_blob |= model.has_blob && model.in_memory;
+        self.tailless[node] |= model.in_memory && self.copies[node].log != self.copies[node].disk;
         self.copies[node].crash();
     }
 
     fn swap_disk(&mut self, model: &Replication, node: Node, disk: Log) {
         self.left.bad_disks -= 1;
+        self.tailless[node] |= model.in_memory;
         self.copies[node].lacks_blob |= model.has_blob && disk == Log::default();
         (self.copies[node].disk, self.copies[node].log) = (disk, disk);
     }
@@ -218,17 +230,21 @@ impl Cluster {
         }
         let follower = self.copies[from];
         if let Role::Primary(primary) = &mut self.copies[to].role {
-            primary.handle_receipt(from, &follower);
+            primary.handle_receipt(model, from, &follower);
         }
     }
 
     /// A primary saves, and asks for proofs, as soon as it may.
     fn poll(&mut self, model: &Replication, node: Node) {
         let copy = &mut self.copies[node];
-        match copy.save(model) {
-            Some(saved) if saved.extends(self.saved) => self.saved = saved,
-            Some(saved) => self.forked |= !self.saved.extends(saved),
-            None => {}
+        if let Some((saved, mirrored)) = copy.save(model) {
+            let binding = (copy.view.epoch > self.excused_epoch).then_some((&mut self.mirrored, mirrored));
+            for (longest, log) in binding.into_iter().chain([(&mut self.saved, saved)]) {
+                match log.extends(*longest) {
+                    true => *longest = log,
+                    false => self.forked |= !longest.extends(log),
+                }
+            }
         }
         if let (Role::Primary(primary), true) = (&copy.role, copy.view == self.coordinator.config) {
             for (learner, proving) in self.proving.iter_mut().enumerate() {
@@ -245,6 +261,16 @@ impl Cluster {
         self.coordinator.revise(model, request);
         if self.coordinator.config.version != version {
             (self.proving, self.evicting) = Default::default();
+        }
+    }
+
+    /// What is only mirrored may go once a shard has no copies but those that have lost their tails.
+    fn excuse_lost_tail(&mut self, model: &Replication) {
+        let config = self.coordinator.config;
+        let mut copies = (0..NODES).filter(|node| config.last_proven[*node].is_some());
+        if model.in_memory && config.primary().is_none() && copies.all(|node| self.tailless[node]) {
+            self.has_lost_tail |= self.mirrored != self.saved;
+            (self.mirrored, self.excused_epoch) = (self.saved, config.epoch);
         }
     }
 

@@ -49,7 +49,6 @@ pub enum Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Offer {
     pub reach: Position,
-    pub intact: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -126,15 +125,12 @@ impl Coordinator {
         let all_offered =
             self.offers.map(|offer| offer.is_some()) == self.config.last_proven.map(|life| life.is_some());
         let offers = (0..NODES).filter_map(|node| Some((node, self.offers[node]?)));
-        let has_tail = |offer: Offer| offer.intact || !model.in_memory;
         let usable = offers.filter(|(_, offer)| offer.reach > Position::default());
-        let is_preferred = |offer| has_tail(offer) || model.has(Defect::PrefersFurthestToIntact);
-        let furthest = usable.max_by_key(|&(node, offer)| (is_preferred(offer), offer.reach, node == HOME));
+        let furthest = usable.max_by_key(|&(node, offer)| (offer.reach, node == HOME));
         if all_offered {
             self.config.lost = furthest.is_none();
         }
-        let is_complete =
-            self.offers.into_iter().flatten().any(has_tail) && (all_offered || model.has(Defect::TakesTheFirstOffer));
+        let is_complete = all_offered || model.has(Defect::TakesTheFirstOffer);
         furthest.filter(|_| is_complete).map(|(node, _)| node)
     }
 

@@ -1,14 +1,12 @@
 //! One node's copy of the shard, after `copies::copy`, `copies::follower` and `copies::primary`.
 
-use super::coordinator::{Config, Life, Offer, Part};
+use super::coordinator::{Config, Life, Part};
 use super::log::{Entry, Log, Position};
 use super::{Defect, NODES, Node, Replication};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardCopy {
     pub life: Life,
-    /// How many lives in a row before this one ended in good order. Counted only with `memory` durability.
-    pub legacy: u8,
     pub joined: bool,
     /// The last configuration that this life has seen.
     pub view: Config,
@@ -18,8 +16,6 @@ pub struct ShardCopy {
     /// What the disk last held that a later epoch replaced. An old copy of the disk would bring it back.
     pub replaced: Log,
     pub lacks_blob: bool,
-    /// Whether a view has listed it as proven. Kept only for the defect that goes by this.
-    told_proven: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -36,6 +32,8 @@ pub enum Role {
 pub struct Primary {
     opening: Position,
     pub saved: Position,
+    /// The same as `saved`, but with `memory` durability.
+    mirrored: Position,
     pub links: [Option<Link>; NODES],
 }
 
@@ -43,8 +41,9 @@ pub struct Primary {
 pub struct Link {
     pub life: Life,
     standing: Standing,
-    /// These four are as the follower last reported them.
+    /// These five are as the follower last reported them.
     enrolment: u8,
+    mirrored: Position,
     durable: Position,
     version: u8,
     lacks_blob: bool,
@@ -68,29 +67,24 @@ impl ShardCopy {
         *self = ShardCopy { life: life + 1, log: disk, disk, replaced, lacks_blob, ..ShardCopy::default() };
     }
 
-    /// Ends a life that has found itself dead.
-    pub fn retire(&mut self, model: &Replication) {
-        if !model.in_memory {
-            return self.crash();
+    /// Ends a life but not its machine. With `memory` durability the kernel has the log, and the next life syncs it.
+    pub fn end_process(&mut self, model: &Replication) {
+        if model.in_memory && !model.has(Defect::MirrorsInTheProcess) {
+            self.sync();
         }
-        let ShardCopy { legacy, told_proven, .. } = *self;
-        self.sync();
         self.crash();
-        (self.legacy, self.told_proven) = (legacy + 1, told_proven);
     }
 
-    /// `proven` is the life of this node that the coordinator last knew to have all that was saved.
-    pub fn offer(&self, model: &Replication, proven: Life) -> Offer {
-        let has_lost_nothing = match model.defect {
-            Some(Defect::IntactOnlyIfToldProven) => self.told_proven,
-            Some(Defect::IntactAfterAnyGoodEnd) => self.legacy > 0,
-            _ => self.life - self.legacy <= proven,
-        };
-        Offer { reach: self.log.tip(), intact: has_lost_nothing && self.log != Log::default() }
+    fn mirrored(&self, model: &Replication) -> Position {
+        if model.in_memory { self.log.tip() } else { self.disk.tip() }
     }
 
     fn durable(&self, model: &Replication) -> Position {
-        if model.in_memory { self.log.tip() } else { self.disk.tip() }
+        if model.has(Defect::AcknowledgesBeforeSyncing) && self.enrolment() > 0 {
+            self.log.tip()
+        } else {
+            self.disk.tip()
+        }
     }
 
     fn enrolment(&self) -> u8 {
@@ -106,22 +100,20 @@ impl ShardCopy {
 
     /// Takes the role that `config` gives, which is the fence.
     pub fn configure(&mut self, model: &Replication, me: Node, config: Config, full_strength: usize) {
-        self.told_proven |=
-            model.has(Defect::IntactOnlyIfToldProven) && config.part(me).is_some_and(|part| part != Part::Learner);
         let same_epoch = std::mem::replace(&mut self.view, config).epoch == config.epoch;
         match (config.part(me), self.role) {
             (Some(Part::Primary), Role::Primary(_)) if same_epoch => {}
             (Some(Part::Primary), _) => {
                 self.log.push(Entry { epoch: config.epoch, record: 0 });
                 let (opening, saved) = (self.log.tip(), Position::default());
-                self.role = Role::Primary(Primary { opening, saved, links: [None; NODES] });
+                self.role = Role::Primary(Primary { opening, saved, mirrored: saved, links: [None; NODES] });
             }
             (Some(_), Role::Follower { .. }) if same_epoch => {}
             (Some(_), _) => self.role = Role::Follower { enrolment: config.version },
             (None, _) => {
                 self.role = Role::Idle;
                 if config.backups() + 1 >= full_strength {
-                    (self.log, self.lacks_blob, self.told_proven) = (Log::default(), model.has_blob, false);
+                    (self.log, self.lacks_blob) = (Log::default(), model.has_blob);
                     self.sync();
                 }
             }
@@ -140,21 +132,23 @@ impl ShardCopy {
         }
     }
 
-    /// Returns the log as far as it is saved, if that is further than before.
-    pub fn save(&mut self, model: &Replication) -> Option<Log> {
-        let durable = self.durable(model);
+    /// Returns the log as far as it is saved and as far as it is mirrored, if either is further than before.
+    pub fn save(&mut self, model: &Replication) -> Option<(Log, Log)> {
+        let (durable, mirrored) = (self.disk.tip(), self.mirrored(model));
         let Role::Primary(primary) = &mut self.role else { return None };
         let holds_up_saves = |link: &&Link| match link.standing {
             Standing::Learning => false,
             Standing::Closing => !model.has(Defect::SavesWithoutClosingLearners),
             Standing::Proven => !model.has(Defect::SavesWithoutBackups),
         };
-        let copies = primary.links.iter().flatten().filter(holds_up_saves).map(|link| link.durable);
-        let everywhere = copies.fold(durable, Position::min);
+        let copies = || primary.links.iter().flatten().filter(holds_up_saves);
+        let saved = copies().map(|link| link.durable).fold(durable, Position::min);
+        let mirrored = copies().map(|link| link.mirrored).fold(mirrored, Position::min);
         let has_company = self.view.backups() > 0 || model.has(Defect::SavesAlone);
-        (has_company && everywhere >= primary.opening && everywhere > primary.saved).then(|| {
-            primary.saved = everywhere;
-            self.log.through(everywhere.index)
+        let is_news = saved > primary.saved || mirrored > primary.mirrored;
+        (has_company && saved >= primary.opening && is_news).then(|| {
+            (primary.saved, primary.mirrored) = (primary.saved.max(saved), primary.mirrored.max(mirrored));
+            (self.log.through(primary.saved.index), self.log.through(primary.mirrored.index))
         })
     }
 }
@@ -164,8 +158,16 @@ impl Primary {
         for (link, part) in self.links.iter_mut().zip(config.parts) {
             *link = part.filter(|(part, _)| *part != Part::Primary).map(|(part, life)| {
                 let (standing, durable) = (Standing::Learning, Position::default());
-                let fresh =
-                    Link { life, standing, enrolment: 0, durable, version: 0, lacks_blob: false, evicting: false };
+                let fresh = Link {
+                    life,
+                    standing,
+                    enrolment: 0,
+                    mirrored: durable,
+                    durable,
+                    version: 0,
+                    lacks_blob: false,
+                    evicting: false,
+                };
                 let old = link.filter(|link| link.life == life);
                 match part {
                     Part::Backup => {
@@ -178,16 +180,17 @@ impl Primary {
     }
 
     /// Takes the follower's hello, if it has enrolled anew, and its receipt.
-    pub fn handle_receipt(&mut self, from: Node, follower: &ShardCopy) {
-        let (enrolment, durable, version) = (follower.enrolment(), follower.log.tip(), follower.view.version);
+    pub fn handle_receipt(&mut self, model: &Replication, from: Node, follower: &ShardCopy) {
+        let (enrolment, durable, version) = (follower.enrolment(), follower.durable(model), follower.view.version);
         let Some(link) = &mut self.links[from] else { return };
         if link.enrolment < enrolment {
-            (link.enrolment, link.durable) = (enrolment, Position::default());
+            (link.enrolment, link.mirrored, link.durable) = (enrolment, Position::default(), Position::default());
             if link.standing == Standing::Closing {
                 link.standing = Standing::Learning;
             }
         }
         (link.durable, link.lacks_blob) = (link.durable.max(durable), follower.lacks_blob);
+        link.mirrored = link.mirrored.max(follower.mirrored(model)).max(durable);
         if link.standing == Standing::Learning && link.durable >= self.opening {
             link.standing = Standing::Closing;
         }
@@ -198,7 +201,12 @@ impl Primary {
     pub fn would_prove(&self, model: &Replication, learner: Node, version: u8) -> bool {
         self.links[learner].is_some_and(|link| {
             let kept_its_copy = link.version == version || model.has(Defect::ProvesOnOldReceipts);
-            link.standing == Standing::Closing && kept_its_copy && link.durable >= self.saved && !link.lacks_blob
+            let has_tail = link.mirrored >= self.mirrored || model.has(Defect::ProvesWithoutWhatIsMirrored);
+            link.standing == Standing::Closing
+                && kept_its_copy
+                && link.durable >= self.saved
+                && has_tail
+                && !link.lacks_blob
         })
     }
 }

@@ -5,7 +5,6 @@
 //! - Raft. The coordinator is one state machine that never forgets, though it may be slow, and wrong about deaths.
 //! - Snapshots, batching, timers, the layout of the disk and lost shards.
 //! - Blobs, but for one that the shard has needed from the start. It passes in one step, and only from the primary.
-//!   With `memory` durability a crash always loses it.
 //! - Messages between copies. An entry or a receipt passes in one step, if both ends would take it then. A lost or late
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
 //! - With `disk` durability, a follower's sync as a step of its own. It syncs when it sends a receipt.
@@ -29,6 +28,7 @@ const HOME: Node = 0;
 type Node = usize;
 
 pub const NEVER_LOST: &str = "every new primary has all that was saved";
+pub const MIRRORED_IS_KEPT: &str = "every primary and backup has all that was mirrored, unless all copies lost power";
 pub const NEVER_FORKED: &str = "no two primaries save different entries at one position";
 pub const BACKUPS_ARE_COMPLETE: &str = "every backup has all that was saved";
 pub const BLOB_IS_KEPT: &str = "every primary and backup has the blob";
@@ -39,7 +39,8 @@ pub const DIVERGED: &str = "a follower has an entry where its primary has anothe
 pub const SAVED_AWAY: &str = "a stand-in has saved a record";
 pub const HANDED_BACK: &str = "the home node saves again after a stand-in";
 pub const AWAITS_OFFERS: &str = "a shard with no primary has been offered an incomplete log";
-pub const TAIL_UNKNOWN: &str = "every copy has made its offer, and none is intact";
+pub const BETWEEN_MARKS: &str = "a record is mirrored and not saved";
+pub const TAIL_LOST: &str = "the shard is whole again, after every copy lost power between the two marks";
 pub const EVICTED: &str = "a copy has been evicted";
 
 #[derive(Clone, Copy, Debug)]
@@ -79,9 +80,8 @@ pub enum Defect {
     ProvesOnOldReceipts,
     TakesTheFirstOffer,
     FeedsTheLogBeforeTheBlob,
-    PrefersFurthestToIntact,
-    IntactOnlyIfToldProven,
-    IntactAfterAnyGoodEnd,
+    MirrorsInTheProcess,
+    ProvesWithoutWhatIsMirrored,
 }
 
 impl Replication {
@@ -101,7 +101,7 @@ impl Model for Replication {
 
     fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
         cluster.routine_steps(self, steps);
-        cluster.budgeted_steps(steps);
+        cluster.budgeted_steps(self, steps);
     }
 
     fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {
@@ -111,8 +111,12 @@ impl Model for Replication {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NEVER_LOST, |_, cluster: &Cluster| {
-                (!cluster.coordinator.config.lost || may_lack_tail(cluster))
+                !cluster.coordinator.config.lost
                     && holders(cluster, Part::Primary).all(|copy| copy.log.extends(cluster.saved))
+            }),
+            Property::always(MIRRORED_IS_KEPT, |_, cluster: &Cluster| {
+                let mut proven = holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup));
+                proven.all(|copy| copy.log.extends(cluster.mirrored))
             }),
             Property::always(NEVER_FORKED, |_, cluster: &Cluster| !cluster.forked),
             Property::always(BACKUPS_ARE_COMPLETE, |_, cluster: &Cluster| {
@@ -121,9 +125,7 @@ impl Model for Replication {
             Property::always(BLOB_IS_KEPT, |_, cluster: &Cluster| {
                 holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup)).all(|copy| !copy.lacks_blob)
             }),
-            Property::always(HEALS, |model, cluster| {
-                is_whole(model, cluster) || may_lack_tail(cluster) || can_go_on(model, cluster)
-            }),
+            Property::always(HEALS, |model, cluster| is_whole(model, cluster) || can_go_on(model, cluster)),
             Property::sometimes(TWO_PRIMARIES, |_, cluster: &Cluster| {
                 cluster.copies.iter().filter(|copy| matches!(copy.role, Role::Primary(_))).count() > 1
             }),
@@ -144,9 +146,9 @@ impl Model for Replication {
             Property::sometimes(AWAITS_OFFERS, |_, cluster: &Cluster| {
                 cluster.coordinator.offers.iter().flatten().any(|offer| offer.reach < cluster.saved.tip())
             }),
-            Property::sometimes(TAIL_UNKNOWN, |_, cluster: &Cluster| {
-                cluster.coordinator.offers.iter().flatten().count()
-                    == cluster.coordinator.config.last_proven.iter().flatten().count().max(2)
+            Property::sometimes(BETWEEN_MARKS, |_, cluster: &Cluster| !cluster.saved.extends(cluster.mirrored)),
+            Property::sometimes(TAIL_LOST, |model, cluster: &Cluster| {
+                cluster.has_lost_tail && is_whole(model, cluster)
             }),
             Property::sometimes(EVICTED, |_, cluster: &Cluster| cluster.coordinator.barred.contains(&true)),
         ]
@@ -162,11 +164,6 @@ fn is_whole(model: &Replication, cluster: &Cluster) -> bool {
     let config = cluster.coordinator.config;
     let all_saved = cluster.copies[HOME].log == cluster.saved && cluster.saved.tip().epoch == config.epoch;
     config.primary() == Some(HOME) && config.backups() + 1 == model.copies && all_saved
-}
-
-/// A record is saved in two memories at least, so one crash never excuses waiting.
-fn may_lack_tail(cluster: &Cluster) -> bool {
-    cluster.crashes >= 2 && cluster.coordinator.config.primary().is_none()
 }
 
 fn can_go_on(model: &Replication, cluster: &Cluster) -> bool {

@@ -23,7 +23,8 @@ use upwell_store::tables::{Effect, Record};
 
 use self::execution::{Executor, Interruptions};
 use self::inspection::Inspection;
-use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Snapshots, Sweeper, Waiter, retention};
+pub(crate) use self::log::Reached;
+use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Mark, Snapshots, Sweeper, Waiter, retention};
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
@@ -59,7 +60,7 @@ pub(crate) struct Shard {
 
 impl Shard {
     /// Takes up where the last primary left off. `first` is the first ID for callers in this epoch.
-    pub fn recover(cx: &mut Context, first: CallerId, inheritance: Inheritance, saved: Option<Lsn>) -> Self {
+    pub fn recover(cx: &mut Context, first: CallerId, inheritance: Inheritance, saved: Option<Reached>) -> Self {
         let (id, Inheritance { tables, end, snapshot_entries, ready, copied_blobs }) = (first.shard, inheritance);
         cx.copies.adopt_blobs(cx.now, id, copied_blobs);
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
@@ -146,10 +147,16 @@ impl Shard {
                 Deferred::Retry(Waiter::Job(job)) => executor.retry(cx, ledger, keeper, job),
                 Deferred::Retry(Waiter::Session(session)) => self.reception().serve_backlog(cx, session),
                 Deferred::Retry(Waiter::Rebuild(blob)) => keeper.rebuild(cx, ledger, blob),
-                Deferred::Saved(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
-                Deferred::Saved(session, number) => {
+                Deferred::Confirm(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
+                Deferred::Confirm(session, confirmation) => {
                     self.pairing.handle_confirmed(cx.now, session);
-                    cx.reply(session, Reply::Saved(number))
+                    cx.reply(
+                        session,
+                        match confirmation {
+                            (Mark::Mirrored, number) => Reply::Mirrored(number),
+                            (Mark::Saved, number) => Reply::Saved(number),
+                        },
+                    )
                 }
                 Deferred::Reply(session, reply) => cx.reply(session, *reply),
                 Deferred::Post(to, count) => self.mailer.post(to, count),
@@ -379,7 +386,7 @@ impl Shard {
         self.placer.handle_view(cx, &mut self.ledger, &mut self.executor);
     }
 
-    pub fn handle_saved(&mut self, through: Lsn) {
+    pub fn handle_saved(&mut self, through: Reached) {
         self.ledger.handle_saved(through);
     }
 

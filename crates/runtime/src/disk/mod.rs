@@ -2,6 +2,7 @@
 
 pub mod direct;
 
+mod cached;
 mod folder;
 mod growing;
 mod volume;

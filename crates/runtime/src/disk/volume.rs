@@ -13,6 +13,7 @@ use upwell_node::Input;
 use upwell_protocol::{DiskOp, Volume};
 
 use super::At;
+use super::cached::Cached;
 use super::writer::Writer;
 use crate::mailbox::{Event, Inbox, Mailbox};
 use crate::os::aio::Aio;
@@ -27,6 +28,7 @@ const OWN_WRITE_LIMIT_BYTES: usize = 64 << 10;
 /// Dropping it finishes all that was asked for.
 pub struct VolumeWriter {
     volume: Volume,
+    cached: Cached,
     batch: Vec<DiskOp>,
     held_bytes: usize,
     due: bool,
@@ -49,6 +51,7 @@ impl VolumeWriter {
     pub fn start(volume: Volume, folder: PathBuf, janitor: Chores, mailbox: Mailbox) -> io::Result<Self> {
         Ok(VolumeWriter {
             volume,
+            cached: Cached::new(folder.clone()),
             batch: Vec::new(),
             held_bytes: 0,
             due: false,
@@ -67,12 +70,14 @@ impl VolumeWriter {
         self
     }
 
-    pub fn push(&mut self, op: DiskOp) {
+    pub fn push(&mut self, op: DiskOp) -> Result<(), Error> {
         match &op {
+            DiskOp::Write { file, bytes } => return self.cached.append(file.clone(), bytes),
             DiskOp::Append { bytes, .. } => self.held_bytes += bytes.len(),
             _ => self.due = true,
         }
         self.batch.push(op);
+        Ok(())
     }
 
     /// Starts on the batch, if it is worth starting on and the last one is done.
@@ -107,10 +112,10 @@ impl VolumeWriter {
 
     fn hand_to_thread(&mut self) {
         let (ops, writer, mailbox) = (mem::take(&mut self.batch), self.writer.clone(), self.mailbox.clone());
-        let volume = self.volume;
+        let (volume, cached) = (self.volume, self.cached.take_unsynced());
         self.state = State::WithThread;
         self.thread.chores.add(move || {
-            let outcome = writer.lock().unwrap().carry_out(ops);
+            let outcome = writer.lock().unwrap().carry_out(cached, ops);
             mailbox.post(outcome.map_or_else(Event::Failed, |ticket| Event::Written { volume, ticket }));
         });
     }
@@ -156,7 +161,7 @@ fn as_one_write(batch: &[DiskOp]) -> Option<(String, u64)> {
     let is_plain = |op: &DiskOp| match op {
         DiskOp::Append { file, .. } => file == first,
         DiskOp::Sync { .. } => true,
-        DiskOp::Replace { .. } | DiskOp::Remove { .. } => false,
+        DiskOp::Write { .. } | DiskOp::Replace { .. } | DiskOp::Remove { .. } => false,
     };
     batch.iter().all(is_plain).then(|| (first.clone(), *ticket))
 }

@@ -7,6 +7,7 @@ use std::{io, mem};
 
 use upwell_protocol::{DiskOp, Map};
 
+use super::cached::Unsynced;
 use super::growing::Growing;
 use super::{At, folder, sync_folder};
 use crate::Error;
@@ -34,14 +35,19 @@ impl Writer {
     }
 
     /// Blocks. All the syncs among `ops` share one `fdatasync`. Returns the ticket that answers them.
-    pub fn carry_out(&mut self, ops: Vec<DiskOp>) -> Result<Option<u64>, Error> {
+    pub fn carry_out(&mut self, cached: Unsynced, ops: Vec<DiskOp>) -> Result<Option<u64>, Error> {
         if mem::replace(&mut self.has_failed, true) {
             return Ok(None);
+        }
+        self.renamed |= cached.has_new_name;
+        for (path, file) in cached.files {
+            file.sync_data().at(&path)?;
         }
         let (mut ticket, mut must_sync) = (None, false);
         for op in ops {
             match op {
                 DiskOp::Append { file, bytes } => self.open(file)?.append(&bytes),
+                DiskOp::Write { .. } => unreachable!("the loop does these itself"),
                 DiskOp::Sync { ticket: latest } => (ticket, must_sync) = (ticket.max(Some(latest)), true),
                 // An earlier sync must last even if only a part of what follows it does, so it goes first.
                 DiskOp::Replace { file, bytes } => {

@@ -141,7 +141,7 @@ impl Rig {
     /// Returns what the next life finds.
     pub fn restart(&self) -> (Config, DiskImage) {
         self.lives.recv_timeout(PATIENCE).unwrap();
-        self.order([Output::Restart { reason: "a test asked".into(), legacy: Default::default() }]);
+        self.order([Output::Restart { reason: "a test asked".into() }]);
         self.lives.recv_timeout(PATIENCE).unwrap()
     }
 

@@ -95,7 +95,7 @@ impl Process {
                 }
             }
             ref reply => {
-                if let Reply::Saved(number) = reply {
+                if let Reply::Saved(number) | Reply::Mirrored(number) = reply {
                     self.caller.saved = self.caller.saved.max(*number);
                 }
                 self.threads.iter_mut().for_each(|thread| thread.hear(self.caller.clock, &delivery, cx));

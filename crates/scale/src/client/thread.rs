@@ -229,7 +229,7 @@ impl Thread {
 
     pub fn hear(&mut self, now: Time, Delivery { reply, loans }: &Delivery, cx: &mut Context) {
         match (&self.awaited, reply) {
-            (Awaited::Saved(awaited), Reply::Saved(number)) if awaited <= number => {
+            (Awaited::Saved(awaited), Reply::Saved(number) | Reply::Mirrored(number)) if awaited <= number => {
                 if let Some(run) = &mut self.run {
                     run.implied = run.spec.deterministic;
                 }

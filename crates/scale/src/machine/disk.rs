@@ -36,7 +36,7 @@ impl Disk {
     ) -> Option<(u64, Time)> {
         let writer = &mut self.volumes[volume as usize];
         match op {
-            DiskOp::Append { bytes, .. } | DiskOp::Replace { bytes, .. } => {
+            DiskOp::Append { bytes, .. } | DiskOp::Write { bytes, .. } | DiskOp::Replace { bytes, .. } => {
                 writer.unsynced_bytes += bytes.len() as u64;
                 meter.add(Count::DiskBytes, bytes.len() as u64);
                 None

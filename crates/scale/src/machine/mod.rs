@@ -8,7 +8,7 @@ mod sessions;
 
 use std::sync::Arc;
 
-use upwell_node::{Config, Legacy, Limits, Replay};
+use upwell_node::{Config, Limits, Replay};
 use upwell_protocol::{
     BlobId, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
 };
@@ -91,7 +91,6 @@ impl Machine {
             seed: self.rng.word(),
             limits: Limits::default(),
             replays_go_first: true,
-            legacy: Legacy::default(),
         };
         let delay = Duration::from_micros(self.rng.word() % START_WINDOW.as_micros() as u64);
         self.agenda = Agenda::new();

@@ -183,7 +183,9 @@ impl Runtime {
                 }
                 output => {
                     let cost_us = match &output {
-                        Output::Disk(_, DiskOp::Append { bytes, .. }) => costs.handling_us(bytes.len() as u64),
+                        Output::Disk(_, DiskOp::Append { bytes, .. } | DiskOp::Write { bytes, .. }) => {
+                            costs.handling_us(bytes.len() as u64)
+                        }
                         _ => costs.syscall_us,
                     };
                     lasting.push(output);

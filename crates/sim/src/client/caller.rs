@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::Serialize;
-use upwell_protocol::session::{Op, Request};
+use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Map, ObjectId, TaskId, Value, codec};
 use upwell_scheduler::{News, Nursery};
 
@@ -31,8 +31,10 @@ pub struct Caller {
     unsaved: VecDeque<(Request, Vec<Upload>)>,
     /// The latest logged request that is known to be saved.
     confirmed: u64,
-    /// The same, for any request.
-    pub saved_through: u64,
+    /// The latest request of any kind that is known to be mirrored.
+    pub mirrored_through: u64,
+    /// How often its shard had lost its tail when the session began.
+    tails_lost: usize,
     pub calling: Option<Calling<End>>,
     /// The last request that had blobs, until an actor has allowed for it.
     pub last_with_blobs: Option<u64>,
@@ -49,9 +51,9 @@ pub fn submission_digest(seed: Digest, args: &[u8]) -> Digest {
 }
 
 impl Caller {
-    pub fn new(id: CallerId, pipe: Pipe) -> Self {
+    pub fn new(id: CallerId, pipe: Pipe, cx: &Context) -> Self {
         let (position, number, code, attachments, unsaved, confirmed) = Default::default();
-        let (pipe, saved_through, calling, last_with_blobs) = (Some(pipe), 0, None, None);
+        let (pipe, mirrored_through, calling, last_with_blobs) = (Some(pipe), 0, None, None);
         Caller {
             id,
             pipe,
@@ -63,7 +65,8 @@ impl Caller {
             attachments,
             unsaved,
             confirmed,
-            saved_through,
+            mirrored_through,
+            tails_lost: cx.oracle.power_cuts.tails_lost_by(id.shard),
             calling,
             last_with_blobs,
         }
@@ -176,7 +179,7 @@ impl Caller {
         let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");
         let call = calling.call(spec, cx.now());
         calling.end.send(call, cx);
-        if calling.leash.note_call(number).is_some_and(|overdue| overdue > self.saved_through) {
+        if calling.leash.note_call(number).is_some_and(|overdue| overdue > self.mirrored_through) {
             self.confirm(None, Op::Flush, cx);
         }
     }
@@ -187,8 +190,32 @@ impl Caller {
         }
     }
 
-    pub fn saved(&mut self, number: u64, cx: &mut Context) {
-        self.saved_through = self.saved_through.max(number);
+    pub fn hear_confirmation(&mut self, reply: &Reply, cx: &mut Context) {
+        match *reply {
+            Reply::Mirrored(number) => self.mirrored(number, cx),
+            Reply::Saved(number) => self.saved(number, cx),
+            _ => {}
+        }
+    }
+
+    fn mirrored(&mut self, number: u64, cx: &mut Context) {
+        let before = self.mirrored_through;
+        self.mirrored_through = before.max(number);
+        let news = before + 1..=self.mirrored_for_sure(cx);
+        for (request, _) in self.unsaved.iter().filter(|(request, _)| news.contains(&request.number)) {
+            if let Op::Submit { spec, .. } = &request.op {
+                cx.oracle.mirrored(spec.id);
+            }
+        }
+    }
+
+    /// Nothing, if the shard has lost its tail since the session began.
+    pub fn mirrored_for_sure(&self, cx: &Context) -> u64 {
+        if self.tails_lost == cx.oracle.power_cuts.tails_lost_by(self.id.shard) { self.mirrored_through } else { 0 }
+    }
+
+    fn saved(&mut self, number: u64, cx: &mut Context) {
+        self.mirrored_through = self.mirrored_through.max(number);
         if number > self.number {
             cx.oracle.flag(Promise::Contract, format!("{:?} was told that unsent request {number} is saved", self.id));
         }
@@ -207,9 +234,9 @@ impl Caller {
         self.unsaved.retain(|(request, _)| request.number != number);
     }
 
-    /// Whether nothing that may have made or held this object is still in doubt.
-    pub fn is_sure_of(&self, object: ObjectId) -> bool {
-        !self.unsaved.iter().any(|(request, _)| match &request.op {
+    /// Whether nothing that may have made or held this object is in doubt, but for requests up to `trusted`.
+    pub fn is_sure_of(&self, object: ObjectId, trusted: u64) -> bool {
+        !self.unsaved.iter().filter(|(request, _)| request.number > trusted).any(|(request, _)| match &request.op {
             Op::Submit { spec, .. } => spec.id == object.task,
             Op::Put { id, .. } => *id == object.task,
             Op::Hold(objects) => objects.contains(&object),
@@ -229,6 +256,14 @@ impl Caller {
             let (id, confirmed) = (self.id, self.confirmed);
             cx.oracle.flag(Promise::NeverDropped, format!("{id:?} had {confirmed} saved, but only {applied} are left"));
         }
+        if let Some((request, _)) = self.unsaved.iter().find(|(request, _)| request.number > applied)
+            && request.number <= self.mirrored_for_sure(cx)
+        {
+            let (id, number) = (self.id, request.number);
+            cx.oracle.flag(Promise::NeverDropped, format!("{id:?} had {number} mirrored, but only {applied} are left"));
+        }
+        self.mirrored_through = self.mirrored_through.min(applied);
+        self.tails_lost = cx.oracle.power_cuts.tails_lost_by(self.id.shard);
         for (request, attachments) in self.unsaved.iter().filter(|(request, _)| request.number > applied) {
             let uploads = attachments.iter().cloned().chain([Upload::Request(Box::new(request.clone()))]);
             uploads.for_each(|upload| pipe.send(upload, cx));

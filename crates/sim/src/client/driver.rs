@@ -121,7 +121,7 @@ impl Driver {
             (Reply::Welcome { caller: id, .. }, None) => {
                 cx.oracle.admitted(*id);
                 let thread = Thread::script(self.script, Memory::new(cx.rng.word(), &[]), *id);
-                self.running = Some((Caller::new(*id, pipe), thread));
+                self.running = Some((Caller::new(*id, pipe, cx), thread));
                 self.advance(cx);
             }
             (Reply::Welcome { caller: id, applied, .. }, Some((caller, thread))) if *id == caller.id => {
@@ -147,12 +147,10 @@ impl Driver {
         if let Reply::Previews(previews) = &delivery.reply {
             for (object, value) in previews {
                 let outcome = delivery.outcome(*object, value, &mut cx.oracle);
-                cx.oracle.shown(&Reading { object: *object, outcome });
+                cx.oracle.shown_to_driver(&Reading { object: *object, outcome });
             }
         }
-        if let Reply::Saved(number) = delivery.reply {
-            caller.saved(number, cx);
-        }
+        caller.hear_confirmation(&delivery.reply, cx);
         if let Reply::Notice(Notice::Warning(text)) = &delivery.reply {
             cx.tell(Detail::Faults, format_args!("d{} is warned: {text}", self.id));
         }
@@ -214,7 +212,11 @@ impl Driver {
         if let Some((caller, thread)) = &self.running {
             caller.doubtful_cancels().for_each(|task| cx.oracle.doubt_cancel(task));
             for object in thread.memory.refs().into_iter().filter(|object| !object.is_actor()) {
-                cx.oracle.notebook.write(object, caller.is_sure_of(object), cx.agenda.now());
+                let is_held = caller.is_sure_of(object, caller.mirrored_for_sure(cx));
+                if !caller.is_sure_of(object, 0) {
+                    cx.oracle.notebook.note_only_mirrored(object, caller.id.shard);
+                }
+                cx.oracle.notebook.write(object, is_held, cx.agenda.now());
             }
         }
     }

@@ -20,6 +20,8 @@ pub enum Pause {
 #[derive(Debug)]
 pub enum Awaited {
     Computation,
+    /// With `disk` durability that is the same as saved.
+    Mirrored(u64),
     Saved(u64),
     /// What this proposal stands for. It filled the slots from `first_slot` on.
     Identity {

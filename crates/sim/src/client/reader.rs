@@ -86,6 +86,8 @@ impl Reader {
                 cx.oracle.glimpsed(&reading);
                 self.step.inspect(|step| cx.oracle.reread(*step, self.readings.len(), &reading));
                 self.readings.push(reading.clone());
+            } else if self.step.is_none() {
+                cx.oracle.shown_to_driver(&reading);
             } else {
                 cx.oracle.shown(&reading);
             }

@@ -189,7 +189,7 @@ impl Thread {
             Instruction::EndBatch => {
                 self.batch_depth -= 1;
                 if self.must_confirm() {
-                    self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Flush, cx)));
+                    self.awaited = Some(Awaited::Mirrored(caller.confirm(self.step, Op::Flush, cx)));
                 }
             }
         }
@@ -295,7 +295,7 @@ impl Thread {
         if self.replaying {
             self.awaited = Some(Awaited::Identity { number, proposed, first_slot });
         } else {
-            self.awaited = Some(Awaited::Saved(number));
+            self.awaited = Some(Awaited::Mirrored(number));
         }
     }
 
@@ -308,7 +308,7 @@ impl Thread {
     pub fn hear_hotline(&mut self, caller: &mut Caller, cx: &mut Context) -> bool {
         let Some(Awaited::Answer { number: UNASKED, question, .. }) = &self.awaited else { return false };
         let outlook = match (question, &mut caller.calling) {
-            (Op::Get(objects), Some(calling)) => calling.read(self.step, objects, caller.saved_through),
+            (Op::Get(objects), Some(calling)) => calling.read(self.step, objects, caller.mirrored_through),
             _ => Outlook::AskNode,
         };
         match outlook {
@@ -347,7 +347,12 @@ impl Thread {
     /// Whether this is what the thread was waiting for.
     pub fn hear(&mut self, delivery: &Delivery, caller: &mut Caller, cx: &mut Context) -> bool {
         match (self.awaited.take(), &delivery.reply) {
-            (Some(Awaited::Saved(awaited)), Reply::Saved(number)) if awaited <= *number => self.implied = self.declared,
+            (Some(Awaited::Mirrored(awaited)), Reply::Mirrored(number) | Reply::Saved(number))
+            | (Some(Awaited::Saved(awaited)), Reply::Saved(number))
+                if awaited <= *number =>
+            {
+                self.implied = self.declared
+            }
             (
                 Some(Awaited::Identity { number: awaited, proposed, first_slot }),
                 Reply::Identity { number, id, replaying },

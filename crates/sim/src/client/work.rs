@@ -101,9 +101,7 @@ impl Work {
                 }
             }
             reply => {
-                if let Reply::Saved(number) = reply {
-                    self.caller.saved(*number, cx);
-                }
+                self.caller.hear_confirmation(reply, cx);
                 for step in &mut self.steps {
                     step.is_runnable |= step.thread.hear(&delivery, &mut self.caller, cx);
                 }

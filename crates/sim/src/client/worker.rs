@@ -69,7 +69,7 @@ impl Worker {
                 return cx.oracle.flag(Promise::Contract, format!("{:?} came before a welcome", delivery.reply));
             };
             cx.oracle.admitted(caller);
-            self.work = Some(Work::new(Caller::new(caller, pipe)));
+            self.work = Some(Work::new(Caller::new(caller, pipe, cx)));
         } else if matches!(delivery.reply, Reply::Farewell) {
             // Or else its hook hangs.
             if cx.rng.percent(70) {

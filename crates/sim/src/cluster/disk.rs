@@ -39,7 +39,9 @@ pub struct Disk {
 
 fn apply(folder: &mut Folder, op: DiskOp) {
     match op {
-        DiskOp::Append { file, bytes } => folder.entry(file).or_default().extend_from_slice(&bytes),
+        DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } => {
+            folder.entry(file).or_default().extend_from_slice(&bytes)
+        }
         DiskOp::Replace { file, bytes } => drop(folder.insert(file, bytes.to_vec())),
         DiskOp::Remove { file } => drop(folder.remove(&file)),
         DiskOp::Sync { .. } => {}
@@ -48,7 +50,7 @@ fn apply(folder: &mut Folder, op: DiskOp) {
 
 pub fn written_bytes(op: &DiskOp) -> usize {
     match op {
-        DiskOp::Append { bytes, .. } | DiskOp::Replace { bytes, .. } => bytes.len(),
+        DiskOp::Append { bytes, .. } | DiskOp::Write { bytes, .. } | DiskOp::Replace { bytes, .. } => bytes.len(),
         DiskOp::Remove { .. } | DiskOp::Sync { .. } => 0,
     }
 }
@@ -61,7 +63,7 @@ impl Drive {
         for op in self.unsynced.drain(..) {
             let survives = rng.percent(survival_percent);
             match op {
-                DiskOp::Append { file, bytes } => {
+                DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } => {
                     let torn_bytes = if rng.percent(30) { rng.within(0..=bytes.len()) } else { 0 };
                     let kept_bytes = if survives { bytes.len() } else { torn_bytes };
                     let hole_bytes = holes.entry(file.clone()).or_default();
@@ -88,7 +90,7 @@ impl Drive {
 impl Disk {
     pub fn write(&mut self, volume: Volume, op: DiskOp) {
         let drive = &mut self.drives[volume as usize];
-        if let DiskOp::Append { file, bytes } = &op {
+        if let DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } = &op {
             drive.last_append_bytes.insert(file.clone(), bytes.len());
         }
         drive.unsynced.push_back(op);
@@ -120,17 +122,24 @@ impl Disk {
     /// The process is gone, with the operations that it had queued but not yet made.
     pub fn lose_queues(&mut self, rng: &mut Rng) {
         for drive in &mut self.drives {
-            drive.unsynced.truncate(rng.within(0..=drive.unsynced.len()));
+            let queued = drive.unsynced.split_off(rng.within(0..=drive.unsynced.len()));
+            drive.unsynced.extend(queued.into_iter().filter(|op| matches!(op, DiskOp::Write { .. })));
         }
+    }
+
+    /// Whether the page cache has any of the log that the disk lacks.
+    pub fn has_cached_tail(&self) -> bool {
+        self.drives[Volume::Log as usize].unsynced.iter().any(|op| matches!(op, DiskOp::Write { .. }))
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {
         self.drives.iter_mut().for_each(|drive| drive.lose_power(rng));
     }
 
-    /// Files that were appended to may have been given room in advance.
+    /// Files that were appended to may have been given room in advance. Those that go through the page cache are not.
     pub fn pad(&mut self, volume: Volume, file: &str, rng: &mut Rng) {
-        if let Some(contents) = self.drives[volume as usize].lasting.get_mut(file) {
+        let is_cached = volume == Volume::Log && self.has_cached_tail();
+        if let Some(contents) = self.drives[volume as usize].lasting.get_mut(file).filter(|_| !is_cached) {
             contents.resize(contents.len() + rng.within(0..=MAX_TRAILING_ZEROS), 0);
         }
     }

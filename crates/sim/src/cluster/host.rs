@@ -1,6 +1,6 @@
 //! A node across all of its lives: what is still there when the process is not.
 
-use upwell_node::{Config, Legacy, Limits};
+use upwell_node::{Config, Limits};
 use upwell_protocol::{
     CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status,
     Time, Volume,
@@ -33,8 +33,8 @@ pub struct Host {
     lives: u32,
     /// How long the node stays away, if this life has been told to drain.
     leave: Option<Duration>,
-    /// What a process that is restarting by itself has in its memory.
-    legacy: Legacy,
+    /// Of all its lives, the latest last.
+    incarnations: Vec<Incarnation>,
     /// While the process is frozen: until when, and what is waiting for it.
     frozen: Option<(Time, Vec<HostEvent>)>,
     disk: Disk,
@@ -55,7 +55,7 @@ impl Host {
             powered: true,
             lives: 0,
             leave: None,
-            legacy: Legacy::default(),
+            incarnations: Vec::new(),
             frozen: None,
             disk: Disk::default(),
             old_disk: Disk::default(),
@@ -111,6 +111,7 @@ impl Host {
         self.powered = true;
         self.lives += 1;
         let incarnation = Incarnation(cx.rng.word());
+        self.incarnations.push(incarnation);
         let peer = Peer { node: NodeId(self.id as u32), incarnation, address: address_of(self.id) };
         let machine = format!("machine-{}", self.machine);
         let labels = [(SIDE_LABEL.to_owned(), side_of(self.id).to_owned())].into();
@@ -123,7 +124,6 @@ impl Host {
             seed: cx.rng.word(),
             limits: self.limits,
             replays_go_first: true,
-            legacy: std::mem::take(&mut self.legacy),
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
         self.process = Some(Process::start(Life { host: self.id, number: self.lives }, config, &mut self.disk, cx));
@@ -169,10 +169,9 @@ impl Host {
         }
         match process.handle(event, &mut self.disk, cx) {
             Ok(()) => {}
-            Err(Exit::Restart(legacy)) => {
+            Err(Exit::Restart) => {
                 self.disk.settle();
                 self.kill(cx);
-                self.legacy = legacy;
                 cx.after_about(RESTART_TIME, Event::Boot(self.id));
             }
             Err(Exit::Drained) => {
@@ -189,7 +188,7 @@ impl Host {
             }
             Err(Exit::DiskFailed) => {
                 cx.tell(Detail::Faults, format_args!("n{} stops, since its disk failed a write", self.id));
-                self.disk.lose_power(&mut cx.rng);
+                self.lose_page_cache(cx);
                 self.kill(cx);
                 cx.after_about(REPAIR_TIME, Event::Boot(self.id));
             }
@@ -236,13 +235,18 @@ impl Host {
     /// The machine falls silent.
     pub fn power_off(&mut self, cx: &mut Context) {
         self.powered = false;
-        self.disk.lose_power(&mut cx.rng);
+        self.lose_page_cache(cx);
         let silence = cx.rng.around(DRIVER_PATIENCE);
         self.end_process(silence, cx);
     }
 
+    fn lose_page_cache(&mut self, cx: &mut Context) {
+        cx.oracle.power_cuts.note_tails_lost(self.incarnations.last().filter(|_| self.disk.has_cached_tail()));
+        self.disk.lose_power(&mut cx.rng);
+    }
+
     fn end_process(&mut self, silence: Duration, cx: &mut Context) {
-        (self.frozen, self.legacy, self.leave) = Default::default();
+        (self.frozen, self.leave) = Default::default();
         if let Some(process) = self.process.take() {
             process.writer.appended.iter().for_each(|(volume, file)| self.disk.pad(*volume, file, &mut cx.rng));
             process.end(silence, cx);
@@ -266,6 +270,7 @@ impl Host {
     }
 
     pub fn damage_disk(&mut self, damage: Damage, cx: &mut Context) {
+        cx.oracle.power_cuts.note_tails_lost(&self.incarnations);
         match damage {
             Damage::Emptied => self.disk = Disk::default(),
             Damage::Old => self.disk = self.old_disk.clone(),

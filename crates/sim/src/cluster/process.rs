@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use upwell_node::{Config, Input, Legacy, Node, Output};
+use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, Time};
 
@@ -46,7 +46,7 @@ impl Session {
 
 /// Why a process ends by itself.
 pub enum Exit {
-    Restart(Legacy),
+    Restart,
     Drained,
     DiskFailed,
     DiskFull,
@@ -295,6 +295,7 @@ impl Process {
         let mut outputs = Vec::new();
         super::watcher::look_at(&self.node, clock);
         self.node.poll(clock, &mut outputs);
+        self.node.view().inspect(|view| cx.oracle.note_view(view));
         outputs.into_iter().try_for_each(|output| self.perform(output, disk, cx))?;
 
         self.next_poll = None;
@@ -315,7 +316,7 @@ impl Process {
             Output::Disk(volume, op)
                 if let Some(room_bytes) = disk.room_bytes(cx.now()).filter(|room| *room < written_bytes(&op)) =>
             {
-                if let DiskOp::Append { file, bytes } = op {
+                if let DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } = op {
                     self.writer.write(volume, DiskOp::Append { file, bytes: bytes.slice(..room_bytes) }, disk, cx);
                 }
                 return Err(Exit::DiskFull);
@@ -374,7 +375,7 @@ impl Process {
             }
             Output::Hotline(workers) => self.join(workers, cx),
             Output::Exit { .. } => return Err(Exit::Drained),
-            Output::Restart { legacy, .. } => return Err(Exit::Restart(legacy)),
+            Output::Restart { .. } => return Err(Exit::Restart),
         }
         Ok(())
     }

@@ -36,7 +36,7 @@ impl Writer {
 
     pub fn write(&mut self, volume: Volume, op: DiskOp, disk: &mut Disk, cx: &mut Context) {
         match &op {
-            DiskOp::Append { file, .. } => {
+            DiskOp::Append { file, .. } | DiskOp::Write { file, .. } => {
                 let key = (volume, file.clone());
                 if self.found.contains(&key) {
                     cx.oracle.flag(Promise::Contract, format!("{file} was found at start-up, and then appended to"));

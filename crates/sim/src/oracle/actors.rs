@@ -72,6 +72,15 @@ impl Actors {
         }
     }
 
+    pub fn unsave(&mut self, call: TaskId, token: u64) {
+        self.saved.remove(&call);
+        self.saved_calls.values_mut().chain(self.behind.values_mut()).for_each(|all| all.retain(|it| *it != token));
+    }
+
+    pub fn forget_readings(&mut self) {
+        (self.acknowledged, self.killed, self.killed_before, self.winners, self.lookups) = Default::default();
+    }
+
     pub fn excuse(&mut self, token: u64) {
         self.excused.insert(token);
     }

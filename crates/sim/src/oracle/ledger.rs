@@ -81,6 +81,13 @@ impl Ledger {
         }
     }
 
+    pub fn unsave(&mut self, id: TaskId) -> Option<Origin> {
+        let entry = self.entries.get_mut(&id)?;
+        entry.is_saved = false;
+        self.saved_by_token.remove(&entry.origin.token);
+        Some(entry.origin)
+    }
+
     pub fn finished(&mut self, id: TaskId, product: Product) {
         self.entries.entry(id).and_modify(|entry| entry.products.push(product));
     }

@@ -4,11 +4,15 @@
 //! A value is *shown* when a driver or an undeclared step reads it. A declared step only *glimpses* values, since
 //! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is. Even so, every read
 //! of one object must agree, since a step has side effects.
+//!
+//! With `memory` durability the judge is as strict, until [`power_cuts`] finds that a shard may have lost its tail. It
+//! then forgets what only steps have read, and that shard's submissions that were only mirrored.
 
 mod actors;
 mod glimpses;
 mod ledger;
 mod notebook;
+mod power_cuts;
 mod reruns;
 mod seats;
 mod shown;
@@ -22,8 +26,8 @@ use std::rc::Rc;
 use upwell_protocol::OnDivergence::{Fail, GoOn};
 use upwell_protocol::session::Run;
 use upwell_protocol::{
-    ActorId, CallerId, Cancel, Digest, DiskSpace, Failure, Flow, Kind, Map, Need, ObjectId, Placement, Set, Spec,
-    Strategy, StreamPart, TaskId, Time,
+    ActorId, CallerId, Cancel, Digest, DiskSpace, Failure, Flow, Kind, Map, Need, ObjectId, Placement, Set, ShardId,
+    Spec, Strategy, StreamPart, TaskId, Time, View,
 };
 
 pub use actors::Applied;
@@ -36,6 +40,7 @@ use actors::Actors;
 use glimpses::Glimpses;
 use ledger::{Entry, Ledger};
 use notebook::Notebook;
+use power_cuts::PowerCuts;
 use reruns::Reruns;
 use seats::{Seats, Stay};
 use shown::{Showing, Shown};
@@ -55,6 +60,10 @@ pub struct Oracle {
     doubtful_cancels: Set<TaskId>,
     callers: Set<CallerId>,
     shown: Shown,
+    shown_to_drivers: Vec<Reading>,
+    /// Submissions that have returned, and that nobody has yet been told are on the disks.
+    only_mirrored: BTreeSet<TaskId>,
+    pub(crate) power_cuts: PowerCuts,
     glimpses: Glimpses,
     /// What each declared step's first attempt got from each of its reads.
     first_glimpses: Map<(TaskId, usize), u64>,
@@ -84,6 +93,9 @@ impl Oracle {
             doubtful_cancels: Set::default(),
             callers: Set::default(),
             shown: Shown::default(),
+            shown_to_drivers: Vec::new(),
+            only_mirrored: BTreeSet::new(),
+            power_cuts: PowerCuts::default(),
             glimpses: Glimpses::default(),
             first_glimpses: Map::default(),
             notebook: Notebook::default(),
@@ -161,7 +173,45 @@ impl Oracle {
         self.ledger.enter(spec.id, Entry::new(Some(spec), origin));
     }
 
+    /// How often a shard may have lost what was mirrored.
+    pub fn tails_lost(&self) -> usize {
+        self.power_cuts.count()
+    }
+
+    pub(crate) fn note_view(&mut self, view: &View) {
+        self.power_cuts.note_view(view).into_iter().for_each(|shard| self.forget_tail_of(shard));
+    }
+
+    fn forget_tail_of(&mut self, shard: ShardId) {
+        for id in self.only_mirrored.extract_if(.., |id| id.caller.shard == shard) {
+            if let Some(origin) = self.ledger.unsave(id) {
+                self.actors.unsave(id, origin.token);
+                self.reruns.unsave(&origin);
+            }
+        }
+        self.notebook.forget_tail_of(shard);
+        (self.shown, self.glimpses, self.first_glimpses) = Default::default();
+        self.actors.forget_readings();
+        self.streams.forget_readings();
+        self.reruns.forget_starts();
+        let failures = self.failures_shown.len();
+        std::mem::take(&mut self.shown_to_drivers).iter().for_each(|reading| self.shown_to_driver(reading));
+        self.failures_shown.truncate(failures);
+    }
+
+    pub(crate) fn mirrored(&mut self, id: TaskId) {
+        if self.ledger.get(id).is_some_and(|entry| !entry.is_saved) {
+            self.only_mirrored.insert(id);
+        }
+        self.confirmed(id);
+    }
+
     pub(crate) fn saved(&mut self, id: TaskId) {
+        self.only_mirrored.remove(&id);
+        self.confirmed(id);
+    }
+
+    fn confirmed(&mut self, id: TaskId) {
         let verdict = self.ledger.saved(id);
         self.judge(verdict);
         if let Some(Entry { spec: Some(spec), origin, .. }) = self.ledger.get(id) {
@@ -176,7 +226,7 @@ impl Oracle {
         if question(proposed) != question(given) {
             self.flag(Promise::OneValue, format!("{proposed:?} was given the ID of another question, {given:?}"));
         } else if !by_declared_step {
-            self.saved(given);
+            self.mirrored(given);
         }
     }
 
@@ -382,6 +432,11 @@ impl Oracle {
 
     fn crashes(&self, id: TaskId) -> bool {
         self.ledger.get(id).and_then(|entry| entry.origin.function).is_some_and(|id| self.library[id].crashes())
+    }
+
+    pub(crate) fn shown_to_driver(&mut self, reading: &Reading) {
+        self.shown_to_drivers.push(reading.clone());
+        self.shown(reading);
     }
 
     pub(crate) fn shown(&mut self, reading: &Reading) {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{ObjectId, Set, Time};
+use upwell_protocol::{ObjectId, Set, ShardId, Time};
 
 #[derive(Default)]
 pub struct Notebook {
     written_at: BTreeMap<ObjectId, Time>,
     /// Those that nothing is known to hold.
     may_expire: Set<ObjectId>,
+    /// Those that are held by a request which may not be on its shard's disks.
+    only_mirrored: Vec<(ShardId, ObjectId)>,
 }
 
 impl Notebook {
@@ -18,6 +20,17 @@ impl Notebook {
             self.may_expire.insert(object);
         }
         self.written_at.entry(object).or_insert(now);
+    }
+
+    /// Call before [`Notebook::write`].
+    pub fn note_only_mirrored(&mut self, object: ObjectId, by: ShardId) {
+        if !self.written_at.contains_key(&object) {
+            self.only_mirrored.push((by, object));
+        }
+    }
+
+    pub fn forget_tail_of(&mut self, shard: ShardId) {
+        self.may_expire.extend(self.only_mirrored.extract_if(.., |(by, _)| *by == shard).map(|(_, object)| object));
     }
 
     pub fn since(&self, time: Time) -> Vec<ObjectId> {

@@ -32,6 +32,17 @@ impl Reruns {
         }
     }
 
+    pub fn unsave(&mut self, origin: &Origin) {
+        if let Some(step) = origin.step {
+            self.calls.remove(&(step, origin.instruction));
+            self.forked.remove(&step);
+        }
+    }
+
+    pub fn forget_starts(&mut self) {
+        self.starts.clear();
+    }
+
     /// Returns how often it has now been started.
     pub fn started(&mut self, step: TaskId) -> u32 {
         *self.starts.entry(step).and_modify(|starts| *starts += 1).or_insert(1)

@@ -22,6 +22,10 @@ impl Streams {
         self.0.entry(task).or_default().runs.push(so_far.to_vec());
     }
 
+    pub fn forget_readings(&mut self) {
+        self.0.values_mut().for_each(|stream| stream.read.clear());
+    }
+
     /// All that is read of a stream must have come from one run.
     pub fn read(&mut self, task: TaskId, index: u32, item: &Datum) -> Result<(), Violation> {
         let Stream { runs, read } = self.0.entry(task).or_default();

@@ -6,7 +6,7 @@ use upwell_protocol::replication::{Body, Message, Position};
 use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time};
 
 use super::disk::{Scribe, Wal};
-use super::log::{Log, Snapshot};
+use super::log::{Log, Progress, Snapshot};
 use super::{Event, Limits, follower::Follower, holdings::Holdings, primary::Primary};
 
 enum Role {
@@ -85,14 +85,6 @@ impl ShardCopy {
         };
     }
 
-    pub fn retire(&mut self) {
-        self.role = Role::Idle;
-    }
-
-    pub fn is_on_disk(&self) -> bool {
-        [Position::ORIGIN, self.scribe.durable()].contains(&self.log.tip())
-    }
-
     pub fn handle_message(&mut self, from: Peer, message: Message, events: &mut Vec<Event>) {
         let Message { epoch, enrolment, body, .. } = message;
         match (&mut self.role, body) {
@@ -137,18 +129,34 @@ impl ShardCopy {
     }
 
     pub fn durable(&self, durability: Durability) -> Position {
-        if durability == Durability::Disk { self.scribe.durable() } else { self.log.tip() }
+        if durability == Durability::None { self.log.tip() } else { self.scribe.durable() }
     }
 
+    pub fn stage(&mut self, wal: &mut Wal) {
+        self.scribe.write(&mut self.log, wal);
+    }
+
+    /// With `memory` durability, all that this copy has staged must have been written.
     pub fn poll(&mut self, now: Time, durability: Durability, wal: &mut Wal, events: &mut Vec<Event>) {
         let durable = self.durable(durability);
-        match &mut self.role {
-            Role::Primary(primary) => primary.poll(now, durable, &mut self.log, &mut self.holdings, events),
-            Role::Follower(follower) => follower.poll(durable, self.scribe.keeps_up(), events),
-            Role::Idle => {}
+        let mirrored = if durability == Durability::Memory { self.scribe.staged() } else { durable };
+        let progress = Progress { mirrored, durable };
+        let is_sync_wanted = match &mut self.role {
+            Role::Primary(primary) => {
+                primary.poll(now, progress, &mut self.log, &mut self.holdings, events);
+                primary.take_sync_request()
+            }
+            Role::Follower(follower) => {
+                follower.poll(progress, self.scribe.keeps_up(), events);
+                follower.take_sync_request()
+            }
+            Role::Idle => false,
+        };
+        if is_sync_wanted {
+            wal.hurry();
         }
         if durability != Durability::None {
-            self.scribe.write(&mut self.log, wal);
+            self.stage(wal);
         }
     }
 

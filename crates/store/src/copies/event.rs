@@ -29,11 +29,13 @@ pub enum Event {
     Demoted {
         shard: ShardId,
     },
+    /// The two are the same unless the durability is `memory`. There `mirrored` may be ahead.
     Saved {
         shard: ShardId,
         through: Lsn,
+        mirrored: Lsn,
     },
-    /// Every copy that saves wait for, this one too, has the blob as durably as the charter asks.
+    /// Every copy that saves wait for, this one too, has the blob on its disk.
     BlobCopied(BlobId),
     /// Get the bytes (from `from`, unless they are here), persist them as the charter asks, hold them, and call
     /// [`super::Copies::handle_blob_kept`]. Keep trying until [`Event::Unkeep`]. A later `Keep` updates `from`.

@@ -8,14 +8,15 @@ use upwell_protocol::{BlobId, Epoch, Peer, Set, ShardConfig, ShardId};
 use super::event::{Channel, Event};
 use super::holdings::Holdings;
 use super::limits::ATTESTATIONS_OWED;
-use super::log::{Log, Snapshot};
+use super::log::{Log, Progress, Snapshot};
 
 pub struct Follower {
     channel: Channel,
     version: u64,
     /// How far the log is known to be the primary's. What lies beyond may be left from an earlier epoch.
     agreed: Option<u64>,
-    told_durable: Position,
+    told: Progress,
+    is_sync_wanted: bool,
     /// Entries have come since the last receipt.
     grown: bool,
     answer: Answer,
@@ -59,7 +60,8 @@ impl Follower {
             channel: Channel { to: primary.address, shard, epoch: config.epoch, enrolment: config.version },
             version: config.version,
             agreed: None,
-            told_durable: Position::ORIGIN,
+            told: Progress::NONE,
+            is_sync_wanted: false,
             grown: false,
             answer: Answer::default(),
             incoming: None,
@@ -90,7 +92,10 @@ impl Follower {
         match message {
             ToFollower::Invite => self.greet(log, events),
             _ if enrolment != self.channel.enrolment => self.greet(log, events),
-            ToFollower::Entries { after, entries } => self.take_entries(after, entries, log),
+            ToFollower::Entries { after, entries, sync_now } => {
+                self.is_sync_wanted |= sync_now;
+                self.take_entries(after, entries, log);
+            }
             ToFollower::Chunk(chunk) => self.take_chunk(chunk, log, events),
             ToFollower::Orders { stream, first, orders } => {
                 self.take_orders(stream, first, orders, holdings, events);
@@ -110,14 +115,19 @@ impl Follower {
         self.orders.progress += u64::from(oldest.is_some_and(|(oldest, _)| *oldest == blob));
     }
 
-    /// While `disk_keeps_up`, entries are answered only once they are durable, so that a save costs one receipt.
-    pub fn poll(&mut self, durable: Position, disk_keeps_up: bool, events: &mut Vec<Event>) {
-        self.answer.due |= durable != self.told_durable || (self.grown && !disk_keeps_up);
+    pub fn take_sync_request(&mut self) -> bool {
+        take(&mut self.is_sync_wanted)
+    }
+
+    /// While `disk_keeps_up`, entries are answered only once they reach a mark, so that each mark costs one receipt.
+    pub fn poll(&mut self, progress: Progress, disk_keeps_up: bool, events: &mut Vec<Event>) {
+        self.answer.due |= progress != self.told || (self.grown && !disk_keeps_up);
         if let Some(receipt) = self.answer.take(self.agreed.unwrap_or(0)) {
-            (self.told_durable, self.grown) = (durable, false);
-            self.channel.tell_primary(ToPrimary::Entries { receipt, durable, version: self.version }, events);
+            (self.told, self.grown) = (progress, false);
+            let (Progress { mirrored, durable }, version) = (progress, self.version);
+            self.channel.tell_primary(ToPrimary::Entries { receipt, mirrored, durable, version }, events);
         }
-        for (at, to) in self.readers.extract_if(.., |(at, _)| *at <= durable) {
+        for (at, to) in self.readers.extract_if(.., |(at, _)| *at <= progress.durable) {
             events.push(Event::Attest { to, attestation: Attestation { shard: self.channel.shard, at } });
         }
         if let Some(receipt) = self.orders.answer.take(self.orders.received) {

@@ -12,6 +12,25 @@ pub fn weight(entry: &Entry) -> usize {
     entry.records.len() + ENTRY_OVERHEAD_BYTES
 }
 
+/// How far one copy, or every copy, would outlast its process, and how far a power cut.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Progress {
+    pub mirrored: Position,
+    pub durable: Position,
+}
+
+impl Progress {
+    pub const NONE: Self = Self { mirrored: Position::ORIGIN, durable: Position::ORIGIN };
+
+    pub fn least(self, other: Self) -> Self {
+        Self { mirrored: self.mirrored.min(other.mirrored), durable: self.durable.min(other.durable) }
+    }
+
+    pub fn most(self, other: Self) -> Self {
+        Self { mirrored: self.mirrored.max(other.mirrored), durable: self.durable.max(other.durable) }
+    }
+}
+
 /// The tables as of a position.
 #[derive(Clone)]
 pub struct Snapshot {

@@ -11,6 +11,9 @@
 //!
 //! A third node may apply the first rule for itself, to the word of *witnesses*. So a learner is proven only once it has
 //! all that they have been called for, even if the primary has yet to count that as saved.
+//!
+//! With `memory` durability there is an earlier mark too. A record is *mirrored* once the same copies have handed it to
+//! their kernels. It is then lost only if all of them lose power before they sync, and even so what is saved stays.
 
 mod copy;
 mod disk;
@@ -30,7 +33,7 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
-    BlobId, Durability, Files, Incarnation, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
+    BlobId, Durability, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
     replication::{Message, Position, SaveCondition},
 };
 
@@ -47,9 +50,6 @@ pub struct Copies {
     limits: Limits,
     view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
-    /// This life, and the earlier ones from which nothing has been lost. Only the coordinator can say which of them
-    /// were proven, since a life may be cut off before it hears of that.
-    lives: Vec<Incarnation>,
     wal: Wal,
     /// One for each shard that has no primary and is waiting to hear what this node has.
     offers: Vec<ShardChange>,
@@ -75,34 +75,12 @@ impl Copies {
             limits,
             view: None,
             copies,
-            lives: vec![me.incarnation],
             wal,
             offers: Vec::new(),
             offer_timer: Timer::default(),
             outbox: Vec::new(),
             due: Some(now),
         }
-    }
-
-    /// Takes what the last life's [`Self::legacy`] gave.
-    pub fn inherit(&mut self, lives: Vec<Incarnation>) {
-        self.lives.extend(lives);
-    }
-
-    /// Gives up every role, and from now on only writes down what is in memory.
-    pub fn retire(&mut self, now: Time) {
-        self.copies.values_mut().for_each(ShardCopy::retire);
-        self.offers.clear();
-        self.due = Some(now);
-    }
-
-    pub fn are_on_disk(&self) -> bool {
-        self.copies.values().all(ShardCopy::is_on_disk)
-    }
-
-    /// The lives whose copies the next may offer as intact, provided that all that is saved is on disk by now.
-    pub fn legacy(&self) -> Vec<Incarnation> {
-        self.lives.clone()
     }
 
     /// First called once this incarnation has joined. Views may skip versions.
@@ -118,10 +96,9 @@ impl Copies {
             if listed {
                 self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
             }
-            if let (None, Some(proven)) = (config.primary, config.last_proven.get(&me.node)) {
+            if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
                 let reach = self.copies.get(&shard).and_then(ShardCopy::reach);
-                let intact = reach.is_some() && self.lives.contains(proven);
-                offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach, intact });
+                offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach });
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
@@ -219,6 +196,15 @@ impl Copies {
         durable.is_some_and(|durable| durable.epoch == at.epoch && durable >= at)
     }
 
+    /// Somebody is waiting for all that is flushed to be saved, and not only mirrored.
+    pub fn hasten_sync(&mut self, now: Time, shard: ShardId) {
+        if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading)
+            && primary.hasten_sync(log)
+        {
+            self.due = Some(now);
+        }
+    }
+
     pub fn wants_snapshot(&self, shard: ShardId) -> bool {
         self.copies.get(&shard).is_some_and(ShardCopy::wants_snapshot)
     }
@@ -292,6 +278,11 @@ impl Copies {
         }
         let Some(durability) = self.view.as_ref().map(|view| view.charter.durability) else { return };
         events.append(&mut self.outbox);
+        if durability == Durability::Memory {
+            // First, so that the writes come before the receipts that speak of them.
+            self.copies.values_mut().for_each(|copy| copy.stage(&mut self.wal));
+            self.wal.write(now, durability, events);
+        }
         let horizon = self.wal.horizon(self.copies.values().map(ShardCopy::bytes).sum());
         for copy in self.copies.values_mut() {
             // Before the copy writes, since an idle node may not be polled again.

@@ -10,7 +10,7 @@ use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
 use super::hotline::Hotline;
 use super::vitals::Vitals;
 use crate::context::Context;
-use crate::shard::log::{Deferred, Ledger, Sight, Waiter};
+use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
 use crate::shard::upkeep::Keeper;
 
 /// A concurrent actor has no such limit, since its calls may be waiting for one that is yet to be sent.
@@ -164,9 +164,9 @@ impl Host {
         if self.keeps_no_history && index > 0 {
             // A call that the next primary had not heard of would be run again, though it may have no retries.
             let basis = job.has_state().then(|| job.basis_of(step))?;
-            if !ledger.is_saved(basis) {
+            if !ledger.has_reached(Mark::Mirrored, basis) {
                 self.stalled = true;
-                ledger.after(basis, Deferred::Retry(Waiter::Job(self.job)));
+                ledger.once(Mark::Mirrored, basis, Deferred::Retry(Waiter::Job(self.job)));
                 return None;
             }
         }

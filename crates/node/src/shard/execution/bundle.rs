@@ -9,7 +9,7 @@ use upwell_scheduler::{Local, RunTimes};
 use upwell_store::tables::{Job, Progress, StepId};
 
 use crate::context::Context;
-use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::log::{Ledger, Mark, Sight, Waiter};
 use crate::shard::placement::shape_of;
 
 /// A bundle takes no more tasks once their arguments come to this, since they are copied while other workers wait.
@@ -40,7 +40,7 @@ pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u
         values,
         replaying: step.has_run() || is_restart,
         finished: step.progress != Progress::Open,
-        implied: step.spec.deterministic && ledger.is_saved(step.rests_on),
+        implied: step.spec.deterministic && ledger.has_reached(Mark::Mirrored, step.rests_on),
         gpus,
         unhurried: job.can_risk_a_crash() && step.spec.allows_haste(),
     }

@@ -1,6 +1,6 @@
 //! A shard's tables, how much of its log is saved, and all that waits for either.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
@@ -8,6 +8,7 @@ use upwell_protocol::{
 };
 use upwell_store::tables::{Effect, Marks, Record, Tables};
 
+use super::gate::{Gate, Mark, Reached};
 use super::private::PrivateChildren;
 use super::snapshots::Snapshots;
 use super::stopwatch::Stopwatch;
@@ -28,9 +29,13 @@ pub(crate) struct Ledger {
     appended: Lsn,
     flushed: Lsn,
     /// `None` until the shard has enough copies to save anything.
-    saved: Option<Lsn>,
-    /// Somebody is waiting for the log to be saved this far.
+    reached: Option<Reached>,
+    /// Somebody is waiting for the log to reach one mark or the other this far.
     awaited: Lsn,
+    /// Somebody has begun to wait for the disks, and the copies are yet to be told.
+    is_sync_awaited: bool,
+    /// The end of the log when a caller was last refused.
+    pub last_refusal: Lsn,
     /// It will be awaited this far from the next flush on.
     awaited_soon: Lsn,
     flush_at: Option<Time>,
@@ -39,8 +44,7 @@ pub(crate) struct Ledger {
     pub private: PrivateChildren,
     pub snapshots: Snapshots,
     pub stopwatch: Stopwatch,
-    gate: BTreeMap<(Lsn, u64), Deferred>,
-    gated: u64,
+    gate: Gate<Deferred>,
     /// By the value or the blob that each lacks.
     parked: Map<ObjectId, Vec<Waiter>>,
     effects: Vec<Effect>,
@@ -60,7 +64,8 @@ pub(crate) enum Waiter {
 pub(crate) enum Deferred {
     Effect(Effect),
     Retry(Waiter),
-    Saved(SessionId, u64),
+    /// The session's requests up to this number have reached this mark.
+    Confirm(SessionId, (Mark, u64)),
     Reply(SessionId, Box<Reply>),
     /// This many letters to that shard may leave.
     Post(ShardId, u64),
@@ -72,6 +77,8 @@ pub(crate) enum Deferred {
 /// How soon a reader may be shown a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sight {
+    /// Once it is on every copy's disk. The others are for workers, and go by the earlier mark.
+    Driver,
     /// Once it is copied.
     Undeclared,
     /// Once it can be reproduced.
@@ -91,13 +98,21 @@ impl Sight {
         if spec.deterministic { Sight::DeclaredArgument } else { Sight::Undeclared }
     }
 
+    pub fn is_declared(self) -> bool {
+        !matches!(self, Sight::Driver | Sight::Undeclared)
+    }
+
+    pub fn mark(self) -> Mark {
+        if self == Sight::Driver { Mark::Saved } else { Mark::Mirrored }
+    }
+
     fn needs(self, task: TaskId, marks: Marks, private: &PrivateChildren) -> Lsn {
         let may_be_cancelled = || match self {
             Sight::DeclaredArgument => !private.may_show_as_argument(task),
             _ => !private.may_show_to_holder(task),
         };
         match self {
-            Sight::Undeclared => marks.copied,
+            Sight::Driver | Sight::Undeclared => marks.copied,
             _ if marks.needs_privacy && may_be_cancelled() => marks.copied,
             Sight::InStreak { call, rests_on } if marks.reproducible == call => rests_on,
             Sight::Declared | Sight::DeclaredArgument | Sight::InStreak { .. } => marks.reproducible,
@@ -122,16 +137,17 @@ impl Ledger {
             inherited: end,
             appended: end,
             flushed: end,
-            saved: None,
+            reached: None,
             awaited: end,
+            is_sync_awaited: false,
+            last_refusal: Lsn(0),
             awaited_soon: end,
             flush_at: None,
             pooling: Default::default(),
             private: PrivateChildren::default(),
             snapshots,
             stopwatch: Stopwatch::default(),
-            gate: BTreeMap::new(),
-            gated: 0,
+            gate: Gate::new(),
             parked: Map::default(),
             effects: Vec::new(),
             agenda: VecDeque::new(),
@@ -147,7 +163,11 @@ impl Ledger {
     }
 
     pub fn is_saved(&self, lsn: Lsn) -> bool {
-        self.saved >= Some(lsn.max(self.inherited))
+        self.has_reached(Mark::Saved, lsn)
+    }
+
+    pub fn has_reached(&self, mark: Mark, lsn: Lsn) -> bool {
+        self.reached.is_some_and(|reached| reached.of(mark) >= lsn.max(self.inherited))
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -180,9 +200,15 @@ impl Ledger {
         }
     }
 
-    /// Starts saving the log this far without delay.
+    /// Sends the log to its copies this far without delay.
     pub fn hasten(&mut self, lsn: Lsn) {
         self.awaited = self.awaited.max(lsn);
+    }
+
+    /// The same, and for the later mark the copies do not put off their syncs either.
+    pub fn hasten_to(&mut self, mark: Mark, lsn: Lsn) {
+        self.hasten(lsn);
+        self.is_sync_awaited |= mark == Mark::Saved && !self.is_saved(lsn);
     }
 
     /// Starts saving all so far, if nothing else does within [`SHARING_WAIT`].
@@ -192,23 +218,30 @@ impl Ledger {
     }
 
     pub fn after(&mut self, lsn: Lsn, deferred: Deferred) {
-        self.hasten(lsn);
-        self.eventually_after(lsn, deferred);
+        self.once(Mark::Saved, lsn, deferred);
     }
 
     pub fn eventually_after(&mut self, lsn: Lsn, deferred: Deferred) {
-        if self.is_saved(lsn) {
+        self.eventually_once(Mark::Saved, lsn, deferred);
+    }
+
+    pub fn once(&mut self, mark: Mark, lsn: Lsn, deferred: Deferred) {
+        self.hasten_to(mark, lsn);
+        self.eventually_once(mark, lsn, deferred);
+    }
+
+    pub fn eventually_once(&mut self, mark: Mark, lsn: Lsn, deferred: Deferred) {
+        if self.has_reached(mark, lsn) {
             return self.agenda.push_back(deferred);
         }
-        self.gated += 1;
-        self.gate.insert((lsn.max(self.inherited), self.gated), deferred);
+        self.gate.hold(mark, lsn.max(self.inherited), deferred);
     }
 
     /// Lets this many letters to a shard leave, once they are saved.
     pub fn post(&mut self, to: ShardId, count: u64) {
         match &mut self.pooling {
             (shards, through) if shards.contains(&to) => *through = self.appended,
-            _ => self.hasten(self.appended),
+            _ => self.hasten_to(Mark::Saved, self.appended),
         }
         self.eventually_after(self.appended, Deferred::Post(to, count));
     }
@@ -220,18 +253,16 @@ impl Ledger {
 
     pub fn stop_pooling(&mut self) {
         let (_, through) = std::mem::take(&mut self.pooling);
-        self.hasten(through);
+        self.hasten_to(Mark::Saved, through);
     }
 
     pub fn is_pooling(&self) -> bool {
         !self.pooling.0.is_empty()
     }
 
-    pub fn handle_saved(&mut self, through: Lsn) {
-        self.saved = self.saved.max(Some(through));
-        while let Some(entry) = self.gate.first_entry().filter(|entry| entry.key().0 <= through) {
-            self.agenda.push_back(entry.remove());
-        }
+    pub fn handle_saved(&mut self, reached: Reached) {
+        self.reached = Some(reached);
+        self.agenda.extend(std::iter::from_fn(|| self.gate.release(reached)));
     }
 
     pub fn park(&mut self, on: ObjectId, waiter: Waiter) {
@@ -290,10 +321,10 @@ impl Ledger {
             |id: &ObjectId| table.value(*id).map_or_else(|| Failure::Expired.into(), |(value, _)| value.clone());
         let values = objects.iter().map(value).collect();
         let lsn = self.showable_at(objects.iter().copied(), sight);
-        self.hasten(lsn);
+        self.hasten_to(sight.mark(), lsn);
         let values = self.fetch(cx, waiter, values)?;
-        if !self.is_saved(lsn) {
-            self.after(lsn, Deferred::Retry(waiter));
+        if !self.has_reached(sight.mark(), lsn) {
+            self.once(sight.mark(), lsn, Deferred::Retry(waiter));
             return Err(Lack::Save);
         }
         Ok(values)
@@ -319,7 +350,7 @@ impl Ledger {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        if let Some(took) = self.stopwatch.poll(cx.now, self.saved) {
+        if let Some(took) = self.stopwatch.poll(cx.now, self.reached.map(|reached| reached.mirrored)) {
             cx.chronicle.totals.saves.note(took);
         }
         if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
@@ -329,6 +360,9 @@ impl Ledger {
             cx.copies.flush(cx.now, self.shard);
             self.stopwatch.handle_flushed(cx.now, self.flushed);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);
+        }
+        if std::mem::take(&mut self.is_sync_awaited) {
+            cx.copies.hasten_sync(cx.now, self.shard);
         }
         self.snapshots.poll(cx, self.shard, &self.tables);
     }

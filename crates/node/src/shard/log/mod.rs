@@ -2,6 +2,7 @@
 
 mod advance;
 pub(crate) mod borrow_route;
+mod gate;
 mod ledger;
 mod lookout;
 mod mailer;
@@ -17,3 +18,4 @@ pub(crate) use self::lookout::{Lookout, warn_drivers};
 pub(crate) use self::mailer::Mailer;
 pub(crate) use self::snapshots::Snapshots;
 pub(crate) use self::sweeper::{Sweeper, retention};
+pub(crate) use gate::{Mark, Reached};

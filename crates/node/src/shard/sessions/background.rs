@@ -7,7 +7,7 @@ use upwell_store::tables::{Answer, By, Event, Place, Record, Slot, StepId};
 use super::reads::ReadId;
 use crate::context::Context;
 use crate::shard::execution::{Host, judge_background};
-use crate::shard::log::{Deferred, Ledger};
+use crate::shard::log::{Deferred, Ledger, Mark};
 
 /// Records a submission or a put, unless an earlier worker already did. Returns its true ID.
 pub(super) fn make(
@@ -37,7 +37,7 @@ pub(super) fn make(
     };
     if replayed.is_some() {
         let identity = Reply::Identity { number, id, replaying: host.background_replayed.is_some() };
-        ledger.after(ledger.appended(), Deferred::Reply(session, identity.into()));
+        ledger.once(Mark::Mirrored, ledger.appended(), Deferred::Reply(session, identity.into()));
     }
     id
 }

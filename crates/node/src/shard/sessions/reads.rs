@@ -171,7 +171,7 @@ impl Reads {
                 let all_sealed = ledger.await_seals(waiter, &read.objects, *sealed);
                 match all_sealed.and_then(|()| ledger.gather(cx, waiter, shown, shown.len(), read.reader.sight)) {
                     Ok(values) => {
-                        if read.reader.sight != Sight::Undeclared {
+                        if read.reader.sight.is_declared() {
                             shown.iter().for_each(|object| ledger.private.note_read(object.task));
                         }
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
@@ -368,7 +368,7 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
         warn_if_long(cx, ledger, by);
         ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
         // What declared code does next is implied only if this choice is saved.
-        lsn = if read.reader.sight != Sight::Undeclared { ledger.appended() } else { lsn };
+        lsn = if read.reader.sight.is_declared() { ledger.appended() } else { lsn };
     }
     let attempt = executor.attempt(id.session, read.reader.task);
     if let Some(news) = attempt.and_then(|attempt| attempt.news_of_catching_up(ledger.tables().step(attempt.step)?)) {
@@ -377,8 +377,12 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
     if read.reader.task.is_none() {
         let previews = previews_of(ledger, indices.iter().map(|index| read.objects[*index as usize]));
         if !previews.is_empty() {
-            ledger.after(lsn, Deferred::Reply(id.session, Reply::Previews(previews).into()));
+            ledger.once(read.reader.sight.mark(), lsn, Deferred::Reply(id.session, Reply::Previews(previews).into()));
         }
     }
-    ledger.after(lsn, Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }.into()));
+    ledger.once(
+        read.reader.sight.mark(),
+        lsn,
+        Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }.into()),
+    );
 }

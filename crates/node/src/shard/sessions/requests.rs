@@ -5,7 +5,7 @@ use std::sync::Arc;
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
-    Body, CallerId, Demand, Digest, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
+    Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
 };
 use upwell_store::tables::{Answer, By, Job, Record, StepId, Tables, is_news};
 
@@ -17,7 +17,7 @@ use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline, judge_background};
-use crate::shard::log::{Deferred, Ledger, Sight, Waiter, borrow_route, name_route};
+use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 
@@ -80,7 +80,8 @@ impl Desk<'_> {
                 let host = self.executor.host_on(session).filter(|_| within == Some(caller.background()));
                 let living = host.map(|host| host.job).filter(|job| tables.job(*job).is_some_and(|job| !job.is_dead()));
                 let by = living.map_or(lease, |job| By::Step { step: StepId::background(job), slot: None });
-                Asker { id, reader: Reader { task: None, sight: Sight::Undeclared }, by }
+                let sight = if driver { Sight::Driver } else { Sight::Undeclared };
+                Asker { id, reader: Reader { task: None, sight }, by }
             }
         };
         let haste = match &op {
@@ -88,6 +89,7 @@ impl Desk<'_> {
             Op::Direct { .. } => Haste::Held,
             _ => Haste::Urgent,
         };
+        let is_pin = matches!(op, Op::Pin(_));
         if !is_repeat {
             self.ledger.private.note_request(&op);
             match (op, refusal) {
@@ -107,7 +109,23 @@ impl Desk<'_> {
                 Haste::Slack => self.ledger.hasten_soon(cx.now),
                 Haste::Held => {}
             }
-            self.ledger.eventually_after(self.ledger.appended(), Deferred::Saved(session, number));
+            self.confirm(cx, id, driver, is_pin);
+        }
+    }
+
+    fn confirm(&mut self, cx: &Context, ReadId { session, number }: ReadId, driver: bool, is_pin: bool) {
+        let (ledger, confirmation) = (&mut *self.ledger, |mark| Deferred::Confirm(session, (mark, number)));
+        let (lsn, has_two_marks) = (ledger.appended(), cx.view.charter.durability == Durability::Memory);
+        if !has_two_marks {
+            return ledger.eventually_after(lsn, confirmation(Mark::Saved));
+        }
+        // An ID that is written down outlasts any power cut. So must a refusal, which no confirmation may overtake.
+        if is_pin || !ledger.is_saved(ledger.last_refusal) {
+            return ledger.after(lsn, confirmation(Mark::Saved));
+        }
+        ledger.eventually_once(Mark::Mirrored, lsn, confirmation(Mark::Mirrored));
+        if driver {
+            ledger.eventually_after(lsn, confirmation(Mark::Saved));
         }
     }
 
@@ -140,7 +158,7 @@ impl Desk<'_> {
                 let sight = match self.executor.attempt(id.session, reader.task) {
                     Some(_) if reader.sight == Sight::Undeclared => Sight::Undeclared,
                     Some(attempt) => attempt.streak.read(&objects).unwrap_or_else(|| self.end_streak(cx, asker)),
-                    None if matches!(by, By::Lease { driver: true, .. }) => Sight::Undeclared,
+                    None if reader.sight == Sight::Driver => Sight::Driver,
                     None => self.executor.sight_of(self.ledger, id.session),
                 };
                 let stepper = reader.task.filter(|_| matches!(sight, Sight::InStreak { .. }));
@@ -286,6 +304,7 @@ impl Desk<'_> {
     fn tell_of_refusal(&mut self, asker: Asker, id: TaskId, failure: Failure) {
         if matches!(asker.by, By::Lease { .. }) {
             let reply = Reply::Refused { id, failure };
+            self.ledger.last_refusal = self.ledger.appended();
             self.ledger.after(self.ledger.appended(), Deferred::Reply(asker.id.session, reply.into()));
         }
     }
@@ -442,7 +461,7 @@ impl Desk<'_> {
             attempt.replaying =
                 self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
             let identity = Reply::Identity { number, id, replaying: attempt.replaying };
-            self.ledger.after(saved_at, Deferred::Reply(session, identity.into()));
+            self.ledger.once(Mark::Mirrored, saved_at, Deferred::Reply(session, identity.into()));
         }
         id
     }

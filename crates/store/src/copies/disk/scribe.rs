@@ -64,6 +64,11 @@ impl Scribe {
         self.durable
     }
 
+    /// How far the copy will be durable once all that has been staged is written and synced.
+    pub fn staged(&self) -> Position {
+        self.tips.back().map_or(self.durable, |(_, tip)| *tip)
+    }
+
     /// Whether a new entry is durable after one sync.
     pub fn keeps_up(&self) -> bool {
         self.joined

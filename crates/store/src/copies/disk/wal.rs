@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{DiskOp, Durability, Files, ShardId, Time, codec, earliest};
+use upwell_protocol::{DiskOp, Durability, Duration, Files, ShardId, Time, codec, earliest};
 
 use super::frame::{self, HEADER_BYTES, Header};
 use super::{Address, Piece, recovery, segment_name, segment_number};
-use crate::copies::limits::{BACKGROUND_WRITE_DELAY, SEAL_DELAY};
+use crate::copies::limits::{BACKGROUND_SYNC_DELAY, SEAL_DELAY};
 use crate::copies::{Event, Limits, log::Log};
 
 /// The log may span this many times what is live in it, and [`SLACK_SEGMENTS`] more, before old copies are rewritten.
@@ -25,7 +25,9 @@ pub struct Wal {
     /// Where the open frame will go.
     end: Address,
     open: Vec<u8>,
-    write_at: Option<Time>,
+    /// Set while there are frames that no sync has been asked for.
+    sync_at: Option<Time>,
+    is_hurried: bool,
     synced: Address,
     /// The end of each unsynced frame, and what its header says is synced.
     claims: VecDeque<(Address, Address)>,
@@ -50,7 +52,8 @@ impl Wal {
             oldest: life,
             end: start,
             open: vec![0; HEADER_BYTES],
-            write_at: None,
+            sync_at: None,
+            is_hurried: false,
             synced: start,
             claims: VecDeque::new(),
             attested: start,
@@ -77,9 +80,9 @@ impl Wal {
         codec::encode_into(piece, &mut self.open);
     }
 
-    /// Has the open frame written without delay, whatever the durability.
-    pub(super) fn hurry(&mut self) {
-        self.write_at = Some(Time::default());
+    /// Has the next [`Self::write`] ask for a sync, whatever the durability.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     pub fn handle_synced(&mut self, now: Time, ticket: u64) -> Address {
@@ -93,15 +96,26 @@ impl Wal {
         self.synced
     }
 
-    /// Writes and syncs the open frame, if it is time. It never waits for an earlier sync.
+    /// Writes the open frame, and asks for a sync if it is time. It never waits for an earlier sync.
     pub fn write(&mut self, now: Time, durability: Durability, events: &mut Vec<Event>) {
+        let is_hurried = std::mem::take(&mut self.is_hurried);
+        if self.open.len() > HEADER_BYTES || self.seal_at.is_some_and(|at| at <= now) {
+            let (file, bytes) = self.close_frame();
+            let (op, delay) = match durability {
+                Durability::Memory => (DiskOp::Write { file, bytes }, BACKGROUND_SYNC_DELAY),
+                Durability::Disk | Durability::None => (DiskOp::Append { file, bytes }, Duration::ZERO),
+            };
+            events.push(Event::Disk(op));
+            self.sync_at.get_or_insert(now + delay);
+        }
+        if self.sync_at.take_if(|at| is_hurried || *at <= now).is_some() {
+            events.push(Event::Disk(DiskOp::Sync { ticket: self.end.to_bits() }));
+        }
+    }
+
+    /// Returns the frame, and the file that it is for.
+    fn close_frame(&mut self) -> (String, Bytes) {
         let empty = self.open.len() == HEADER_BYTES;
-        if !empty && self.write_at.is_none() {
-            self.write_at = Some(if durability == Durability::Disk { now } else { now + BACKGROUND_WRITE_DELAY });
-        }
-        if self.deadline().is_none_or(|due| due > now) {
-            return;
-        }
         let Address { segment, offset } = self.end;
         let size = offset as usize + self.open.len();
         let ends_segment = size >= self.limits.segment_bytes;
@@ -111,9 +125,8 @@ impl Wal {
         self.open.shrink_to(self.limits.window_bytes);
         self.end = if ends_segment { Address::start_of(segment + 1) } else { Address { segment, offset: size as u32 } };
         self.claims.push_back((self.end, self.synced));
-        (self.write_at, self.seal_at, self.sealed) = (None, None, empty);
-        events.push(Event::Disk(DiskOp::Append { file: segment_name(segment), bytes }));
-        events.push(Event::Disk(DiskOp::Sync { ticket: self.end.to_bits() }));
+        (self.seal_at, self.sealed) = (None, empty);
+        (segment_name(segment), bytes)
     }
 
     /// A copy that needs anything before this address should be rewritten.
@@ -138,6 +151,6 @@ impl Wal {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.write_at, self.seal_at])
+        earliest([self.sync_at, self.seal_at])
     }
 }

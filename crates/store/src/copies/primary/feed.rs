@@ -5,15 +5,17 @@ use upwell_protocol::{Duration, Time, earliest};
 
 use super::{Context, cursor::Cursor};
 use crate::copies::event::{Channel, Event};
-use crate::copies::log::{Log, Snapshot, weight};
+use crate::copies::log::{Log, Progress, Snapshot, weight};
 
 /// Few, since entries queue behind them on the same connection.
 const CHUNKS_IN_FLIGHT: usize = 2;
 
 pub struct Feed {
     entries: Cursor,
-    /// How far the follower's copy is durable. Only a position in this epoch says that it is this log.
-    pub durable: Position,
+    /// Only a position in this epoch says that it is this log.
+    pub progress: Progress,
+    /// The follower has been asked to sync its log up to this index.
+    asked_to_sync: u64,
     /// The latest configuration under which the follower is known to have kept its copy.
     pub version: u64,
     /// The index of the follower's snapshot.
@@ -26,7 +28,8 @@ impl Feed {
     pub fn new(agreement: Option<u64>, base: u64) -> Self {
         Self {
             entries: Cursor::at(agreement.unwrap_or(0)),
-            durable: Position::ORIGIN,
+            progress: Progress::NONE,
+            asked_to_sync: 0,
             version: 0,
             base,
             transfer: None,
@@ -42,13 +45,13 @@ impl Feed {
         self.entries.timer.waited()
     }
 
-    pub fn handle_entries_receipt(&mut self, receipt: Receipt, durable: Position, version: u64, log: &Log) {
+    pub fn handle_entries_receipt(&mut self, receipt: Receipt, progress: Progress, version: u64, log: &Log) {
         // Receiving counts as progress only while there is a backlog, or a follower whose disk hangs would pass.
         let behind = self.entries.sent < log.tip().index;
-        if (self.entries.handle_receipt(receipt) && behind) || durable > self.durable {
+        if (self.entries.handle_receipt(receipt) && behind) || progress.durable > self.progress.durable {
             self.entries.timer.reset();
         }
-        self.durable = self.durable.max(durable);
+        self.progress = self.progress.most(progress);
         self.version = self.version.max(version);
     }
 
@@ -73,14 +76,15 @@ impl Feed {
 
     pub fn poll(&mut self, now: Time, proven: bool, context: &Context, channel: Channel, events: &mut Vec<Event>) {
         self.send_entries(context, channel, events);
-        let waiting = self.durable < context.log.tip() || (!proven && self.version < context.config.version);
-        if self.entries.should_ask(now, waiting)
+        let waiting = self.progress.durable < context.log.tip() || (!proven && self.version < context.config.version);
+        let is_unasked = self.take_sync_request(context) && self.progress.durable.index < context.sync_through;
+        if (self.entries.should_ask(now, waiting) || is_unasked)
             && let Some(after) = context.log.position(self.entries.sent)
         {
-            channel.tell_follower(ToFollower::Entries { after, entries: Vec::new() }, events);
+            channel.tell_follower(ToFollower::Entries { after, entries: Vec::new(), sync_now: is_unasked }, events);
         }
         // Nothing is gained by dropping a follower that is no slower than the primary, whose disk it may even share.
-        if context.durable < context.log.tip() && context.durable <= self.durable.max(context.opening) {
+        if context.durable < context.log.tip() && context.durable <= self.progress.durable.max(context.opening) {
             self.entries.timer.excuse();
         }
         self.send_snapshot(now, context, channel, events);
@@ -93,21 +97,32 @@ impl Feed {
         ])
     }
 
+    /// Whether all that somebody wants synced has been sent, and the follower has yet to be told so.
+    fn take_sync_request(&mut self, context: &Context) -> bool {
+        let is_due = self.asked_to_sync < context.sync_through && context.sync_through <= self.entries.sent;
+        if is_due {
+            self.asked_to_sync = self.entries.sent;
+        }
+        is_due
+    }
+
     fn send_entries(&mut self, context: &Context, channel: Channel, events: &mut Vec<Event>) {
-        let (log, cursor) = (context.log, &mut self.entries);
-        while cursor.sent < log.tip().index
-            && log.bytes_after(cursor.received) - log.bytes_after(cursor.sent) < context.limits.window_bytes
-            && let Some(after) = log.position(cursor.sent)
+        let log = context.log;
+        while let Cursor { sent, received, .. } = self.entries
+            && sent < log.tip().index
+            && log.bytes_after(received) - log.bytes_after(sent) < context.limits.window_bytes
+            && let Some(after) = log.position(sent)
         {
             let mut bytes = 0;
-            let fitting = log.entries_after(cursor.sent).take_while(|entry| {
+            let fitting = log.entries_after(sent).take_while(|entry| {
                 let first = bytes == 0;
                 bytes += weight(entry);
                 first || bytes <= context.limits.message_bytes
             });
             let entries: Vec<_> = fitting.cloned().collect();
-            cursor.sent += entries.len() as u64;
-            channel.tell_follower(ToFollower::Entries { after, entries }, events);
+            self.entries.sent += entries.len() as u64;
+            let sync_now = self.take_sync_request(context);
+            channel.tell_follower(ToFollower::Entries { after, entries, sync_now }, events);
         }
     }
 

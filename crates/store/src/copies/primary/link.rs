@@ -9,7 +9,7 @@ use upwell_protocol::{BlobId, Duration, Peer, ShardChange, Time, earliest};
 use super::{Context, blobs::Blobs, feed::Feed, orders::Orders};
 use crate::copies::event::{Channel, Event};
 use crate::copies::limits::{COMMON_STALL_RATIO, LEARNER_PATIENCE_RATIO, OLD_ORDERS_IN_FLIGHT};
-use crate::copies::{log::Log, timer::Timer};
+use crate::copies::{log::Log, log::Progress, timer::Timer};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
@@ -70,9 +70,9 @@ impl Link {
     }
 
     /// How far this follower lets saves go, unless they do not wait for it.
-    pub fn holds_up_saves_at(&self) -> Option<Position> {
-        let durable = self.streams.as_ref().map_or(Position::ORIGIN, |streams| streams.feed.durable);
-        (self.standing != Standing::Learning).then_some(durable)
+    pub fn holds_up_saves_at(&self) -> Option<Progress> {
+        let progress = self.streams.as_ref().map_or(Progress::NONE, |streams| streams.feed.progress);
+        (self.standing != Standing::Learning).then_some(progress)
     }
 
     /// Returns the follower, if saves wait for it.
@@ -107,8 +107,8 @@ impl Link {
         };
         match message {
             ToPrimary::Hello { .. } => {}
-            ToPrimary::Entries { receipt, durable, version } => {
-                feed.handle_entries_receipt(receipt, durable, version, log);
+            ToPrimary::Entries { receipt, mirrored, durable, version } => {
+                feed.handle_entries_receipt(receipt, Progress { mirrored, durable }, version, log);
             }
             ToPrimary::Chunks { at, receipt } => feed.handle_chunks_receipt(at, receipt),
             ToPrimary::Orders { stream, receipt, fetching, progress } => {
@@ -193,8 +193,8 @@ impl Streams {
     }
 
     fn are_close(&self, context: &Context) -> bool {
-        self.feed.durable >= context.opening.max(context.log.base().at)
-            && context.log.bytes_after(self.feed.durable.index) <= context.limits.window_bytes
+        self.feed.progress.durable >= context.opening.max(context.log.base().at)
+            && context.log.bytes_after(self.feed.progress.durable.index) <= context.limits.window_bytes
             && context.blobs.are_known()
             && self.lacking_named_blobs(context).nth(OLD_ORDERS_IN_FLIGHT).is_none()
     }
@@ -202,7 +202,7 @@ impl Streams {
     /// The version matters because a learner that was unlisted for a moment may have deleted what it acknowledged.
     fn are_complete(&self, context: &Context) -> bool {
         self.feed.version == context.config.version
-            && Some(self.feed.durable) >= context.promised
+            && context.promised.is_none_or(|promised| self.feed.progress.least(promised) == promised)
             && self.lacking_named_blobs(context).next().is_none()
             // Once it is proven, a backup that is leaving may delete what it has.
             && !context.blobs.are_sought(context.config)

@@ -15,7 +15,7 @@ use upwell_protocol::replication::{Entry, Position, SaveCondition, ToPrimary};
 use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
 
 use self::{batch::Batch, blobs::Blobs, link::Link};
-use super::log::{Log, Snapshot};
+use super::log::{Log, Progress, Snapshot};
 use super::{Event, Limits, holdings::Holdings};
 
 /// The log grows to this many times its last snapshot before the next, which bounds the cost of snapshots.
@@ -33,7 +33,10 @@ pub struct Primary {
     announced: bool,
     batch: Batch,
     /// `None` until the opening entry is saved.
-    saved: Option<Position>,
+    saved: Option<Progress>,
+    /// Somebody is waiting for the disks to have the log up to this index, and whether this node's own has been told.
+    sync_through: u64,
+    is_sync_wanted: bool,
     /// The furthest that another node may have taken for saved, on the word of witnesses.
     witnessed: Option<Position>,
     /// Waits to be saved, and then becomes the log's base.
@@ -51,8 +54,9 @@ struct Context<'a> {
     limits: Limits,
     log: &'a Log,
     opening: Position,
-    /// All that anyone may have taken for saved.
-    promised: Option<Position>,
+    /// All that anyone may have taken for saved, or for mirrored.
+    promised: Option<Progress>,
+    sync_through: u64,
     /// How far the primary's own copy is durable.
     durable: Position,
     blobs: &'a Blobs,
@@ -74,12 +78,15 @@ impl Primary {
             batch: Batch::new(opening, limits.message_bytes),
             saved: None,
             witnessed: None,
+            sync_through: 0,
+            is_sync_wanted: false,
             snapshot: None,
             blobs: Blobs::default(),
             links: Vec::new(),
             streams: 0,
         };
         primary.link_followers();
+        primary.hasten_sync(log);
         primary
     }
 
@@ -134,12 +141,25 @@ impl Primary {
 
     pub fn call_witnesses(&mut self, log: &Log, reader: SocketAddr) -> Option<SaveCondition> {
         let at = log.tip();
-        if self.config.backups.is_empty() || self.saved.is_none_or(|saved| saved == at) {
+        if self.config.backups.is_empty() || self.saved.is_none_or(|saved| saved.durable == at) {
             return None;
         }
         self.witnessed = Some(at);
         let witnesses = self.links.iter_mut().filter_map(|link| link.call_as_witness(at, reader)).collect();
         Some(SaveCondition { at, witnesses })
+    }
+
+    /// Has every copy sync all that is flushed without delay, as it would anyway with `disk` durability.
+    pub fn hasten_sync(&mut self, log: &Log) -> bool {
+        let is_new = self.charter.durability == Durability::Memory && self.sync_through < log.tip().index;
+        if is_new {
+            (self.sync_through, self.is_sync_wanted) = (log.tip().index, true);
+        }
+        is_new
+    }
+
+    pub fn take_sync_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_sync_wanted)
     }
 
     pub fn wants_snapshot(&self, log: &Log) -> bool {
@@ -188,12 +208,12 @@ impl Primary {
         self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.list(self.blobs.all()));
     }
 
-    pub fn poll(&mut self, now: Time, durable: Position, log: &mut Log, holdings: &mut Holdings, out: &mut Vec<Event>) {
+    pub fn poll(&mut self, now: Time, own: Progress, log: &mut Log, holdings: &mut Holdings, out: &mut Vec<Event>) {
         if !std::mem::replace(&mut self.announced, true) {
             out.push(self.announcement(log));
         }
         if self.may_acknowledge() {
-            self.save(durable, out);
+            self.save(own, out);
             let links = &self.links;
             let everywhere = |blob| holdings.has(blob) && links.iter().all(|link| !link.holds_up_blob(blob));
             self.blobs.report_copied(everywhere, out);
@@ -203,12 +223,25 @@ impl Primary {
         }
         self.blobs.search(now, &self.config, holdings, out);
         self.cut(log);
-        let Self { shard, limits, opening, ref config, ref blobs, .. } = *self;
-        let promised = self.saved.max(self.witnessed);
+        let Self { shard, limits, opening, sync_through, ref config, ref blobs, .. } = *self;
+        let witnessed = self.witnessed.unwrap_or(Position::ORIGIN);
+        let promised = self.saved.map(|saved| Progress { durable: saved.durable.max(witnessed), ..saved });
         let is_stalled = |link: &Link| link.has_stalled_for(limits.timeouts.suspicion() / 2);
         let are_all_stalled = self.links.len() > 1 && self.links.iter().all(is_stalled);
-        let context =
-            Context { shard, config, limits, log, opening, promised, durable, blobs, holdings, are_all_stalled };
+        let durable = own.durable;
+        let context = Context {
+            shard,
+            config,
+            limits,
+            log,
+            opening,
+            promised,
+            sync_through,
+            durable,
+            blobs,
+            holdings,
+            are_all_stalled,
+        };
         self.links.iter_mut().for_each(|link| link.poll(now, &context, out));
     }
 
@@ -238,11 +271,11 @@ impl Primary {
         self.charter.copies == 1 || self.charter.durability == Durability::None || !self.config.backups.is_empty()
     }
 
-    fn save(&mut self, durable: Position, events: &mut Vec<Event>) {
-        let everywhere = self.links.iter().filter_map(Link::holds_up_saves_at).fold(durable, Position::min);
-        if everywhere >= self.opening && Some(everywhere) > self.saved {
-            self.saved = Some(everywhere);
-            events.push(Event::Saved { shard: self.shard, through: everywhere.lsn });
+    fn save(&mut self, own: Progress, events: &mut Vec<Event>) {
+        let everywhere = self.links.iter().filter_map(Link::holds_up_saves_at).fold(own, Progress::least);
+        let saved = everywhere.most(self.saved.unwrap_or(Progress::NONE));
+        if everywhere.durable >= self.opening && self.saved.replace(saved) != Some(saved) {
+            events.push(Event::Saved { shard: self.shard, through: saved.durable.lsn, mirrored: saved.mirrored.lsn });
         }
     }
 
@@ -254,7 +287,8 @@ impl Primary {
         // Cutting what a learner has yet to read would send it back to the start, perhaps for ever.
         let still_read = self.links.iter().any(|link| link.has_yet_to_read(at.index))
             && log.bytes_after(0) < GROWTH_FOR_LEARNERS * self.usual_log_bytes(log);
-        if let Some(snapshot) = self.snapshot.take_if(|_| self.saved >= Some(at) && !still_read) {
+        let is_saved = self.saved.is_some_and(|saved| saved.durable >= at);
+        if let Some(snapshot) = self.snapshot.take_if(|_| is_saved && !still_read) {
             log.rebase(snapshot);
         }
     }

@@ -25,10 +25,10 @@ impl Disk {
     pub fn lose_power(&mut self, dice: &mut Dice) {
         for op in std::mem::take(&mut self.unsynced) {
             match (dice.below(4), op) {
-                (0, DiskOp::Append { file, bytes }) => {
+                (0, DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes }) => {
                     self.apply(DiskOp::Append { file, bytes: bytes.slice(..dice.index(bytes.len())) });
                 }
-                (1, DiskOp::Append { file, bytes }) if dice.percent(70) => {
+                (1, DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes }) if dice.percent(70) => {
                     self.apply(DiskOp::Append { file, bytes: vec![0; bytes.len()].into() });
                 }
                 (0 | 1, _) => {}
@@ -61,7 +61,9 @@ impl Disk {
 
     fn apply(&mut self, op: DiskOp) {
         match op {
-            DiskOp::Append { file, bytes } => self.files.entry(file).or_default().extend_from_slice(&bytes),
+            DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } => {
+                self.files.entry(file).or_default().extend_from_slice(&bytes)
+            }
             DiskOp::Replace { file, bytes } => drop(self.files.insert(file, bytes.into())),
             DiskOp::Remove { file } => drop(self.files.remove(&file)),
             DiskOp::Sync { .. } => {}

@@ -25,17 +25,16 @@ impl Run {
     fn strike(&mut self) {
         let whole = self.is_whole();
         let world = &mut self.world;
-        let may_crash = whole || world.coordinator.charter.durability == Durability::Disk;
         let at = world.dice.index(MACHINES);
         let down = world.machines[at].copies.is_none();
         match world.dice.below(14) {
             _ if down => world.restart(at),
-            0 if may_crash => world.restart(at),
-            1 if may_crash => {
+            0 => world.restart(at),
+            1 => {
                 world.lose_power(at);
                 world.coordinator.declare_dead(NodeId(at as u32));
             }
-            2 if world.coordinator.charter.durability == Durability::Disk => {
+            2 => {
                 (0..MACHINES).for_each(|at| world.lose_power(at));
                 (0..MACHINES).for_each(|at| world.restart(at));
             }
@@ -55,7 +54,7 @@ impl Run {
             9 => world.machines[at].cut_off = true,
             10 => world.machines[at].disk_hung = true,
             // It goes on running, and may not hear of its death for a while.
-            11 if may_crash => world.coordinator.declare_dead(NodeId(at as u32)),
+            11 => world.coordinator.declare_dead(NodeId(at as u32)),
             _ => self.heal(),
         }
     }
@@ -123,6 +122,6 @@ fn nothing_saved_to_disk_is_lost_and_progress_resumes() {
 }
 
 #[test]
-fn nothing_saved_to_memory_is_lost_while_machines_fail_one_at_a_time() {
+fn nothing_saved_is_lost_with_memory_durability_either() {
     (0..SEEDS).for_each(|seed| survive(seed, Durability::Memory));
 }

@@ -55,11 +55,14 @@ fn a_save_waits_for_every_disk_until_the_slow_backup_is_replaced() {
 }
 
 #[test]
-fn memory_durability_waits_for_no_disk() {
+fn with_memory_durability_a_record_is_mirrored_without_any_disk_but_not_saved() {
     let mut world = World::new(0, 3, 1, 3, Durability::Memory);
+    world.settle();
     world.machines.iter_mut().for_each(|machine| machine.disk_hung = true);
     world.write();
-    world.run_until(|world| saved(world) > Lsn(0));
+    world.run_until(|world| world.machines[0].led[&ShardId(0)].mirrored > Lsn(0));
+    world.run_for(100);
+    assert_eq!(saved(&world), Lsn(0));
 }
 
 #[test]

@@ -350,7 +350,11 @@ impl World {
                 assert!(machine.led.insert(shard, led).is_none());
             }
             Event::Demoted { shard } => assert!(machine.led.remove(&shard).is_some()),
-            Event::Saved { shard, through } => self.handle_saved(at, shard, through),
+            Event::Saved { shard, through, mirrored } => {
+                assert!(mirrored >= through);
+                self.machines[at].led.get_mut(&shard).unwrap().mirrored = mirrored;
+                self.handle_saved(at, shard, through)
+            }
             Event::BlobCopied(blob) => {
                 assert!(machine.disk.blobs.contains(&blob));
                 if machine.led.get_mut(&blob.owner()).unwrap().copying.remove(&blob) {

@@ -1,0 +1,40 @@
+//! When `memory` durability may lose what was mirrored.
+//!
+//! That is only when a shard goes on from its copies' disks, and every one of those copies has lost its page cache with
+//! some of the log in it, or its disk. Killing a process is no excuse, and nor is a power cut that finds all synced.
+
+use std::collections::BTreeSet;
+
+use upwell_protocol::{Durability, Epoch, Incarnation, Set, ShardId, View};
+
+#[derive(Default)]
+pub struct PowerCuts {
+    /// The lives whose last writes may be gone.
+    tailless: Set<Incarnation>,
+    /// The epochs that have ended so on every copy.
+    excused: BTreeSet<(ShardId, Epoch)>,
+}
+
+impl PowerCuts {
+    pub fn note_tails_lost<'a>(&mut self, lives: impl IntoIterator<Item = &'a Incarnation>) {
+        self.tailless.extend(lives.into_iter().copied());
+    }
+
+    /// The shards that this view shows for the first time to have an excuse.
+    pub fn note_view(&mut self, view: &View) -> Vec<ShardId> {
+        if view.charter.durability != Durability::Memory {
+            return Vec::new();
+        }
+        let orphans = view.shards.iter().filter(|(_, it)| it.primary.is_none() && !it.last_proven.is_empty());
+        let cut = orphans.filter(|(_, it)| it.last_proven.values().all(|life| self.tailless.contains(life)));
+        cut.filter(|(shard, it)| self.excused.insert((**shard, it.epoch))).map(|(shard, _)| *shard).collect()
+    }
+
+    pub fn tails_lost_by(&self, shard: ShardId) -> usize {
+        self.excused.iter().filter(|(excused, _)| *excused == shard).count()
+    }
+
+    pub fn count(&self) -> usize {
+        self.excused.len()
+    }
+}

@@ -1,0 +1,81 @@
+# Two marks on the one log
+
+**Problem.** `memory` durability called a record saved once every copy's process had it, and showed it to anyone. If all of a
+shard's copies were killed, other shards and drivers might have seen records that no disk had. The shard could then not go on,
+and waited for `declare-lost`. So one `kill -9` of a local cluster lost all of its work. Merely to survive partitions, the mode
+needed nodes to write everything down before they restarted, and to remember which of their incarnations had done so.
+
+**Chosen.** The log has two marks. A record is *mirrored* when every copy has handed it to its kernel, and *saved* when every copy
+has synced it. Submissions return at the first, and a shard's own workers read at the first. All else waits for the second.
+
+This is safe because a worker dies with its primary. After a power cut the shard goes on from a prefix of its log that has all that
+was saved. Whatever a worker did after reading a record is later in the same log, so that prefix is a state that the shard was really
+in. Nobody who is still alive knows more, except a driver, which knows only what it sent. It sends that again, just as it does for
+an unfinished `batch()`. So recovery is the same as with `disk`, and the old mode's own machinery is deleted: the list of
+incarnations that ended cleanly, the `intact` flag of an offer, the last writes of a node that restarts, and the outage that needed
+an operator.
+
+- **"Saved" keeps its meaning, and the earlier mark must be asked for by name.** The other way round, each gate that was overlooked,
+  or is added later, would be unsafe. This way it is only slow. With `disk` the two marks are one, and no extra message is sent.
+- **The loop writes each frame to the page cache before it sends the receipt.** The usual direct write could not be used, since only
+  one is under way at a time and the others wait in the process. A 700-byte append took 3 µs at the median and 28 µs at p99 while
+  another process synced the file every 2 ms (measured once, by a bare loop on a busy machine, on ext4). A disk that is so slow that
+  the kernel throttles writers would hold up the loop, which it does not with `disk`. That was not tried.
+- **A sync is put off for 5 ms, unless somebody is waiting for it.** The primary then says so in its next message to each follower.
+  No other delay was tried.
+- **A new primary reports neither mark until its opening entry is saved,** and a learner is proven only with all that is mirrored.
+- **A refusal waits for the disks,** and confirmations wait behind it. Otherwise a driver could be told that its `put` had failed,
+  send it again after a power cut, and have it succeed.
+- **Blobs are on every disk before their record,** as with `disk`. That is what lets every process be killed, and it makes large
+  values slower than in the old mode.
+
+**What it still gives up** is in [the guarantees](../docs/guarantees.md#with-memory-durability). One case is easy to overlook. If
+both backups lose power and the primary is declared dead before they are, the coordinator waits for the backups' disks alone, though
+the primary's has the tail. So the promise speaks of the copies that a shard has, and a node that is declared dead is not one.
+
+## Speed: the target is missed
+
+The target was 69% of the cores doing useful work in the main job, with a p99 under 5 ms. Measured on a virtual machine of 32 cores
+that ran nothing else, with four runs of each in turn. Figures are medians, with the worst run in brackets.
+
+```sh
+.venv/bin/python -m benchmarks.training --nodes 4 --seconds 8 --seed 0 --durability memory
+```
+
+| | Utilisation | Task p99, ms | Actor call p99, ms | Stolen, about |
+|---|---|---|---|---|
+| `disk`, before (`4e1ee00`) | 55.3% (49.5) | 8.1 (9.7) | 8.5 (10.0) | 1.2% |
+| `disk`, after | 59.0% (49.4) | 7.5 (9.9) | 7.5 (10.1) | 0.2% |
+| The old `memory` (`4e1ee00`) | 63.8% (57.3) | 6.1 (7.4) | 6.5 (9.9) | 0.7% |
+| Two marks | 60.5% (56.2) | 10.1 (12.9) | 9.9 (12.8) | 1.6% |
+
+Stolen time decides much of that. In each row's quietest run, utilisation was 59.1%, 59.6%, 65.6% and 63.1%, and the tasks' p99 was
+7.7, 7.3, 5.7 and 7.8 ms. So `disk` has not changed. Two marks gain three or four points on it, and nothing in the tail.
+
+The old mode waited for no disk at all and missed both targets too, so no choice of marks can meet them on this machine. The tail was
+not traced. The likely cause is that more than one call in a hundred still waits for the disks, by crossing nodes or carrying a blob,
+and that such a wait is dearer than with `disk`: it goes through a thread, and syncs a growing file from the page cache.
+
+**To try next.** Keep the direct log as it is with `disk`, and mirror into a small ring file that is never synced and is believed only
+within one boot. Carry values of up to 128 kB in the log, or mirror blobs too.
+
+## Evidence
+
+- **The model** (`cargo test -p upwell-model --test replication`) visits every state with a promotion between the marks (158,500
+  states), with an eviction and a death (5.7 million), and with a power cut or the killing of every process, and a bad disk (670,159).
+  It finds the loss if the mirror is kept in the process, if a learner is proven without what is mirrored, or if a follower calls the
+  mirrored saved. It has one shard, so it says nothing of letters.
+- **The simulator** (`cargo run --release -p upwell-sim -- --memory --seeds 0..3000`) now gives this mode every fault that `disk`
+  gets, and in these runs half of the faults kill or power off many nodes at once. Its judge is as strict as with `disk` until a view
+  shows a shard that depends on disks alone, each of which lost unsynced frames or was damaged. It then forgets that shard's
+  submissions that were only mirrored, and what steps have read. It forgets the reads of steps on every shard, which is more than it
+  need. What drivers have read it never forgets.
+- **Four planted bugs** (`MEMORY_BUGS` in `crates/sim/plant_bugs.py`) were each caught within 100 seeds: a driver shown what is only
+  mirrored, a letter posted then, a driver told that it is saved, and a mirror that dies with its process.
+- **Real processes:** `make chaos CHAOS_FLAGS="--durability memory"` deals every fault but a power cut everywhere, since its checker
+  has no excuse for a changed read. So only the simulator and the model have cut the power to every copy in this mode. One run of 150 s
+  with seed 1 passed. An earlier one failed when the checker's own witness diverged, as it then did with `disk` too.
+
+**What failed.** At first 19 of 400 seeds lost mirrored records when processes were only killed. The fault was the simulated disk's. It
+pads a file with zeros when its writer dies, as direct writes leave it, and did so in front of the frames that were still in the page
+cache. The real runtime never pads a file that it writes that way.
