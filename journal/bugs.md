@@ -430,3 +430,8 @@ Guarded by `a_promoted_backup_restores_replicas_in_the_background`.
 On a full machine nearly every run of a brief task was held up, so it no longer counted as brief, and tasks left one by one for eighty
 nodes, whose packets kept the machine full. Found on 100 real nodes, after the simulator and ten real ones had shown nothing. Guarded by
 `a_task_is_known_to_be_quick_although_nearly_all_its_runs_are_held_up`: see [overflow that lasts](standing-credit.md).
+
+## A node tried to write a blob that it had removed
+
+A repaired blob that was ordered a second time while it was being written went into the disk's queue twice, and dropping it took it out
+only once. Found by the simulator's check of a node's contracts, at one seed of 1,500, when pushes had changed its timings.

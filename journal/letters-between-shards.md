@@ -17,7 +17,7 @@ reference-counting bugs are a message racing with a death.
 
 **The price.** Reading a value that another shard owns costs two saves as well as two hops. Three things keep that off
 the main job's path: a job's arguments travel in its letter, a result is shown as soon as it arrives because the sender
-has saved it, and a task goes to its actor.
+has saved it, and a task goes to its actor. [Later](round-trips.md), a letter came to travel during its save.
 
 **Holds are indirect.** A shard that is sent a ref holds it at the sender, not at the owner. The hold exists before the
 ref arrives, so no count can reach zero while a ref is in flight, and a popular value's owner hears only from the shards
