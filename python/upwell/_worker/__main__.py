@@ -15,6 +15,7 @@ from typing import NoReturn
 
 from upwell import _native
 from upwell._worker import classes, inputs, randomness
+from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
 
@@ -66,6 +67,7 @@ def _preload() -> None:
         importlib.import_module("numpy.random")
     inputs.install()
     randomness.install()
+    origins.pass_over_preloaded()
     # Otherwise each worker's first collection would write to, and so copy, every page that holds an object.
     gc.collect()
     gc.freeze()

@@ -84,6 +84,13 @@ def is_users(definition: Any) -> bool:
     return is_users_module(name) if name in sys.modules else package_of(name) not in KNOWN
 
 
+def pass_over_preloaded() -> None:
+    """For the template: puts the known libraries that it has imported out of the sight of `later_modules`."""
+    doubtful = [name for name in later_modules() if package_of(name) not in KNOWN or is_users_module(name)]
+    for name in __name__, *doubtful:
+        sys.modules[name] = sys.modules.pop(name)
+
+
 def later_modules() -> list[str]:
     """The names of those imported after our own. Listing the rest would make a forked worker copy their pages."""
     newest_first = itertools.takewhile(lambda name: name != __name__, reversed(sys.modules))
