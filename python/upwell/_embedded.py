@@ -56,7 +56,7 @@ class EmbeddedNode:
         command = size.node_command("--embedded", "--socket", f"upwell-{os.getpid()}-{os.urandom(8).hex()}")
         # In a session of its own, so that Ctrl-C interrupts the script and leaves the cluster to it.
         self._node = subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0, start_new_session=True
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0, **({"process_group": 0} if "DRIVERS_SESSION" in os.environ.get("UPWELL_KNOBS", "") else {"start_new_session": True})
         )
         self._relay: threading.Thread | None = None
 
