@@ -5,7 +5,6 @@ pub mod blob;
 pub mod cores;
 pub mod frame;
 pub mod tls;
-pub mod tray;
 pub mod unix;
 
 mod address;

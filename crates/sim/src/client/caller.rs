@@ -173,7 +173,7 @@ impl Caller {
             }
         };
         if let Some(pipe) = &mut self.pipe {
-            pipe.use_tray(cx);
+            pipe.fall_behind(cx);
         }
         let number = self.request(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
         let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");
