@@ -5,6 +5,7 @@ pub mod blob;
 pub mod cores;
 pub mod frame;
 pub mod tls;
+pub mod tray;
 pub mod unix;
 
 mod address;

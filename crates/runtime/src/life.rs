@@ -373,7 +373,7 @@ impl<C: Core> Life<C> {
             }
             Output::Favour(session) => self.sessions.favour(now, session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
-            Output::Hotline(workers) => self.sessions.join(workers, &self.blobs),
+            Output::Hotline(workers) => self.sessions.join(now, workers, &self.blobs),
             Output::Log(line) | Output::Panicked(line) => log!("{line}"),
             Output::Exit { outcome } => {
                 // An embedded node shares its script's terminal, and has nothing to tell.

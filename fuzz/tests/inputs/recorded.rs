@@ -4,6 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc};
 
 use bytes::Bytes;
 use upwell_fuzz::{log, stored, wire};
+use upwell_link::frame;
 use upwell_node::{Input, Output};
 use upwell_protocol::codec::{self, encode};
 use upwell_protocol::session::Op;
@@ -41,6 +42,8 @@ fn note_input(input: &Input, seeds: &mut Seeds) {
         Input::Request { request, .. } => {
             let frame = ClientFrame::Request(request.clone());
             seeds.add("wire", &[&[wire::CLIENT_FRAME], &encode(&frame)]);
+            let framed = frame::encode(&frame);
+            seeds.add("tray", &[&(framed.len() as u128).to_le_bytes(), &framed]);
             match &request.op {
                 Op::Submit { spec, .. } => seeds.add("wire", &[&[wire::HOTLINE_CALL], &encode(spec)]),
                 Op::Finish(finish) => seeds.add("wire", &[&[wire::HOTLINE_RESPONSE], &encode(&Response::of(finish))]),

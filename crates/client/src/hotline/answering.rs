@@ -7,7 +7,7 @@ use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{Finish, Op, Run};
 use upwell_protocol::{Spec, TaskId};
 
-use super::{End, HungUp, write_through};
+use super::{End, HungUp, leave};
 use crate::Order;
 use crate::state::{Staged, State};
 
@@ -47,7 +47,7 @@ pub fn finish(state: &mut State, step: TaskId, finish: Finish, blobs: Vec<Staged
     }
     let mut response = Response { core: state.work.bearing.is_sharing().then(cores::current), ..Response::of(&finish) };
     let is_shown = if response.results.is_some() && blobs.is_empty() && state.last_with_blobs.is_none() {
-        write_through(state, step, false, Op::Finish(finish)).1
+        leave(state, step, false, Op::Finish(finish)).1
     } else {
         state.send(Some(step), false, Op::Finish(finish), blobs);
         state.write();

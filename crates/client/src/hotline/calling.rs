@@ -7,9 +7,10 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_link::cores;
 use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
 use upwell_protocol::session::Op;
+use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{ActorId, Body, ObjectId, TaskId, Value};
 
-use super::{End, HungUp, write_through};
+use super::{End, HungUp, leave};
 use crate::state::State;
 use crate::threads::exchange::{Exchange, INTERRUPT_TICK};
 use crate::threads::waiters::Want;
@@ -31,11 +32,20 @@ pub struct Calling {
 struct Call {
     id: TaskId,
     response: Option<Response>,
+    /// Other work may be waiting for it, so the node should hear of its results at once.
+    is_shared: bool,
 }
 
 impl Calling {
-    /// Whether the hotline may stay after this request, from any thread of this process.
-    pub fn outlasts(&self, within: Option<TaskId>, op: &Op) -> bool {
+    /// Takes note of any request of this process. Returns whether the hotline may stay.
+    pub fn outlasts(&mut self, within: Option<TaskId>, op: &Op) -> bool {
+        if let Some(call) = &mut self.latest {
+            call.is_shared |= match op {
+                Op::Submit { spec, .. } => spec.holds().any(|object| object.task == call.id),
+                Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().any(|object| object.task == call.id),
+                _ => false,
+            };
+        }
         // The task may have gone on from the very get that a new hotline will be offered for.
         let is_abandon = matches!(op, Op::Abandon(_));
         !is_abandon && (within != Some(self.task) || outlasts(op, self.latest.as_ref().map(|call| call.id)))
@@ -84,11 +94,12 @@ pub fn call(state: &mut State, task: TaskId, op: &Op) -> Option<u64> {
         return None;
     }
     let confirm = calling.leash.must_confirm_next();
-    let (number, is_written) = write_through(state, task, confirm, Op::Direct { spec: spec.clone(), digest: *digest });
+    let (number, is_written) = leave(state, task, confirm, Op::Direct { spec: spec.clone(), digest: *digest });
     state.calling.take_if(|_| !is_written);
     let Some(calling) = &mut state.calling else { return Some(number) };
     calling.end.send(spec);
-    (calling.called_at, calling.latest) = (Instant::now(), Some(Call { id: spec.id, response: None }));
+    (calling.called_at, calling.latest) =
+        (Instant::now(), Some(Call { id: spec.id, response: None, is_shared: false }));
     if let Some(due) = calling.leash.note_call(number) {
         state.read();
         if !state.ledger.is_mirrored(due) {
@@ -131,6 +142,12 @@ pub fn fetch(
     *core = response.core;
     call.response = Some(response);
     let deliveries = call.deliveries(objects);
+    if call.is_shared {
+        if let Some(connection) = &mut state.connection {
+            connection.outbox.push(&ClientFrame::Knock);
+        }
+        state.write();
+    }
     state.unreported.tally.hotline_overhead.note(now.saturating_duration_since(due));
     tally::report_if_due(&mut state, now);
     Ok(deliveries)

@@ -25,9 +25,13 @@ pub struct End {
 /// One end or the other has hung up.
 pub struct HungUp;
 
-/// Writes a request at once. Also returns whether it is out of this process, and so would outlive it.
-fn write_through(state: &mut State, within: TaskId, confirm: bool, op: Op) -> (u64, bool) {
+/// Sends a request that nobody is waiting for, by the tray if it can. Also returns whether it is out of this process,
+/// and so would outlive it.
+fn leave(state: &mut State, within: TaskId, confirm: bool, op: Op) -> (u64, bool) {
     let number = state.send(Some(within), confirm, op, Vec::new());
+    if let Some(connection) = &mut state.connection {
+        connection.leave_in_tray();
+    }
     state.write();
     (number, state.connection.as_ref().is_some_and(|connection| !connection.has_unwritten()))
 }

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use rustix::event::PollFlags;
 use rustix::net::{RecvFlags, SendFlags, sockopt};
 use upwell_link::frame::{self, FrameReader};
-use upwell_link::{Error, rustls::ClientConnection, tls::Tls, unix, unix::Enclosure};
+use upwell_link::{Error, rustls::ClientConnection, tls::Tls, tray::Tray, unix, unix::Enclosure};
 use upwell_protocol::session::Reply;
-use upwell_protocol::wire::{Chunk, Hello, NodeFrame};
+use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Body, CallerId, Map, NodeId, Value};
 
 use super::memory::Memory;
@@ -33,6 +33,7 @@ pub struct Connection {
     pub memory: Option<Arc<Memory>>,
     /// Counts the frames that show the node to be getting work done.
     pub signs_of_life: u64,
+    pub tray: Option<Tray>,
     /// For the reply that follows it.
     pub hotline: Option<OwnedFd>,
     /// Descriptors that await the frames that speak of them.
@@ -90,6 +91,7 @@ impl Connection {
             outbox: Outbox::default(),
             memory: None,
             signs_of_life: 0,
+            tray: None,
             hotline: None,
             enclosures: VecDeque::new(),
             socket: Socket(socket),
@@ -127,6 +129,15 @@ impl Connection {
         Ok(())
     }
 
+    /// Moves the request that was just queued to the tray, if it can,
+    /// where the node will find it a few milliseconds later.
+    pub fn leave_in_tray(&mut self) {
+        let Some(tray) = self.tray.as_mut().filter(|_| !crate::knob("NO_TRAY")) else { return };
+        if self.outbox.divert(|frame| tray.leave(frame)) && !tray.is_watched() {
+            self.outbox.push(&ClientFrame::Knock);
+        }
+    }
+
     /// Reads what the socket has just now. Even after an error there may be something to hear.
     pub fn read(&mut self) -> Result<(), Error> {
         let Some(tls) = &mut self.tls else {
@@ -160,6 +171,7 @@ impl Connection {
                     self.blobs.push_back((blob, loan.ok_or_else(|| breach("lent memory that it has not shared"))?));
                 }
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
+                NodeFrame::Tray => self.tray = self.enclosures.pop_front().flatten().and_then(|it| Tray::map(it).ok()),
                 NodeFrame::Hotline => self.hotline = self.enclosures.pop_front().flatten(),
                 NodeFrame::Status { .. } | NodeFrame::Observation(_) => {
                     return Err(breach("sent its status in a session"));

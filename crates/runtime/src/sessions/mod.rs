@@ -5,6 +5,7 @@ mod holdings;
 mod outbox;
 mod session;
 mod template;
+mod trays;
 
 use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -17,6 +18,7 @@ use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
 use session::{Role, Session, slice_for};
 pub use template::Template;
+use trays::Trays;
 use upwell_link::unix;
 use upwell_node::Input;
 use upwell_protocol::session::{Notice, Reply};
@@ -49,6 +51,7 @@ pub struct Sessions {
     /// An array may outlive its session, and must not change under its reader. So what a process has not given back
     /// is kept until the process ends.
     departed: Map<SessionId, (Process, Holdings)>,
+    trays: Trays,
     favours: Favours,
     pub template: Template,
     complaints: Throttle,
@@ -59,7 +62,7 @@ impl Sessions {
     pub fn new(listener: UnixListener, template: Template, registry: &Registry) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
         let lines = Switchboard::new(registry, tokens::SESSIONS)?;
-        let (draining, stranded, departed, favours, complaints) = Default::default();
+        let (draining, stranded, departed, trays, favours, complaints) = Default::default();
         Ok(Sessions {
             listener,
             accept_at: None,
@@ -67,6 +70,7 @@ impl Sessions {
             draining,
             stranded,
             departed,
+            trays,
             favours,
             template,
             complaints,
@@ -124,11 +128,18 @@ impl Sessions {
     }
 
     pub fn receive(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
-        for id in self.lines.take_unread().into_iter().map(SessionId) {
+        let unread = self.lines.take_unread();
+        if unread.is_empty() && !self.trays.is_nearly_due(now) {
+            return;
+        }
+        for id in unread.into_iter().map(SessionId) {
             let read = self.lines.read(id.0).map_err(Fault::from);
             if let Err(fault) = self.deliver(now, id, blobs, inbox).and(read) {
                 self.end(id, &fault, inbox);
             }
+        }
+        for (id, error) in self.trays.collect(now, inbox) {
+            self.end(id, &error.into(), inbox);
         }
     }
 
@@ -148,8 +159,10 @@ impl Sessions {
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
                 ClientFrame::Request(request) => {
                     session.is_returning = false;
-                    inbox.push(Input::Request { session: id, request });
+                    session.last_request = request.number;
+                    self.trays.deliver(id, request, inbox)?;
                 }
+                ClientFrame::Knock => self.trays.watch(now, id),
                 ClientFrame::Allocate { blob, .. } if !session.local => self.grant(id, blob, None, blobs),
                 ClientFrame::Allocate { blob, size_bytes } => match blobs.store.arena.allocate(size_bytes) {
                     Some(room) => self.grant(id, blob, Some(room), blobs),
@@ -212,25 +225,29 @@ impl Sessions {
     }
 
     /// If a worker is left without its end, the other finds that it has hung up.
-    pub fn join(&mut self, workers: [SessionId; 2], blobs: &Blobs) {
+    pub fn join(&mut self, now: Time, workers: [SessionId; 2], blobs: &Blobs) {
         let Ok(ends) = UnixStream::pair().map(<[_; 2]>::from) else { return };
         for (id, end) in workers.into_iter().zip(ends) {
             // A frame that waited for a blob would leave its descriptor with no bytes to go with.
             let line = self.lines.get(id.0).filter(|line| line.state.outbox.len() == 0);
             let (Some(line), Ok(theirs)) = (line, end.try_clone()) else { continue };
             line.state.hotline = Some(end);
-            line.connection.enclose(theirs.into());
-            self.send(id, NodeFrame::Hotline, blobs);
+            let tray = self.trays.add(now, id, line.state.last_request).map(|memory| (memory, NodeFrame::Tray));
+            for (descriptor, frame) in tray.into_iter().chain([(theirs.into(), NodeFrame::Hotline)]) {
+                self.lines.get(id.0).expect("it was looked at").connection.enclose(descriptor);
+                self.send(id, frame, blobs);
+            }
+            self.trays.watch(now, id);
         }
     }
 
+    /// Kills a worker. Its session ends once all that it wrote has been read.
     pub fn favour(&mut self, now: Time, id: SessionId) {
         if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
             self.favours.grant(now, id, worker);
         }
     }
 
-    /// Kills a worker. Its session ends once all that it wrote has been read.
     pub fn dismiss(&mut self, id: SessionId) {
         if let Some(line) = self.lines.get(id.0) {
             line.state.is_dismissed = true;
@@ -271,6 +288,7 @@ impl Sessions {
     }
 
     fn end(&mut self, id: SessionId, fault: &Fault, inbox: &mut Inbox) {
+        self.trays.empty(id, inbox);
         let Some(line) = self.lines.get(id.0) else { return };
         let Session { role, local, is_dismissed, is_returning, .. } = line.state;
         self.remove(id);
@@ -287,6 +305,7 @@ impl Sessions {
     fn remove(&mut self, id: SessionId) {
         let Some((_, session)) = self.lines.remove(id.0) else { return };
         session.kill_if_worker();
+        self.trays.remove(id);
         if let Some(end) = &session.hotline {
             _ = end.shutdown(std::net::Shutdown::Both);
         }
@@ -348,6 +367,7 @@ impl Sessions {
         earliest([
             self.accept_at,
             self.template.deadline(),
+            self.trays.deadline(),
             self.favours.deadline(),
             self.stranded.values().min().copied(),
         ])

@@ -23,6 +23,8 @@ pub struct Session {
     pub process: Option<Process>,
     pub holdings: Holdings,
     pub outbox: Outbox,
+    /// The number of the last request that came by its socket.
+    pub last_request: u64,
     /// Its end of its latest hotline, to be shut when it ends, since a child of its own may have inherited that.
     pub hotline: Option<UnixStream>,
     /// The node has had it killed, so its death is not its own fault.

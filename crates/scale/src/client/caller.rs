@@ -105,10 +105,11 @@ impl Caller {
         self.number
     }
 
-    /// As [`Caller::request`], but it is written at once.
-    pub fn write_through(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
-        let number = self.request(within, confirm, op, cx);
+    /// As [`Caller::request`], but the node is not woken for it.
+    pub fn leave(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
         self.write(cx);
+        let number = self.request(within, confirm, op, cx);
+        cx.agenda.add(self.clock, Event::InTray(self.session, std::mem::take(&mut self.unsent)));
         number
     }
 

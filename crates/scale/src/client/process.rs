@@ -193,7 +193,7 @@ impl Process {
         if self.caller.last_with_blob.take().is_some() {
             response.results = None;
         }
-        self.caller.write_through(Some(step), false, Op::Finish(finish), cx);
+        self.caller.leave(Some(step), false, Op::Finish(finish), cx);
         answering.taken = None;
         if let Some(end) = answering.end {
             end.send(self.caller.clock, Signal::Response(response), cx);

@@ -178,7 +178,7 @@ impl Thread {
             return self.propose(id, Op::Submit { spec, digest, child: None }, caller, cx);
         };
         let direct = Op::Direct { spec: spec.clone(), digest };
-        let number = caller.write_through(step, confirm, direct, cx);
+        let number = caller.leave(step, confirm, direct, cx);
         let calling = caller.calling.as_mut().expect("a hotline outlasts its own calls");
         let call = calling.call(spec, caller.clock);
         calling.end.send(caller.clock, call, cx);

@@ -40,6 +40,8 @@ pub enum Event {
     BlobWritten(BlobId),
     WorkerUp,
     FromClient(SessionId, Vec<Upload>),
+    /// The same, but it does not wake the node.
+    InTray(SessionId, Vec<Upload>),
     Signal {
         to: SessionId,
         hotline: u64,

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Map, Message, PartialBlob, Peer, SessionId, Time, Value};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, PartialBlob, Peer, SessionId, Time, Value};
 use upwell_sim::host_at;
 
 use super::disk::Disk;
@@ -21,6 +21,8 @@ use crate::meter::Count;
 use crate::programs::Script;
 
 const NEVER: Time = Time(u64::MAX);
+/// A node that nothing wakes looks in its workers' trays this often.
+const TRAY_GAP: Duration = Duration::from_millis(8);
 
 pub struct Runtime {
     node: Node,
@@ -101,6 +103,11 @@ impl Runtime {
             Event::FromClient(session, uploads) => {
                 self.owed_us += cx.shape.costs.syscall_us;
                 self.accept(session, uploads, cx);
+            }
+            Event::InTray(session, uploads) => {
+                let due = self.next_turn.min(self.busy_until + TRAY_GAP);
+                self.accept(session, uploads, cx);
+                self.next_turn = self.next_turn.max(due);
             }
             Event::ToClient(to, deliveries) => self.sessions.with(to, |client| client.handle_replies(deliveries, cx)),
             Event::Wake(to, thread) => self.sessions.with(to, |client| client.handle_alarm(thread, cx)),

@@ -173,7 +173,7 @@ impl Caller {
             }
         };
         if let Some(pipe) = &mut self.pipe {
-            pipe.fall_behind(cx);
+            pipe.use_tray(cx);
         }
         let number = self.request(within, confirm, Op::Direct { spec: spec.clone(), digest }, cx);
         let calling = self.calling.as_mut().expect("a hotline outlasts its own calls");

@@ -51,8 +51,8 @@ impl Pipe {
         self.unwritten.take().into_iter().flatten().for_each(|upload| self.send(upload, cx));
     }
 
-    /// Writes what is held back, and has the node read what follows late, so that a hotline's other end gets ahead.
-    pub fn fall_behind(&mut self, cx: &mut Context) {
+    /// Writes what is held back, and has the next upload lie in the tray for a while, as may all that follow it.
+    pub fn use_tray(&mut self, cx: &mut Context) {
         self.flush(cx);
         let delay = Duration::from_micros(cx.rng.pick(&[0, 0, 300, 2_000, 8_000]));
         self.last_upload = self.last_upload.max(cx.now() + delay);

@@ -313,7 +313,7 @@ impl Work {
         };
         let mut response = Response::of(&finish);
         if let Some(pipe) = &mut self.caller.pipe {
-            pipe.fall_behind(cx);
+            pipe.use_tray(cx);
         }
         self.caller.send(Some(step), Op::Finish(finish), cx);
         if self.caller.last_with_blobs.take().is_some() {
