@@ -35,10 +35,3 @@ pub use worker::effort::note_sleep;
 pub use worker::performer::Performer;
 pub use worker::work::Order;
 pub use worker::{Inputs, Worker};
-
-/// Switches for an experiment.
-fn knob(name: &str) -> bool {
-    static KNOBS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("UPWELL_KNOBS").unwrap_or_default());
-    KNOBS.split(',').any(|knob| knob == name)
-}

@@ -132,7 +132,7 @@ impl Connection {
     /// Moves the request that was just queued to the tray, if it can,
     /// where the node will find it a few milliseconds later.
     pub fn leave_in_tray(&mut self) {
-        let Some(tray) = self.tray.as_mut().filter(|_| !crate::knob("NO_TRAY")) else { return };
+        let Some(tray) = &mut self.tray else { return };
         if self.outbox.divert(|frame| tray.leave(frame)) && !tray.is_watched() {
             self.outbox.push(&ClientFrame::Knock);
         }

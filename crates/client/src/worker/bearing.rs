@@ -38,7 +38,7 @@ impl Bearing {
         let took = Duration::from_micros(took_us.into());
         // A call that is long because it waits would itself want to be woken promptly.
         let is_heavy = is_by_hotline && took >= HEAVY_CALL && self.take_time_worked() >= took / 2;
-        let is_for = is_heavy && !crate::knob("NO_SHARING") && self.crowd.get_or_insert_with(Crowd::new).is_dense();
+        let is_for = is_heavy && self.crowd.get_or_insert_with(Crowd::new).is_dense();
         self.score = if is_for { CONVICTION.min(self.score + 1) } else { self.score.saturating_sub(1) };
         if self.score == if self.is_sharing { 0 } else { CONVICTION } {
             self.is_sharing = !self.is_sharing;

@@ -41,6 +41,6 @@ impl Vigil {
     }
 
     pub fn until(&self) -> Option<Instant> {
-        self.idle_since.filter(|_| self.misses < MAX_MISSES && !crate::knob("NO_SPIN")).map(|since| since + self.length)
+        self.idle_since.filter(|_| self.misses < MAX_MISSES).map(|since| since + self.length)
     }
 }
