@@ -85,6 +85,38 @@ def test_ctrl_c_interrupts_a_get_and_spares_the_cluster(tmp_path, request):
     assert get(ref) == "done"
 
 
+def test_workers_are_nicer_than_their_driver_and_in_its_session_where_that_counts():
+    session, niceness = get(remote(lambda: (os.getsid(0), os.nice(0))).remote())
+    assert (session, niceness) == (os.getsid(0), min(os.nice(0) + 10, 19))
+
+
+def test_the_terminal_neither_interrupts_nor_stops_the_cluster():
+    source = """
+        import os, signal, time, upwell
+        os.open(os.ttyname(0), os.O_RDWR)  # It becomes this session's terminal.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        prompt = upwell.remote(max_retries=0)(lambda: os.read(os.open("/dev/tty", os.O_RDONLY), 1))
+        upwell.init(num_cpus=1)
+        try:
+            print("ready", flush=True)
+            while True:
+                time.sleep(0.01)
+        except KeyboardInterrupt:
+            try:
+                upwell.get(prompt.remote(), timeout=60)
+            except OSError as error:
+                print("no terminal" if "/dev/tty" in str(error) else error)
+    """
+    keyboard, terminal = os.openpty()
+    pipes = {"stdin": terminal, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(script(source), start_new_session=True, **pipes) as driver:
+        assert driver.stdout.readline() == "ready\n"
+        os.write(keyboard, b"\x03")
+        assert driver.stdout.read() == "no terminal\n"
+    os.close(keyboard)
+    os.close(terminal)
+
+
 @pytest.mark.parametrize("ending", ["pass", "raise ValueError", "os._exit(0)", "os.kill(os.getpid(), 9)"])
 def test_the_cluster_ends_however_the_script_does(ending):
     source = f"""

@@ -54,10 +54,8 @@ class EmbeddedNode:
 
     def __init__(self, size: Size) -> None:
         command = size.node_command("--embedded", "--socket", f"upwell-{os.getpid()}-{os.urandom(8).hex()}")
-        # In a session of its own, so that Ctrl-C interrupts the script and leaves the cluster to it.
-        self._node = subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0, **({"process_group": 0} if "DRIVERS_SESSION" in os.environ.get("UPWELL_KNOBS", "") else {"start_new_session": True})
-        )
+        # It makes itself a process group, but must stay in this session, or its workers would not give way to us.
+        self._node = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0)
         self._relay: threading.Thread | None = None
 
     def await_address(self, log_to_driver: bool) -> str:

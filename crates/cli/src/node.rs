@@ -22,6 +22,8 @@ pub fn node(args: Node, python: &Path) -> Result<(), Error> {
 }
 
 fn embedded(args: &Node, python: &Path) -> Result<(), Error> {
+    // Ctrl-C is to interrupt the script, and leave the cluster to it.
+    crate::process::leave_terminal();
     let charter = Charter { durability: Durability::None, copies: 1, ..charter(&args.charter) };
     let options = Options { found: Some(charter), ..common_options(args, Key::generate(), python) };
     Ok(upwell_runtime::run(options, |listening| say(Address::Local(listening.socket)))?)

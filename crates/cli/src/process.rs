@@ -1,6 +1,6 @@
 //! Starting processes that outlive this one, and finding and ending them later.
 
-use std::os::unix::process::CommandExt;
+use std::os::{fd::AsRawFd, unix::process::CommandExt};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{collections::HashMap, fs, io, thread};
@@ -85,6 +85,19 @@ pub fn spawn_detached(command: &mut Command, log: fs::File) -> io::Result<Child>
     };
     // SAFETY: `detach` makes two system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(detach) }.spawn()
+}
+
+/// Goes out of reach of the terminal, as a new session would, but stays in its parent's. Linux may share the cores
+/// equally between sessions, so only within one do nice workers give way to their driver.
+pub fn leave_terminal() {
+    // It fails only for a session's leader, which would hang up on all the rest.
+    if rustix::process::setpgid(None, None).is_ok()
+        && let Ok(terminal) = fs::File::open("/dev/tty")
+    {
+        // Otherwise one task that prompted for a password would have all workers stopped, as a background job is.
+        // SAFETY: this request takes no argument.
+        unsafe { libc::ioctl(terminal.as_raw_fd(), libc::TIOCNOTTY) };
+    }
 }
 
 /// Ends these processes, frozen or not, and all of their descendants. Returns once they are gone.

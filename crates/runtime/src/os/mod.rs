@@ -1,7 +1,6 @@
 //! Thin wrappers around what Linux offers.
 
 pub mod aio;
-pub mod autogroup;
 pub mod clock;
 pub mod heap;
 pub mod process;

@@ -16,7 +16,6 @@ use upwell_protocol::{Duration, Time};
 
 use crate::log::log;
 use crate::mailbox::{Event, Mailbox};
-use crate::os::autogroup;
 use crate::os::process::Process;
 use crate::os::threads::{self, Joined, Priority};
 
@@ -117,10 +116,11 @@ impl Template {
         let mut command = Command::new(program);
         command.args(arguments).stdin(OwnedFd::from(input)).env("UPWELL_SOCKET", &self.socket);
         command.envs(DEFAULT_ENVIRONMENT.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
+        // In a group of its own, it does not hear the Ctrl-C that is meant for the node or for a script.
+        command.process_group(0);
         let node = process::getpid();
-        let has_session = env::var("UPWELL_KNOBS").is_ok_and(|knobs| knobs.contains("WORKERS_SESSION"));
         // SAFETY: between fork and exec the closure only makes system calls. It neither allocates nor locks.
-        unsafe { command.pre_exec(move || serve(node, has_session)) };
+        unsafe { command.pre_exec(move || serve(node)) };
 
         let ((started, process), mailbox) = (mpsc::channel(), self.mailbox.clone());
         let thread = threads::spawn("template", Priority::Normal, move || {
@@ -149,17 +149,10 @@ impl Drop for Running {
 }
 
 /// Runs in the new process.
-fn serve(node: Pid, has_session: bool) -> io::Result<()> {
+fn serve(node: Pid) -> io::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if process::getppid() != Some(node) {
         return Err(io::ErrorKind::BrokenPipe.into());
-    }
-    // In a session of its own, it does not hear the Ctrl-C that is meant for the node or for a script. And it has a
-    // scheduling group of its own, which can be made nice without the node's.
-    if has_session {
-        process::setsid()?;
-    } else {
-        process::setpgid(None, None)?;
     }
     let _ = process::nice(WORKER_NICENESS);
     Ok(())
@@ -170,17 +163,8 @@ fn supervise(mut command: Command, started: Sender<Process>) -> io::Result<ExitS
     let mut child = command.spawn()?;
     let _ = started.send(Process::open(child.id())?);
     let pid = Pid::from_child(&child);
-    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-    let is_alive = || process::waitid(WaitId::Pid(pid), peek | WaitIdOptions::NOHANG).is_ok_and(|end| end.is_none());
-    if env::var("UPWELL_KNOBS").is_ok_and(|knobs| knobs.contains("WORKERS_SESSION")) {
-        autogroup::set_niceness(
-            child.id(),
-            env::var("UPWELL_GROUP_NICE").map_or(WORKER_NICENESS, |it| it.parse().unwrap()),
-            is_alive,
-        );
-    }
     // Until it is reaped its number is not used again, so the group is still its workers and their children.
-    rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), peek))?;
+    rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT))?;
     let _ = process::kill_process_group(pid, Signal::KILL);
     child.wait()
 }
