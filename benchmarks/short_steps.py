@@ -1,4 +1,4 @@
-"""Declared rollouts step their simulators back to back, on one node. Prints the steps a second, and the useful share."""
+"""How many short steps a second declared rollouts get from their simulators, on one node."""
 
 import argparse
 import os
