@@ -435,3 +435,9 @@ nodes, whose packets kept the machine full. Found on 100 real nodes, after the s
 
 A repaired blob that was ordered a second time while it was being written went into the disk's queue twice, and dropping it took it out
 only once. Found by the simulator's check of a node's contracts, at one seed of 1,500, when pushes had changed its timings.
+
+## Nice workers that gave way to nobody
+
+An embedded node had a session, and so a scheduling group, of its own, outside which its workers' niceness meant nothing. Busy workers
+slowed a PyTorch driver over a hundredfold. Guarded by `test_workers_are_nicer_than_their_driver_and_in_its_session_where_that_counts`:
+see [thread priorities](thread-priorities.md).

@@ -60,7 +60,8 @@ rewards that stay in their rollout, a longer time slice and cheaper saves.
 **The ring and staying awake gain nothing here**, although single runs on busy hosts had suggested six points for the ring, and
 the switches were removed on that evidence. Sockets even had the better p99, for a reason that we have not found. The ring
 stays because it spares the node a wake-up a step, and one thread must serve a machine with many more simulators than these
-seven. Staying awake stays for steps much shorter than these. Neither reason has been measured well.
+seven. Staying awake stays for steps much shorter than these. Both reasons were
+[measured later](pruning-fast-paths.md), and hold.
 
 Also tried, in single runs on quiet hosts. These experiments are not in the history.
 

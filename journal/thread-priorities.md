@@ -21,3 +21,31 @@ nice -10 where that is allowed.
 Nice 19 and `SCHED_IDLE` have better tails, but let any other program on the machine starve the workers almost
 entirely. `SCHED_FIFO` needs privilege, and lets a busy node starve everything else. They are the first things to try
 if the tail of the real job proves too long. [Nice 19 and `SCHED_IDLE` were tried there.](sharing-a-core.md)
+
+## A driver that computes
+
+**Problem.** A script that trained with PyTorch nearly stopped while its embedded node's workers were busy, although they are
+nice. The node had a session of its own, to be out of reach of Ctrl-C. Linux gives each session a scheduling group, shares the
+cores equally between groups, and applies niceness only within one. So workers had half of every core, and each of PyTorch's
+parallel operations waited for whichever of its threads had lost its turn.
+
+Measured by `python -m benchmarks.busy_neighbours --seconds 2`, with the switches (`UPWELL_KNOBS`) of `1a5167f`. The driver made
+about 550 updates a second alone. On 32 cores these are three runs each, in turn, on an otherwise idle virtual machine. On four
+they are one run, on cores set aside on a busy one.
+
+| Where workers are | Updates a second, 32 cores | Workers' share of the cores | Updates a second, 4 cores |
+|---|---|---|---|
+| In their node's session, as before | 3.9, 4.4, 2.9 | 51% | 5.5 |
+| **With their node, in the driver's session** | 224, 164, 91 | 10% | 280 |
+| In a session of their own, whose whole group is at nice 10 | 66, 7.0, 5.0 | 12% | 339 |
+
+**Chosen:** an embedded node stays in its driver's session. It makes itself a process group and gives up the terminal, which is
+all that it wanted a session for. It and its workers are still in one group, so its priority over them is what it was. Rates of
+empty tasks changed by less than they vary: medians of 7,000 a second one at a time both ways, and 141,000 → 136,000 in a loop.
+
+The third design was expected to win, since it would also serve a node that `upwell up` starts. It gave the driver its share,
+but on 32 cores not its speed, for a reason that we have not found. And it makes workers give way to every other session: on a
+machine full of compilers they had 3% of eight cores, where they had had 28%.
+
+**What is left.** A node that `upwell up` starts still has a session of its own, because it must outlive the terminal and whatever
+clears up that terminal's session. [The guide](../docs/operating.md#on-one-machine) says what to do beside one.

@@ -1,0 +1,33 @@
+# What exact recovery costs when nothing fails
+
+**Problem.** [Recorded inputs](recorded-inputs.md), [fuller checkpoints](state-outside-the-instance.md), checks of every request and
+[flow control](flow-control.md) all add work to the usual path. `17597a7` has none of them, and `ddce99c` has all.
+
+Measured on an otherwise idle virtual machine of 32 cores, as the median and range of three short runs in turn. Its host was busy at
+times, so only a large difference means anything. The main job is `python -m benchmarks.training --seconds 4 --seed 7`. The other rows are
+from the script outside this repository that [performance.md](../docs/performance.md) uses for its smaller measurements.
+
+| | Before | After |
+|---|---|---|
+| The main job, ordinary, on 75% | 56.0% (50.3–61.1) | 58.2% (50.6–60.2) |
+| Declared, on 90% | 83.4% (82.3–85.1) | 83.5% (83.4–84.2) |
+| Embedded, thousands a second: tasks one at a time | 9.6 (8.8–9.7) | 8.4 (6.4–8.9) |
+| Tasks in a loop | 138 (134–152) | 142 (100–164) |
+| Tasks in a batch | 157 (147–179) | 145 (126–161) |
+| Actor calls one at a time | 10.4 (8.4–10.7) | 8.6 (7.6–8.7) |
+| Actor calls in a loop | 123 (101–142) | 106 (97–114) |
+| Declared nested tasks on eight nodes, millions a second | 1.61 (1.53–1.79) | 1.60 (1.52–1.73) |
+| Actors started a second, on four nodes | 647 (549–697) | 558 (556–657) |
+| MB for each | 5.0 (4.6–5.3) | 7.7 (7.5–7.8) |
+| Broadcasts of 10 MB a second | 51 (51–57) | 52 (48–55) |
+
+**The main job has lost nothing that this can see. Empty actor calls have lost about 15%, and it has not been won back.** On four cores
+of a busy machine the loss showed again for actor calls, and not for tasks. `perf` finds no one cause. In a loop of calls, the largest
+new item in the node is the check of each request, at half a per cent of the samples. One at a time, the worker spends some 10 µs more
+on a call. Part of that is its look at the kernel's count of bytes read, which notices reads by way of C. That takes 3 µs when hot, of which
+the system call is 1.2, so moving it to Rust would gain under 2%. Looking less often would blame a read on a later call.
+
+**An actor's start is mostly page faults**, as a forked worker copies each page whose objects it touches. They had gone from 1,006 to 1,475
+by its first reply. Of those, 221 came from asking whether each module that was imported after ours is the user's, which included all of
+NumPy. The template now settles that once, and there are 1,368, and 7.0 MB for each actor. The rate's change is within the noise. Most of the
+rest is the survey of the actor's code and of the process's settings, which must be made before the constructor runs.
