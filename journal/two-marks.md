@@ -36,7 +36,8 @@ the primary's has the tail. So the promise speaks of the copies that a shard has
 ## Speed: the target is missed
 
 The target was 69% of the cores doing useful work in the main job, with a p99 under 5 ms. Measured on a virtual machine of 32 cores
-that ran nothing else, with four runs of each in turn. Figures are medians, with the worst run in brackets.
+that ran nothing else, with four runs of each in turn. The new code was measured before letters could be sent in advance, or blobs
+pushed. Figures are medians, with the worst run in brackets.
 
 ```sh
 .venv/bin/python -m benchmarks.training --nodes 4 --seconds 8 --seed 0 --durability memory
@@ -74,7 +75,8 @@ within one boot. Carry values of up to 128 kB in the log, or mirror blobs too.
   mirrored, a letter posted then, a driver told that it is saved, and a mirror that dies with its process.
 - **Real processes:** `make chaos CHAOS_FLAGS="--durability memory"` deals every fault but a power cut everywhere, since its checker
   has no excuse for a changed read. So only the simulator and the model have cut the power to every copy in this mode. One run of 150 s
-  with seed 1 passed. An earlier one failed when the checker's own witness diverged, as it then did with `disk` too.
+  with seed 1 passed, and so did one of 60 s with seed 2 and `--only kill_everything power_loss kill_machine`. An earlier run failed
+  with 241 violations. The checker's own witness had diverged, as it then did with `disk` too, and the rest were not traced one by one.
 
 **What failed.** At first 19 of 400 seeds lost mirrored records when processes were only killed. The fault was the simulated disk's. It
 pads a file with zeros when its writer dies, as direct writes leave it, and did so in front of the frames that were still in the page
