@@ -48,7 +48,7 @@ class Rig(contextlib.ExitStack):
         """The links are capped once every shard has its copies."""
         self._key.touch(0o600)
         self._key.write_text(os.urandom(32).hex())
-        self.callback(lambda: kill([node.process.pid for node in self.nodes]))
+        self.callback(self._stop)
         for host in self.hosts:
             for slot in range(self._nodes_each):
                 self.nodes.append(self._start_node(host, slot))
@@ -102,6 +102,12 @@ class Rig(contextlib.ExitStack):
                 lines = (line for line in page.decode().splitlines() if line.startswith(f"upwell_{name} "))
                 values[log] = sum(int(line.split()[-1]) for line in lines)
         return values
+
+    def _stop(self) -> None:
+        """The next rig needs their ports."""
+        kill([node.process.pid for node in self.nodes])
+        for node in self.nodes:
+            node.process.wait()
 
     def _dropped_copies(self) -> dict[Path, int]:
         return self.metric("copies_dropped_total")
