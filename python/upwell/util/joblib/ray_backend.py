@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -64,7 +65,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         ]
         future = self._executor.submit(joblib_batch, calls, *self.get_nested_backend())
         if callback:
-            future.add_done_callback(callback)
+            future.add_done_callback(functools.partial(_complete, callback))
         return future
 
     apply_async = submit  # Its name before joblib 1.5.
@@ -99,6 +100,13 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         if id(value) not in self._stored:
             self._stored[id(value)] = _Stored(value, put(value))
         return self._stored[id(value)]
+
+
+def _complete(callback: Any, future: Future[Any]) -> None:
+    """joblib (1.6) marks a batch as done a moment before it stores the result, and its reader may look in between."""
+    if not future.cancelled() and hasattr(callback, "_register_outcome"):
+        callback._result = future.exception() or future.result()
+    callback(future)
 
 
 def joblib_batch(calls: list[tuple[Any, Any, Any]], nested_backend: Any, nested_jobs: int | None) -> list[Any]:
