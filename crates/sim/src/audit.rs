@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use upwell_protocol::{ActorId, Counts, Duration, Failure, ObjectId, Time};
 
+use crate::context::DriverId;
 use crate::nemesis::RECOVERY_LIMIT;
 use crate::oracle::{Promise, Violation};
 use crate::simulation::Simulation;
@@ -18,7 +19,7 @@ const RETENTION_PERIODS: u32 = 3;
 /// Idle time is skipped by jumping every clock, in steps short enough for timers that count their own firings.
 const JUMPS_PER_PERIOD: u32 = 4;
 const TIME_BETWEEN_JUMPS: Duration = Duration::from_millis(200);
-/// A driver is given this long to take its holds, and keeps them over this many jumps.
+/// A driver is given this long to save its holds, and as long again to read. It keeps them over this many jumps.
 const HOLDING_TIME: Duration = Duration::from_millis(500);
 const HOLDING_JUMPS: u32 = JUMPS_PER_PERIOD + 2;
 const COLLECTION_LIMIT: Duration = Duration::from_secs(20);
@@ -32,18 +33,20 @@ const MAX_IDLE_SEGMENTS: usize = 16;
 pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     sim.outlast_faults()?;
     sim.note("the faults are over");
-    sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
+    // A congestion's queues outlast it. The time that they take counts towards the recovery.
+    let draining = sim.drain_queues()?;
+    sim.require(Promise::Recovery, RECOVERY_LIMIT.saturating_sub(draining), Simulation::is_whole)?;
     finish_work(sim)?;
 
     sim.note("half of the retention passes, and a new driver reads what was written down");
     skip_time(sim, JUMPS_PER_PERIOD / 2)?;
     let objects = readable(sim);
-    let mut holder = read(&objects);
-    holder
-        .body
-        .extend([Compute(HOLDING_TIME + TIME_BETWEEN_JUMPS * (HOLDING_JUMPS + 1)), Get((0..objects.len()).collect())]);
-    start_script(sim, holder);
+    let holder = start_script(sim, hold(&objects));
     start_script(sim, kill(sim.oracle().actors_that_may_hold_themselves(), sim.oracle().names()));
+    // A hold that is not saved protects nothing, so no clock may jump before then.
+    if !sim.run_until(HOLDING_TIME, |sim| sim.has_saved_holds(holder))? {
+        return Promise::Completion.broken(format!("holds were not saved in {HOLDING_TIME:?}{}", sim.describe()));
+    }
     sim.run_for(HOLDING_TIME)?;
 
     sim.note("the rest passes, while that driver still holds what it read");
@@ -96,9 +99,16 @@ pub fn readable(sim: &Simulation) -> Vec<ObjectId> {
     sim.oracle().notebook.since(Time(sim.now().0.saturating_sub(fresh_for.as_micros() as u64)))
 }
 
-fn start_script(sim: &mut Simulation, script: Function) {
+fn start_script(sim: &mut Simulation, script: Function) -> DriverId {
     let script = sim.add_script(script);
-    sim.start_driver(script, sim.members().last().map_or(0, |host| host.id));
+    sim.start_driver(script, sim.members().last().map_or(0, |host| host.id))
+}
+
+/// Reads the objects, keeps them while the clocks jump, and reads them again.
+fn hold(objects: &[ObjectId]) -> Function {
+    let get = Get((0..objects.len()).collect());
+    let keep = Compute(HOLDING_TIME + TIME_BETWEEN_JUMPS * (HOLDING_JUMPS + 1));
+    Function::of(objects.iter().copied().map(Recall).chain([Flush, get.clone(), keep, get]))
 }
 
 pub fn read(objects: &[ObjectId]) -> Function {

@@ -116,6 +116,10 @@ impl Simulation {
         self.drivers[driver].was_stuck
     }
 
+    pub(crate) fn has_saved_holds(&self, driver: DriverId) -> bool {
+        self.drivers[driver].has_saved_holds()
+    }
+
     pub fn add_script(&mut self, script: Function) -> FunctionId {
         Rc::make_mut(&mut self.cx.library).add(script)
     }
@@ -283,6 +287,12 @@ impl Simulation {
         self.cx.tripwire.clear();
         self.hosts.iter_mut().flat_map(|host| &mut host.process).for_each(|process| process.writer.is_failing = false);
         Ok(())
+    }
+
+    /// Runs until all that is now queued on any link has passed. Returns how long that took.
+    pub(crate) fn drain_queues(&mut self) -> Result<Duration, Violation> {
+        let span = self.cx.network.drained_at() - self.now();
+        self.run_for(span).map(|()| span)
     }
 
     pub fn jump_all_clocks(&mut self, by: Duration) {

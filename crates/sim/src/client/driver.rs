@@ -67,6 +67,12 @@ impl Driver {
         self.running.as_ref().map(|(caller, _)| caller.id.shard)
     }
 
+    /// Whether it has begun, and has heard that its hold on each of its refs is saved.
+    pub fn has_saved_holds(&self) -> bool {
+        let Some((caller, thread)) = &self.running else { return false };
+        thread.memory.refs().into_iter().all(|object| caller.is_sure_of(object, 0))
+    }
+
     pub fn describe(&self) -> String {
         match &self.running {
             Some((caller, thread)) => {

@@ -180,6 +180,7 @@ impl Thread {
                 let object = memory.slots[*slot]?;
                 self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Pin(object), cx)));
             }
+            Instruction::Flush => self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Flush, cx))),
             Instruction::Release(slot) => {
                 let object = memory.slots[*slot].take().filter(|object| !memory.slots.contains(&Some(*object)))?;
                 caller.send(None, Op::Release(vec![object]), cx);

@@ -41,13 +41,15 @@ pub struct Fabric {
     /// When each link, upwards or not, will have sent all that it has been given.
     free_at: Map<(Link, bool), Time>,
     pub longest_queue: Duration,
+    /// When every packet so far will have left the queues.
+    pub drained_at: Time,
 }
 
 impl Fabric {
     pub fn new(setup: &Setup) -> Self {
-        let (congestions, free_at, longest_queue) = Default::default();
+        let (congestions, free_at, longest_queue, drained_at) = Default::default();
         let usual_mbit = 8 * setup.costs.bandwidth_bytes_per_us;
-        Fabric { machines: setup.machines.clone(), usual_mbit, congestions, free_at, longest_queue }
+        Fabric { machines: setup.machines.clone(), usual_mbit, congestions, free_at, longest_queue, drained_at }
     }
 
     pub fn congest(&mut self, congestion: Congestion, until: Time) {
@@ -62,19 +64,14 @@ impl Fabric {
         let hops = [[from, to].map(Link::Machine), racks].into_iter().filter(|[up, down]| up != down);
         let mut longest = Duration::ZERO;
         for (link, is_up) in hops.flat_map(|[up, down]| [(up, true), (down, false)]) {
-            let congestion = self.congestions.iter().find(|(it, _)| it.at.includes(link));
+            let congestion = self.congestions.iter().map(|(it, _)| it).find(|it| it.at.includes(link));
+            let (mbit, strangers) = congestion.map_or((self.usual_mbit, Duration::ZERO), |it| (it.mbit, it.queue));
             let free_at = self.free_at.entry((link, is_up)).or_default();
             self.longest_queue = self.longest_queue.max(*free_at - now);
-            let sent_at = |mbit| now.max(*free_at) + Duration::from_micros(8 * size_bytes / mbit);
-            let usually = sent_at(self.usual_mbit);
-            // When the strangers go, their queue goes with them, and the cluster's own is sent at full speed.
-            let slowed = |(it, until): &(Congestion, Time)| {
-                [Duration::ZERO, it.queue].map(|wait| (sent_at(it.mbit) + wait).min(*until).max(usually))
-            };
-            let [sent_at, passed_at] = congestion.map_or([usually; 2], slowed);
-            *free_at = sent_at;
-            longest = longest.max(passed_at - now);
+            *free_at = now.max(*free_at) + Duration::from_micros(8 * size_bytes / mbit);
+            longest = longest.max(*free_at - now + strangers);
         }
+        self.drained_at = self.drained_at.max(now + longest);
         longest
     }
 }

@@ -125,6 +125,10 @@ impl Network {
         self.fabric.longest_queue
     }
 
+    pub fn drained_at(&self) -> Time {
+        self.fabric.drained_at
+    }
+
     pub fn stall_blobs(&mut self, until: Time) {
         self.blobs_stalled_until = until;
     }

@@ -126,6 +126,8 @@ pub enum Instruction {
     Keep(Slot),
     BeginBatch,
     EndBatch,
+    /// Waits until all that it has asked for is saved.
+    Flush,
 }
 
 /// All the code of a run.
