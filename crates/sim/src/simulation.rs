@@ -232,7 +232,7 @@ impl Simulation {
             }
             Fault::FillDisk { host, room_bytes, span } => self.hosts[host].fill_disk(room_bytes, lasting(span)),
             Fault::MeasureDisk(host, space) => {
-                cx.oracle.note_disk(&space);
+                cx.oracle.note_disk(host, space);
                 self.hosts[host].measure_disk(space, cx);
             }
             Fault::StallDisk(host, span) => {

@@ -15,6 +15,7 @@ mod notebook;
 mod power_cuts;
 mod reruns;
 mod seats;
+mod shortages;
 mod shown;
 mod streams;
 mod violation;
@@ -26,7 +27,7 @@ use std::rc::Rc;
 use upwell_protocol::OnDivergence::{Fail, GoOn};
 use upwell_protocol::session::Run;
 use upwell_protocol::{
-    ActorId, CallerId, Cancel, Digest, DiskSpace, Failure, Flow, Kind, Map, Need, ObjectId, Placement, Set, ShardId,
+    ActorId, CallerId, Cancel, Digest, DiskSpace, Failure, Flow, Kind, Map, NodeId, ObjectId, Placement, Set, ShardId,
     Spec, Strategy, StreamPart, TaskId, Time, View,
 };
 
@@ -43,10 +44,9 @@ use notebook::Notebook;
 use power_cuts::PowerCuts;
 use reruns::Reruns;
 use seats::{Seats, Stay};
+use shortages::Shortages;
 use shown::{Showing, Shown};
 use streams::Streams;
-
-const MOST_COPIES: i128 = 4;
 
 pub struct Oracle {
     library: Rc<Library>,
@@ -72,8 +72,7 @@ pub struct Oracle {
     has_liar: bool,
     /// Every copy of something is gone. Anything may depend on it, so from then on anything may fail as lost.
     has_loss: bool,
-    /// Some node has been told that its disk may have no room for a blob.
-    has_tight_disk: bool,
+    shortages: Shortages,
     /// The host of each start of each function.
     starts: Map<usize, Vec<HostId>>,
     failures_shown: Vec<Failure>,
@@ -101,7 +100,7 @@ impl Oracle {
             notebook: Notebook::default(),
             has_liar: false,
             has_loss: false,
-            has_tight_disk: false,
+            shortages: Shortages::default(),
             starts: Map::default(),
             failures_shown: Vec::new(),
             violation: None,
@@ -141,8 +140,8 @@ impl Oracle {
         self.has_loss = true;
     }
 
-    pub(crate) fn note_disk(&mut self, space: &DiskSpace) {
-        self.has_tight_disk |= space.room_bytes(Need::Data) < MOST_COPIES * i128::from(BLOB_BYTES);
+    pub(crate) fn note_disk(&mut self, host: HostId, space: DiskSpace) {
+        self.shortages.note(NodeId(host as u32), space);
     }
 
     pub(crate) fn doom_all(&mut self) {
@@ -408,7 +407,9 @@ impl Oracle {
     fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
         match (failure, self.ledger.kind(object.task)) {
             (Failure::Expired, _) => self.notebook.may_expire(object),
-            (Failure::OutOfDisk { .. }, _) => self.has_tight_disk,
+            (&Failure::OutOfDisk { node, size_bytes, .. }, _) => {
+                self.shortages.has_lacked(node, size_bytes) && self.may_need_room(object.task, size_bytes)
+            }
             (Failure::Lost, _) => self.has_loss,
             // Declared code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || self.has_loss,
@@ -428,6 +429,15 @@ impl Oracle {
             (Failure::NameUnknown(_), Some(Kind::Lookup(_))) => self.actors.may_find_nothing(object.task),
             _ => false,
         }
+    }
+
+    /// Only a put, the arguments of a task or a call, and a large result or item are ever refused.
+    fn may_need_room(&self, id: TaskId, size_bytes: u64) -> bool {
+        let Some(entry) = self.ledger.get(id) else { return false };
+        let Some(spec) = &entry.spec else { return true };
+        let makes_blob = self.function_of(id).is_some_and(Function::makes_large_value);
+        matches!(spec.kind, Kind::Task(_) | Kind::Call(_))
+            && (size_bytes == spec.args.len() as u64 || (makes_blob && size_bytes == BLOB_BYTES))
     }
 
     fn crashes(&self, id: TaskId) -> bool {

@@ -155,6 +155,11 @@ impl Function {
         self.body.iter().any(|instruction| matches!(instruction, Instruction::Crash))
     }
 
+    /// As its result, or as an item of its stream.
+    pub fn makes_large_value(&self) -> bool {
+        self.large || self.body.iter().any(|instruction| matches!(instruction, Instruction::Yield { large: true, .. }))
+    }
+
     pub fn is_unseeded(&self) -> bool {
         self.first_unseeded().is_some()
     }
