@@ -156,11 +156,13 @@ impl Oracle {
 
     pub(crate) fn put(&mut self, id: TaskId, step: Option<TaskId>, instruction: usize, digest: Digest, datum: Datum) {
         let mut entry = Entry::new(None, Origin { step, instruction, digest, token: datum.number, function: None });
+        self.proposed(&entry.origin);
         entry.products.push(Product { outcomes: vec![Ok(datum)], readings: Vec::new(), applied: Vec::new() });
         self.ledger.enter(id, entry);
     }
 
     pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
+        self.proposed(&origin);
         self.actors.submitted(&spec, &origin);
         self.reruns.submitted(&spec, &origin);
         if spec.extras.as_ref().is_some_and(|extras| extras.max_restarts.is_some()) {
@@ -254,12 +256,23 @@ impl Oracle {
         if actor.and_then(|it| it.extras.as_ref()?.max_call_retries).is_some_and(|retries| starts - 1 > retries) {
             self.flag(Promise::ActorCalls, format!("{:?} was begun more often than its retries allow", spec.id));
         }
-        // A replay of unseeded code may end what it made since, and its own actor unless that is to go on.
+        // A replay of unseeded code that differs may end what it made since, and its own actor unless that is to go on.
         let unseeded = self.function_of(spec.id).and_then(Function::first_unseeded);
         let Some(instruction) = unseeded.filter(|_| *replaying && !spec.deterministic) else { return };
         let own = spec.callee().or(matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor()));
         let own = own.filter(|actor| self.function_of(actor.task).is_some_and(|it| it.on_divergence != Some(GoOn)));
-        self.reruns.made_after(spec.id, instruction).chain(own).for_each(|actor| self.actors.doom(actor));
+        self.reruns.stake(spec.id, instruction, own);
+    }
+
+    /// A run of the step has asked or answered otherwise than an earlier one.
+    fn differed(&mut self, step: TaskId) {
+        self.reruns.take_stakes(step).into_iter().for_each(|actor| self.actors.doom(actor));
+    }
+
+    fn proposed(&mut self, origin: &Origin) {
+        if let Some(step) = origin.step.filter(|step| self.reruns.proposes_otherwise(*step, origin)) {
+            self.differed(step);
+        }
     }
 
     /// The spec of the call's actor, if that keeps no history, and so promises nothing about its state.
@@ -293,6 +306,9 @@ impl Oracle {
     }
 
     pub(crate) fn finished(&mut self, id: TaskId, product: Product) {
+        if self.ledger.get(id).is_some_and(|entry| entry.products.iter().any(|it| it.outcomes != product.outcomes)) {
+            self.differed(id);
+        }
         self.ledger.finished(id, product);
     }
 

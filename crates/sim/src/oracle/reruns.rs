@@ -14,6 +14,10 @@ pub struct Reruns {
     forked: Set<TaskId>,
     /// The actors and placement groups that each step has proposed, with their instructions.
     made: Map<TaskId, Vec<(usize, ActorId)>>,
+    /// The token of the first proposal, saved or not, from each instruction of each step.
+    proposals: Map<(TaskId, usize), u64>,
+    /// The actors that may end if the step's replay differs.
+    stakes: Map<TaskId, Vec<ActorId>>,
     warnings: BTreeSet<(CallerId, String)>,
 }
 
@@ -48,8 +52,18 @@ impl Reruns {
         *self.starts.entry(step).and_modify(|starts| *starts += 1).or_insert(1)
     }
 
-    pub fn made_after(&self, step: TaskId, instruction: usize) -> impl Iterator<Item = ActorId> {
-        self.made.get(&step).into_iter().flatten().filter(move |(at, _)| *at > instruction).map(|(_, actor)| *actor)
+    /// A replay begins that may differ from `instruction` on. What the step has made since is at stake, as is `own`.
+    pub fn stake(&mut self, step: TaskId, instruction: usize, own: Option<ActorId>) {
+        let made = self.made.get(&step).into_iter().flatten().filter(|(at, _)| *at > instruction);
+        self.stakes.insert(step, made.map(|(_, actor)| *actor).chain(own).collect());
+    }
+
+    pub fn take_stakes(&mut self, step: TaskId) -> Vec<ActorId> {
+        self.stakes.remove(&step).unwrap_or_default()
+    }
+
+    pub fn proposes_otherwise(&mut self, step: TaskId, origin: &Origin) -> bool {
+        *self.proposals.entry((step, origin.instruction)).or_insert(origin.token) != origin.token
     }
 
     pub fn warned(&mut self, driver: CallerId, key: &str) {
