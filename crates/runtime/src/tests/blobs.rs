@@ -1,10 +1,13 @@
+use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io::Write, thread};
+use std::{fs, thread};
 
 use tempfile::tempdir;
-use upwell_link::{Key, frame, frame::FrameReader, tls::Tls};
+use upwell_link::tls::{self, Tls};
+use upwell_link::{Key, frame, frame::FrameReader};
 use upwell_node::{Input, Output};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{Edition, PartialBlob, Piece, Time};
@@ -262,13 +265,83 @@ fn a_blob_from_each_of_more_nodes_than_there_may_be_streams_is_taken() {
     let (dir, key) = (tempdir().unwrap(), Key::generate());
     let (rig, tls, mut senders) = (Rig::new(dir.path(), &key), Tls::new(&key), Vec::new());
     for number in 0..1_100 {
-        let mut stream = tls.dial(rig.at.address, PATIENCE).unwrap();
-        stream.sock.set_nodelay(true).unwrap();
-        stream.write_all(&frame::encode(&Hello::Blobs)).unwrap();
-        FrameReader::default().read_frame::<Hello>(&mut stream).unwrap();
+        let mut stream = dial_for_blobs(&rig, &tls);
         let header = upwell_link::blob::encode_header(&Piece { size_bytes: 1, ..*piece(number, 0..1) });
         stream.write_all(&[&header[..], &[7]].concat()).unwrap();
         hear!(rig, Input::PieceArrived(piece) if piece.of.blob == blob(number));
         senders.push(stream);
     }
+}
+
+#[test]
+fn pieces_that_have_been_ordered_outrun_the_removal_of_their_blob() {
+    let (dirs, key) = ([(); 3].map(|()| tempdir().unwrap()), Key::generate());
+    let [from, relay, to] = dirs.each_ref().map(|dir| Rig::new(dir.path(), &key));
+    let (mut writer, mut reader) = (from.local_driver(), to.local_driver());
+    for (number, size_bytes) in (1..).zip([100_000, 0, 3 * MB, 10 * MB, MB]) {
+        from.put(&mut writer, number, size_bytes);
+        let partial = piece(number, 0..0).of;
+        let (half, end) = (size_bytes as u64 / 2, size_bytes as u64 + 1);
+        let ranges = [0..half, half..end, 0..end];
+        let hops = [
+            (&from, &relay, None, Output::RemoveBlob(blob(number))),
+            (&relay, &to, Some(partial), Output::DropPartial(partial)),
+        ];
+        for (sender, receiver, from, removal) in hops {
+            let to = receiver.at.address;
+            let send = |(ticket, range)| Output::SendPiece { to, ticket, from, piece: piece(number, range) };
+            sender.order((0..).zip(ranges.clone()).map(send).chain([removal]));
+            // This would take the room of the removed blob, if that were free.
+            sender.put(&mut sender.local_driver(), 100 + number, size_bytes.min(MB));
+            for _ in &ranges {
+                hear!(receiver, Input::PieceArrived(piece) if piece.of == partial);
+            }
+        }
+        to.order([Output::CompleteBlob(partial)]);
+        assert!(to.get(&mut reader, &[number]) == [pattern(number, size_bytes)]);
+    }
+}
+
+#[test]
+fn a_piece_that_breaks_off_never_arrives_and_can_be_sent_again() {
+    let (dir, key) = (tempdir().unwrap(), Key::generate());
+    let (rig, tls) = (Rig::new(dir.path(), &key), Tls::new(&key));
+    let mut reader = rig.local_driver();
+    // Says whether the piece arrived, when its connection ends this far short.
+    let send = |number, range: Range<usize>, cut_bytes| {
+        let piece = Piece { size_bytes: MB as u64, ..*piece(number, range.start as u64..range.end as u64) };
+        let mut stream = dial_for_blobs(&rig, &tls);
+        stream.write_all(&upwell_link::blob::encode_header(&piece)).unwrap();
+        stream.write_all(&pattern(number, MB)[range.start..range.end - cut_bytes]).unwrap();
+        stream.flush().unwrap();
+        stream.sock.shutdown(Shutdown::Write).unwrap();
+        let is_acknowledged = stream.read_exact(&mut [0]).is_ok();
+        let news = hear!(rig, news @ (Input::PieceArrived(_) | Input::PieceBroke(_)) => news);
+        match news {
+            Input::PieceArrived(arrived) => assert!(is_acknowledged && arrived.range == piece.range),
+            _ => assert!(!is_acknowledged && matches!(news, Input::PieceBroke(of) if of == piece.of)),
+        }
+        is_acknowledged
+    };
+    for (number, cut_bytes) in (1..).zip([1, MB / 4, MB / 2]) {
+        assert!(send(number, 0..MB / 2, 0));
+        assert!(!send(number, MB / 2..MB, cut_bytes));
+
+        let partial = piece(number, 0..0).of;
+        let piece = piece(number, MB as u64 / 2..MB as u64);
+        rig.order([Output::SendPiece { to: rig.at.address, ticket: number, from: Some(partial), piece }]);
+        assert!(!hear!(rig, Input::PieceSent { has_arrived, .. } => has_arrived), "a gap was relayed");
+
+        assert!(send(number, MB / 2..MB, 0));
+        rig.order([Output::CompleteBlob(partial)]);
+        assert!(rig.get(&mut reader, &[number]) == [pattern(number, MB)]);
+    }
+}
+
+fn dial_for_blobs(rig: &Rig, tls: &Tls) -> tls::Stream {
+    let mut stream = tls.dial(rig.at.address, PATIENCE).unwrap();
+    stream.sock.set_nodelay(true).unwrap();
+    stream.write_all(&frame::encode(&Hello::Blobs)).unwrap();
+    FrameReader::default().read_frame::<Hello>(&mut stream).unwrap();
+    stream
 }
