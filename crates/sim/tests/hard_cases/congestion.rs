@@ -10,7 +10,7 @@ use upwell_sim::{
     Bottleneck, Congestion, Fault, HostId, Passage, Promise, Setup, Simulation, Trace, finish_work, host_at,
 };
 
-use crate::{AWAY, GO_AWAY, HOME, Outcome, PATIENCE, TIMINGS, destroy};
+use crate::{AWAY, GO_AWAY, HOME, Outcome, PATIENCE, PAUSE, TIMINGS, destroy, late_submission};
 
 const MACHINES: usize = 6;
 /// A blob takes nearly a second.
@@ -176,6 +176,16 @@ fn a_promoted_backup_restores_replicas_in_the_background() {
         sim.strike(destroy(AWAY));
         sim.run_for(PATIENCE / 3)?;
         assert_eq!(Vec::from_iter(traffic.borrow().purposes.iter().copied()), [Purpose::Repair]);
+        Ok(())
+    });
+}
+
+#[test]
+fn queues_that_outlast_their_congestion_lose_nothing_that_is_held() {
+    crate::stage(late_submission(vec![Unseeded]), |sim, _| {
+        finish_work(sim)?;
+        let congestion = Congestion { at: Bottleneck::Everywhere, mbit: MBIT, queue: PAUSE / 2 };
+        sim.strike(Fault::Congest(congestion, Duration::from_millis(200)));
         Ok(())
     });
 }
