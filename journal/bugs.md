@@ -441,3 +441,10 @@ only once. Found by the simulator's check of a node's contracts, at one seed of 
 An embedded node had a session, and so a scheduling group, of its own, outside which its workers' niceness meant nothing. Busy workers
 slowed a PyTorch driver over a hundredfold. Guarded by `test_workers_are_nicer_than_their_driver_and_in_its_session_where_that_counts`:
 see [thread priorities](thread-priorities.md).
+
+## The simulator's audit jumped the clocks before its hold was saved
+
+Seed 792 of `--dense` reported a value that expired while it was held. The hold was still in a congested link's queue when the audit
+skipped the retention period. Our first answer, `b1b877e`, was wrong: it ended the queues with the congestion, and so made the fault
+milder. Since `e90adf2` the queues stay, and the audit waits for them and for its holds. The seed had drifted by then, and the old audit
+passed 8,000 dense seeds. So `queues_that_outlast_their_congestion_lose_nothing_that_is_held` stages the case, and fails with the old audit.
