@@ -94,7 +94,7 @@ upwell-scale steady --rate 0 --rewards --learner --copies 3 --cores 8 --actors 6
 So the job's throughput neither gains nor pays, since nearly all of its steps wait for a save on their own node. On links capped at 30 to 300 Mbit/s
 its rate moved by about 1% at most (at `76ff3ad`).
 
-On one machine, where there is no round trip to save, **a small cost is not ruled out.** These are measured, with all three changes off and on in turn,
+On one machine, where there is no round trip to save, the quietest runs show no cost, and noisier ones leave a small one open. These are measured, with all three changes off and on in turn,
 as medians with their ranges. The first row ran on a busy machine with a shared disk. In the second, the host took up to a fifth of the CPU time,
 and utilisation followed that.
 
@@ -102,13 +102,14 @@ and utilisation followed that.
 |---|---|---|
 | 8 cores, nine runs each (`--cpus 2`, seeds 0 to 2) | 59.3% (55.2 to 61.9) | 57.6% (48.2 to 61.3) |
 | 32 cores, five runs each (seed 0) | 42.3% (20.2 to 56.5) | 39.5% (31.2 to 53.3) |
+| 8 cores, once the machine was quieter, four runs of 5 s each (seed 0) | 61.1% (60.4 to 62.6) | 61.7% (59.2 to 62.2) |
 
 ```sh
 .venv/bin/python -m benchmarks.training --nodes 4 --seconds 6 [--cpus 2] --seed 0
 ```
 
-Each difference is far inside its range, but both point the same way. The suspect is that a slow disk makes saves pass `SLOW_SAVE`, so that letters go in
-advance on loopback too. A threshold on the network's part of a save would not do that. This wants a quiet machine.
+Each difference is far inside its range, but the first two point the same way. If that is real, the suspect is that a slow disk makes saves pass `SLOW_SAVE`, so that letters go in
+advance on loopback too. A threshold on the network's part of a save would not do that.
 
 ## What is left
 
