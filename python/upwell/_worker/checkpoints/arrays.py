@@ -164,7 +164,13 @@ def _is_raw(array: Any) -> bool:
 
 
 def _owner_of(holder: Any) -> Any:
-    while (lender := holder.obj if type(holder) is memoryview else getattr(holder, "base", None)) is not None:
+    """A Cython array is its own base, and its view's base is that array."""
+    passed: list[Any] = []
+    while not any(holder is each for each in passed):
+        passed.append(holder)
+        lender = holder.obj if type(holder) is memoryview else getattr(holder, "base", None)
+        if lender is None or (type(holder).__name__ == "array" and not hasattr(holder, "dtype")):
+            break
         holder = lender
     return holder
 
