@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import dataclasses
 import datetime
 import dis
 import functools
@@ -21,6 +22,9 @@ _CLOCKS = {"time": False, "monotonic": True, "perf_counter": True}
 _FORMATTERS = {"localtime": 0, "gmtime": 0, "ctime": 0, "asctime": 0, "strftime": 1}
 """Which argument of each is a time, and stands for the present if it is left out."""
 _LOADS = {"LOAD_CONST", "LOAD_SMALL_INT", "LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_FAST_BORROW", "LOAD_DEREF", "LOAD_NAME"}
+_STAMPERS = "uuid timeit sched gzip tarfile zipfile zipfile/__init__ email/utils"
+_FOR_THEIR_CALLERS = tuple(f"/{name}.py" for name in _STAMPERS.split())
+"""The parts of the standard library that put the time in what they return."""
 _NS_PER_S = 1_000_000_000
 
 sleep_instead: Callable[[float], bool] | None = None
@@ -43,7 +47,7 @@ def install() -> None:
 
 def _classify(name: str, frame: FrameType) -> tuple[int | None, bool]:
     """The standard library reads clocks for its timeouts and its logs, and those must go by the real ones."""
-    is_for_its_caller = frame.f_code.co_filename.endswith(("uuid.py", "timeit.py", "sched.py"))
+    is_for_its_caller = frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
     if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
         return None, False
     is_compared = _is_only_compared(frame, name)
@@ -96,6 +100,29 @@ def _record_formatter(name: str, place: int, from_seconds: Callable[[float], Any
     sites.replace(time, name, format_time)
 
 
+@dataclasses.dataclass(frozen=True)
+class _ClassMethod:
+    """As one that is built in, it is pickled by its class and its name."""
+
+    __func__: Any
+    __self__: Any = None
+
+    def __get__(self, _instance: Any, cls: Any) -> _ClassMethod:
+        return self if self.__self__ else _ClassMethod(self.__func__, cls)
+
+    @property
+    def __call__(self) -> Any:
+        """With no frame of its own, so that the function finds its caller."""
+        return functools.partial(self.__func__, self.__self__)
+
+    @property
+    def __name__(self) -> Any:
+        return self.__func__.__name__
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return getattr, (self.__self__, self.__name__)
+
+
 def _record_datetime() -> None:
     """The class stays the same one, or else instances that were unpickled would be strangers to it."""
     methods = gc.get_referents(vars(datetime.datetime))[0]
@@ -113,8 +140,7 @@ def _record_datetime() -> None:
         return present(cls, frame, datetime.timezone.utc).replace(tzinfo=None) if frame else real["utcnow"](cls)
 
     for method in now, utcnow:
-        method.__module__, method.__qualname__ = "datetime", f"datetime.{method.__name__}"
-        methods[method.__name__] = classmethod(method)
+        methods[method.__name__] = _ClassMethod(method)
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
 
 
