@@ -68,6 +68,9 @@ first and then in each other's.
   attempt had got through its whole history.
 - **That a task's threads can share one stream, and a response can be read ahead.** Threads race for draws, so each has its own unless the
   task chose a seed. A response of unknown length may never end, so it is recorded piece by piece as it is read.
+- **That only a call or a reply depends on an input.** A second audit had an actor number its files by counting the folder. Killed between the
+  write and the reply, it counted its own file and wrote the episodes again. An actor's inputs are now saved before it opens a file for
+  writing. They are dropped if only the worker crashes, since `if not exists(marker): touch(marker); crash()` must get past its crash.
 - **That the end of the tape marks the end of the replay.** One seed may last for a hundred calls. The node now says when the
   history is used up.
 

@@ -376,6 +376,10 @@ class Recorder:
         """Whether the call that is ending has read any input, or may have by way of C since this was last true."""
 
     @staticmethod
+    def save() -> None:
+        """Waits until the step's inputs so far would outlive its machine. A crash of its worker may still drop them."""
+
+    @staticmethod
     def usage() -> tuple[int, bool] | None:
         """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""
 

@@ -476,3 +476,40 @@ def test_a_bare_descriptor_is_never_restored_as_a_number(testbed, is_cached):
     upwell.get(author.write.remote(b"last"))
     assert (folder / "log").read_bytes().endswith(b"firstlast")
     assert ["Logbook._out is a file descriptor" in text for text in testbed.warnings()] == ([] if is_cached else [True])
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_call_that_dies_just_after_writing_a_file_does_not_write_it_twice(testbed, mode):
+    folder = pathlib.Path(testbed.cluster.directory, "shards")
+    folder.mkdir()
+    gate = folder.with_name("gate")
+
+    @upwell.remote
+    class Archivist:
+        def flush(self):
+            with open(folder / ("all" if mode == "a" else str(len(os.listdir(folder)))), mode) as file:
+                file.write("episode")
+            with upwell.unrecorded():
+                while not gate.exists():
+                    time.sleep(0.01)
+
+    ref = (archivist := Archivist.remote()).flush.remote()
+    until(lambda: any(path.read_text() for path in folder.iterdir()))
+    testbed.kill_node_of("Archivist")
+    gate.touch()
+    upwell.get([ref, archivist.__ray_ready__.remote()])
+    assert [path.read_text() for path in folder.iterdir()] == ["episode"]
+
+
+def test_a_call_that_leaves_a_marker_and_crashes_finds_it_on_its_next_attempt(testbed):
+    marker = pathlib.Path(testbed.cluster.directory, "marker")
+
+    @upwell.remote(max_restarts=1, max_task_retries=1)
+    class Flaky:
+        def call(self):
+            if not marker.exists():
+                marker.write_text("")
+                os._exit(1)
+            return datetime.datetime.now
+
+    assert upwell.get(Flaky.remote().call.remote()) == datetime.datetime.now

@@ -195,7 +195,8 @@ impl State {
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
         for (step, piece) in self.work.inputs_ahead_of(within, op) {
             self.begin_write();
-            self.ledger.send(outbox(&mut self.connection), Some(step), false, Op::Inputs(piece), None);
+            let inputs = Op::Inputs { piece, is_provisional: false };
+            self.ledger.send(outbox(&mut self.connection), Some(step), false, inputs, None);
         }
     }
 

@@ -119,7 +119,12 @@ pub enum Op {
     Branch(Branch),
     /// More of what the step `within` has read from clocks and the like. It goes ahead of all that may depend on it.
     /// Only a worker knows what the bytes mean.
-    Inputs(Bytes),
+    Inputs {
+        piece: Bytes,
+        /// It goes ahead of a write to a file, and not of an output. It is dropped if the worker crashes before more
+        /// come, since code often leaves a file to tell its next attempt that the last one failed.
+        is_provisional: bool,
+    },
     /// The step `within` is over.
     Finish(Finish),
     /// The step `within` has more for its stream.
@@ -216,7 +221,7 @@ impl Op {
             Op::Consume { .. }
             | Op::IsCall(_)
             | Op::Branch(_)
-            | Op::Inputs(_)
+            | Op::Inputs { .. }
             | Op::Withdraw
             | Op::Turns(_)
             | Op::Unsure

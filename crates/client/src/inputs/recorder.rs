@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use upwell_protocol::session::Branch;
+use upwell_protocol::session::{Branch, Op};
 use upwell_protocol::{TaskId, codec};
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,8 +15,9 @@ use super::tape::{Key, Site, Tape};
 use super::timeline::{Clock, Timeline};
 use super::track::Track;
 use super::{StepInputs, stint};
-use crate::Session;
+use crate::author::Made;
 use crate::threads::context::Context;
+use crate::{Error, Host, Session};
 
 /// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
 const LOOK_GAP: Duration = Duration::from_micros(200);
@@ -202,6 +203,20 @@ impl Recorder<'_> {
         let is_due = inputs.steps.contains_key(&step.id) || inputs.looked_at.is_none_or(|at| now - at >= LOOK_GAP);
         inputs.looked_at = if is_due { Some(now) } else { inputs.looked_at };
         is_due
+    }
+
+    /// Saves what the thread's step has read so far, since it is about to change the world by it.
+    pub fn save(self, host: &impl Host) -> Result<(), Error> {
+        let author = &self.0.author;
+        let mut state = author.exchange.open()?;
+        let Some((step, _)) = state.work.reader(author.contexts.get()).filter(|(step, _)| !step.finished) else {
+            return Ok(());
+        };
+        let pieces = state.work.inputs.open(step.id).0.tape.take_pieces();
+        let send = |piece| state.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
+        let Some(number) = pieces.into_iter().map(send).max().filter(|_| author.saves) else { return Ok(()) };
+        drop(state);
+        author.await_save(host, &Made { id: step.id, step: None, number, needs_save: true })
     }
 
     pub fn usage(self) -> Option<Usage> {

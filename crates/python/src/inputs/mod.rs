@@ -13,6 +13,7 @@ use upwell_protocol::session::Branch;
 
 pub use self::clock::ClockReader;
 pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
+use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
 
 static WORKER: OnceLock<Arc<client::Session>> = OnceLock::new();
@@ -133,6 +134,11 @@ impl Recorder {
     #[staticmethod]
     fn is_worth_a_look() -> bool {
         recorder().is_some_and(|it| it.is_worth_a_look())
+    }
+
+    #[staticmethod]
+    fn save(py: Python) -> PyResult<()> {
+        recorder().map_or(Ok(()), |it| it.save(&Interpreter::new(py))).or_raise()
     }
 
     #[staticmethod]

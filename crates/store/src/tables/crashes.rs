@@ -16,6 +16,9 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     if job.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
+    if let Some(index) = during.filter(|index| job.is_open(*index)) {
+        job.step_mut(index).drop_provisional_inputs();
+    }
     if has_limits(job, during) {
         return crash_within_limits(d, id, during);
     }

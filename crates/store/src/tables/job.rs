@@ -59,6 +59,8 @@ pub struct Step {
     pub branches: Vec<(Branch, Event)>,
     /// What it has read from clocks and the like, in its worker's own encoding.
     pub inputs: Vec<u8>,
+    /// Where those begin on which no output depends yet.
+    provisional_from: Option<usize>,
     /// How much it had recorded when its worker last died in it.
     crashed_at: Option<usize>,
     has_redrawn: bool,
@@ -365,6 +367,7 @@ impl Step {
             children: BTreeMap::new(),
             branches: Vec::new(),
             inputs: Vec::new(),
+            provisional_from: None,
             crashed_at: None,
             has_redrawn: false,
             labels: Vec::new(),
@@ -403,11 +406,20 @@ impl Step {
         self.has_redrawn && self.progress == Progress::Open
     }
 
+    pub(super) fn add_inputs(&mut self, piece: &[u8], is_provisional: bool) {
+        self.provisional_from = is_provisional.then(|| self.provisional_from.unwrap_or(self.inputs.len()));
+        self.inputs.extend(piece);
+    }
+
+    pub(super) fn drop_provisional_inputs(&mut self) {
+        self.inputs.truncate(self.provisional_from.take().unwrap_or(usize::MAX));
+    }
+
     /// A step that dies twice at the same point may be dying of its inputs, so its next attempt draws them afresh.
     pub(super) fn note_crash(&mut self) {
         let recorded = self.history.len() + self.branches.len() + self.inputs.len();
         if self.crashed_at.replace(recorded) == Some(recorded) && !self.inputs.is_empty() {
-            self.inputs.clear();
+            (self.inputs, self.provisional_from) = (Vec::new(), None);
             self.has_redrawn = true;
         }
     }
@@ -434,6 +446,7 @@ impl Step {
     }
 
     pub(super) fn remember(&mut self, slot: Slot, answer: Answer, submitted: Option<&Spec>) {
+        self.provisional_from = None;
         let act = match (submitted, &answer) {
             (Some(spec), _) => self.act_of(spec),
             (None, Answer::Made(_)) => Act::Put,

@@ -73,6 +73,7 @@ pub enum Record {
     Inputs {
         step: StepId,
         piece: Bytes,
+        is_provisional: bool,
     },
     /// Someone here wants the values of these objects of other shards.
     Want(Vec<ObjectId>),

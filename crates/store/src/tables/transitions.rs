@@ -45,7 +45,9 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             d.send(task.owner(), Letter::Consumed { task, count });
         }
         Record::Choose { by, ready } => submissions::hold(tables, by, [], Some((Answer::Ready(ready), None))),
-        Record::Inputs { step, piece } => tables.jobs.named(step.job).step_mut(step.index).inputs.extend(piece),
+        Record::Inputs { step, piece, is_provisional } => {
+            tables.jobs.named(step.job).step_mut(step.index).add_inputs(&piece, is_provisional)
+        }
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,
         Record::Succession { heir, owners } => succession::appoint(d, heir, owners),

@@ -86,10 +86,14 @@ def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:
     opened: list[Any] = []
 
     def look() -> _Sighting | None:
+        if "a" not in mode and ("r" not in mode or "+" in mode):
+            outside.save_before_writing()
         opened.append(reopen())
         return _sight(opened[0].fileno(), is_read="r" in mode)
 
     past = outside.observe(site, look)
+    if opened and "a" in mode:  # A replay must know where this began.
+        outside.save_before_writing()
     outside.touch(past.size_bytes if past and "r" in mode else 0)
     if opened or past is None or "w" in mode:
         return opened[0] if opened else reopen()

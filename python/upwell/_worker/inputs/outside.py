@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
 from upwell._native import Performer, Recorder
-from upwell._process import attached
+from upwell._process import attached, process
 from upwell._recording import recall, record, site_of, unrecorded
 
 T = TypeVar("T")
@@ -19,6 +19,8 @@ _TOUCHED = site_of("outside")
 
 _bytes_read: int | None = None
 _is_unrecorded = False
+_is_resumed = False
+"""An actor's running call has been given a recorded outcome, and has not acted anew since."""
 
 
 class _Raised(NamedTuple):
@@ -37,10 +39,19 @@ def touch_unrecorded() -> None:
     touch()
 
 
+def save_before_writing() -> None:
+    """A call that is run again would otherwise find its own file, and perhaps write a second beside it.
+
+    A task is not held up so. It may read and write any number of files, and logs none unless it makes calls.
+    """
+    if process.actor and not process.actor.overlap and not process.actor.background and not process.is_script:
+        Recorder.save()
+
+
 def take_reads() -> tuple[int | None, bool]:
     """Since last time: how much was read, unless the outside was not touched, and whether any went unrecorded."""
-    global _bytes_read, _is_unrecorded
-    reads, _bytes_read, _is_unrecorded = (_bytes_read, _is_unrecorded), None, False
+    global _bytes_read, _is_unrecorded, _is_resumed
+    reads, _bytes_read, _is_unrecorded, _is_resumed = (_bytes_read, _is_unrecorded), None, False, False
     return reads
 
 
@@ -49,20 +60,25 @@ def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:
 
     One that has an effect is tried again all the same, since the effect may have been lost with its machine.
     """
+    global _is_resumed
     touch()
     outcome: Any
     if past := recall(site):
-        (outcome,) = past
+        (outcome,), _is_resumed = past, process.actor is not None
         if has_effect and not isinstance(outcome, _Raised):
             with contextlib.suppress(OSError), unrecorded():
                 act()
     else:
+        # The first action beyond the record may have been taken just before the failure.
+        may_be_done, _is_resumed = has_effect and _is_resumed, _is_resumed and not has_effect
         try:
             with unrecorded():
                 outcome = act()
         except OSError as error:
-            record(site, _Raised(error))
-            raise
+            if not (may_be_done and isinstance(error, FileExistsError | FileNotFoundError)):
+                record(site, _Raised(error))
+                raise
+            outcome = None
         record(site, outcome)
     if isinstance(outcome, _Raised):
         raise outcome.error

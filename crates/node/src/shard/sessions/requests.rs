@@ -200,11 +200,11 @@ impl Desk<'_> {
                     attempt.branch = branch;
                 }
             }
-            Op::Inputs(piece) => {
+            Op::Inputs { piece, is_provisional } => {
                 if let By::Step { step, .. } = by
                     && self.ledger.tables().job(step.job).is_some_and(|job| job.is_open(step.index))
                 {
-                    self.ledger.commit(cx, Record::Inputs { step, piece });
+                    self.ledger.commit(cx, Record::Inputs { step, piece, is_provisional });
                 }
             }
             Op::Finish(finish) => {
