@@ -47,8 +47,10 @@ def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, An
     try:
         call = unpickle(payload) if type(payload) is bytes else loads(payload)
         if type(call) is tuple:
-            if process.actor and FunctionType in map(type, call):
-                process.actor.note_functions(call)
+            for value in call:  # For a few arguments, a loop takes a third of the time of a `map`.
+                if type(value) is FunctionType and process.actor:
+                    process.actor.note_functions(call)
+                    break
             return call, {}
         values, keywords, places = call
         for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.

@@ -43,7 +43,15 @@ pub struct Run {
     unopened: Mutex<Option<(Delivery, Vec<Delivery>)>>,
 }
 
-type Opened<'a, 'py> = (&'a str, u32, Bound<'py, PyAny>, Vec<Bound<'py, PyAny>>);
+type Opened<'py> = (Bound<'py, PyString>, u32, Bound<'py, PyAny>, Vec<Bound<'py, PyAny>>);
+
+/// Python caches the lookup of a method by the identity of its name, so a series of like calls shares one string.
+fn shared_label<'py>(py: Python<'py>, label: &str) -> Bound<'py, PyString> {
+    static LAST: Mutex<Option<Py<PyString>>> = Mutex::new(None);
+    let mut last = LAST.lock();
+    last.take_if(|last| last.bind(py) != label);
+    last.get_or_insert_with(|| PyString::new(py, label).unbind()).bind(py).clone()
+}
 
 #[pymethods]
 impl Run {
@@ -124,10 +132,10 @@ impl Run {
         open(py, &self.client, self.code.clone().ok_or_else(no_code)?)
     }
 
-    fn open<'py>(&self, py: Python<'py>) -> PyResult<Opened<'_, 'py>> {
+    fn open<'py>(&self, py: Python<'py>) -> PyResult<Opened<'py>> {
         let (args, values) = self.unopened.lock().take().ok_or_else(opened_already)?;
         let values = values.into_iter().map(|value| open(py, &self.client, value)).collect::<PyResult<_>>()?;
-        Ok((&self.run.spec.label, self.run.spec.returns, open(py, &self.client, args)?, values))
+        Ok((shared_label(py, &self.run.spec.label), self.run.spec.returns, open(py, &self.client, args)?, values))
     }
 }
 

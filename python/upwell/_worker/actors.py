@@ -34,13 +34,6 @@ if TYPE_CHECKING:
 
 class HostedActor:
     settings: ActorSettings
-    overlap: Overlap | None = None
-    """Runs its calls, if they may overlap."""
-    background: Background | None = None
-    """Has its strands take turns, once it has more than one."""
-    is_exiting = False
-    watch: Watch | None = None
-    """Says whether a call needs a checkpoint with its reply."""
     _instance: Any = None
     _has_replayed = _has_unwatched_database = False
 
@@ -48,6 +41,14 @@ class HostedActor:
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
     ) -> None:
         assert order.actor_id is not None
+        # Every call reads these four, and Python finds an instance's attribute much sooner than its class's default.
+        self.overlap: Overlap | None = None
+        """Runs its calls, if they may overlap."""
+        self.background: Background | None = None
+        """Has its strands take turns, once it has more than one."""
+        self.watch: Watch | None = None
+        """Says whether a call needs a checkpoint with its reply."""
+        self.is_exiting = False
         self.id = order.actor_id
         self.cls = loaded.target
         self.resources = order.resources

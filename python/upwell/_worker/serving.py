@@ -37,10 +37,13 @@ from upwell._worker.results import FAILED, results_of
 from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
+    from upwell._drill.probe import Probe
     from upwell._native import Children, Failure, Incoming, Outgoing
     from upwell._worker.performance import Outcome
 
 _SPARE_THREAD_IDLE_S = 10.0
+
+_is_worth_a_look = Recorder.is_worth_a_look
 
 
 class Worker:
@@ -53,12 +56,12 @@ class Worker:
         self._past_turns: list[PastTurns] = []
         self._limited_calls: collections.Counter[int] = collections.Counter()
         """How often each function that has `max_calls` has been run here."""
-        self._next_order, self._finish = self._session.next_order, self._session.finish
+        self._orders: Session | Probe = self._session
+        """Gives the orders, and takes their answers."""
         if drill := os.environ.pop(_drill.VARIABLE, None):
-            from upwell._drill.probe import Probe
+            from upwell._drill import probe
 
-            probe = Probe(self._session, drill)
-            self._next_order, self._finish = probe.next_order, probe.finish
+            self._orders = probe.Probe(self._session, drill)
         interruptions.listen(self._performer)
 
     def serve(self, idle_limit_s: float | None) -> None:
@@ -74,19 +77,22 @@ class Worker:
                 self._performer.withdraw()
 
     def _obey(self, idle_limit_s: float | None) -> None:
-        while (order := self._next_order(idle_limit_s)) is not None:
+        while (order := self._orders.next_order(idle_limit_s)) is not None:
             actor = process.actor
             if type(order) is Run:
-                if process.gpu_ids and actor:
-                    gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
-                if actor and actor.recovered and order.finished:
-                    actor.note_replay()
-                if actor and actor.overlap:
-                    actor.overlap.start(order, actor.method)
-                else:
-                    if actor and actor.background:
-                        actor.background.begin_call(order)
+                if actor is None:
                     self._run(order)
+                else:
+                    if process.gpu_ids:
+                        gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
+                    if actor.recovered and order.finished:
+                        actor.note_replay()
+                    if actor.overlap is not None:
+                        actor.overlap.start(order, actor.method)
+                    else:
+                        if actor.background is not None:
+                            actor.background.begin_call(order)
+                        self._run(order)
             elif type(order) is Restore:
                 self._restore(order)
             elif type(order) is PastTurns:
@@ -97,7 +103,7 @@ class Worker:
             else:
                 self._clean_up()
                 os._exit(0)
-            if process.actor and process.actor.background:
+            if process.actor is not None and process.actor.background is not None:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
 
@@ -138,7 +144,7 @@ class Worker:
     def finish_call(self, outcome: Outcome) -> None:
         """For a concurrent actor's threads."""
         self._output.finish_lines()
-        self._finish(outcome[0], None, outcome[1])
+        self._orders.finish(outcome[0], None, outcome[1])
 
     def _add_thread(self) -> None:
         threading.Thread(target=self.serve, args=(_SPARE_THREAD_IDLE_S,), name="upwell-task", daemon=True).start()
@@ -201,17 +207,17 @@ class Worker:
             results, digest_of = [report(label, error)] * returns, FAILED
 
         actor = process.actor
-        if actor:
-            if actor.background:
+        if actor is not None:
+            if actor.background is not None:
                 actor.background.end_call()
             if actor.is_exiting:
                 raise ActorExit
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.
             is_unrepeatable = kind == "constructor" and not run.deterministic
-            is_due = (
-                is_unrepeatable or actor.settings.checkpoint_every_call or bool(actor.watch and actor.watch.is_due())
-            )
-            if Recorder.is_worth_a_look():
+            is_due = is_unrepeatable or actor.settings.checkpoint_every_call
+            if actor.watch is not None and not is_due:
+                is_due = actor.watch.is_due()
+            if _is_worth_a_look():
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
                 checkpoint = actor.save()
@@ -223,7 +229,7 @@ class Worker:
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
-        self._finish(results, checkpoint, digest_of)
+        self._orders.finish(results, checkpoint, digest_of)
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls:
