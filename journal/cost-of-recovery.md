@@ -31,3 +31,26 @@ the system call is 1.2, so moving it to Rust would gain under 2%. Looking less o
 by its first reply. Of those, 221 came from asking whether each module that was imported after ours is the user's, which included all of
 NumPy. The template now settles that once, and there are 1,368, and 7.0 MB for each actor. The rate's change is within the noise. Most of the
 rest is the survey of the actor's code and of the process's settings, which must be made before the constructor runs.
+
+## Trimming the worker's path did not win it back
+
+The aim is a cost of under 10%, and **three of the four embedded rows still miss it**. Rates are too noisy to find small costs by, so
+these were found by the processor time of the actor's thread (`/proc/PID/schedstat`), as the least of thirty rounds of 10,000 empty
+calls, on four cores of a busy machine and without link-time optimisation. It had risen from 3.0 to 3.8 µs a call. The driver's had
+hardly moved, from 1.5 to 1.6. About three quarters of the worker's rise was in Python.
+
+Python 3.11 cannot specialise the lookup of a default on a class, or a call of what an attribute holds, and each call had several of
+both. It also made a `map` over its arguments, and a new string for its method's name, which defeats the cache of methods. Without those
+the worker takes about 1.15 times as long as at `17597a7`, where it took 1.25 times. No check was removed. But the rates on the idle
+machine, from five runs of two seconds in turn, show no gain over the first table:
+
+| Embedded, thousands a second | `17597a7` | After trimming | Change |
+|---|---|---|---|
+| Tasks one at a time | 9.8 (8.3–10.2) | 8.5 (7.8–8.9) | −13% |
+| Tasks in a loop | 176 (167–197) | 160 (137–163) | −9% |
+| Actor calls one at a time | 10.1 (8.5–10.3) | 8.7 (7.1–8.8) | −13% |
+| Actor calls in a loop | 138 (114–145) | 113 (93–117) | −18% |
+
+The guess that many small checks explain it all was wrong. One at a time, a round trip has grown by about 15 µs, for tasks as much as
+for actors, though a task makes no look at the kernel's count and a call's checks come to under 1 µs in a loop. That cause has not been found.
+The next step is to bisect on tasks one at a time, and to look at how the node and the worker are woken.
