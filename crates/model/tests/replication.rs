@@ -143,6 +143,32 @@ fn after_a_power_cut_between_the_marks_a_shard_goes_on_by_itself_with_all_that_w
 }
 
 #[test]
+fn in_memory_a_shard_survives_two_deaths_while_it_is_founded() {
+    // A write would take the search to 20 million states, so the next test has the write and only one death.
+    let model = Replication { from_founding: true, ..in_memory(2, Budget { writes: 0, deaths: 2, ..ONE_WRITE }) };
+    assert_sound(model, &[HANDED_BACK]);
+}
+
+#[test]
+fn mirrored_records_survive_a_death_while_the_shard_is_founded() {
+    let model = Replication { from_founding: true, ..in_memory(2, Budget { deaths: 1, ..ONE_WRITE }) };
+    assert_sound(model, &[BETWEEN_MARKS, HANDED_BACK]);
+}
+
+#[test]
+fn mirrored_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_tail() {
+    let budget = Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE };
+    assert_sound(in_memory(2, budget), &[BETWEEN_MARKS, TAIL_LOST]);
+}
+
+#[test]
+fn in_memory_a_blob_survives_an_empty_disk_and_two_deaths() {
+    let model = Replication { in_memory: true, ..with_blob(2, Budget { deaths: 2, ..ONE_WRITE }) };
+    assert_sound(model, &[AWAITS_OFFERS, HANDED_BACK]);
+    assert_broken(Replication { defect: Some(Defect::FeedsTheLogBeforeTheBlob), ..model }, BLOB_IS_KEPT);
+}
+
+#[test]
 fn mirroring_in_the_process_and_not_the_kernel_loses_a_record_when_all_are_killed() {
     let model = in_memory(2, Budget { power_cuts: 1, ..ONE_WRITE });
     assert_broken(Replication { defect: Some(Defect::MirrorsInTheProcess), ..model }, MIRRORED_IS_KEPT);
