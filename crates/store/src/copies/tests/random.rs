@@ -10,8 +10,15 @@ use super::world::World;
 const SEEDS: u64 = 100;
 const MACHINES: usize = 4;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Crashes {
+    OneAtATime,
+    AnyAtOnce,
+}
+
 struct Run {
     world: World,
+    crashes: Crashes,
     old_disks: Vec<Disk>,
 }
 
@@ -24,17 +31,18 @@ impl Run {
 
     fn strike(&mut self) {
         let whole = self.is_whole();
+        let may_crash = whole || self.crashes == Crashes::AnyAtOnce;
         let world = &mut self.world;
         let at = world.dice.index(MACHINES);
         let down = world.machines[at].copies.is_none();
         match world.dice.below(14) {
             _ if down => world.restart(at),
-            0 => world.restart(at),
-            1 => {
+            0 if may_crash => world.restart(at),
+            1 if may_crash => {
                 world.lose_power(at);
                 world.coordinator.declare_dead(NodeId(at as u32));
             }
-            2 => {
+            2 if self.crashes == Crashes::AnyAtOnce => {
                 (0..MACHINES).for_each(|at| world.lose_power(at));
                 (0..MACHINES).for_each(|at| world.restart(at));
             }
@@ -54,7 +62,7 @@ impl Run {
             9 => world.machines[at].cut_off = true,
             10 => world.machines[at].disk_hung = true,
             // It goes on running, and may not hear of its death for a while.
-            11 => world.coordinator.declare_dead(NodeId(at as u32)),
+            11 if may_crash => world.coordinator.declare_dead(NodeId(at as u32)),
             _ => self.heal(),
         }
     }
@@ -70,10 +78,11 @@ impl Run {
     }
 }
 
-fn survive(seed: u64, durability: Durability) {
+fn survive(seed: u64, durability: Durability, crashes: Crashes) {
     println!("seed {seed}");
-    let mut run =
-        Run { world: World::new(seed, MACHINES as u32, 2, 3, durability), old_disks: vec![Disk::default(); MACHINES] };
+    let world = World::new(seed, MACHINES as u32, 2, 3, durability);
+    let mut run = Run { world, crashes, old_disks: vec![Disk::default(); MACHINES] };
+    run.world.may_lose_mirrored = durability == Durability::Memory && crashes == Crashes::AnyAtOnce;
     run.world.loss_percent = [0, 5, 20][run.world.dice.index(3)];
     run.world.jitter_us = [1, 500, 5_000][run.world.dice.index(3)];
     for _ in 0..1_500 {
@@ -118,10 +127,15 @@ fn survive(seed: u64, durability: Durability) {
 
 #[test]
 fn nothing_saved_to_disk_is_lost_and_progress_resumes() {
-    (0..SEEDS).for_each(|seed| survive(seed, Durability::Disk));
+    (0..SEEDS).for_each(|seed| survive(seed, Durability::Disk, Crashes::AnyAtOnce));
 }
 
 #[test]
 fn nothing_saved_is_lost_with_memory_durability_either() {
-    (0..SEEDS).for_each(|seed| survive(seed, Durability::Memory));
+    (0..SEEDS).for_each(|seed| survive(seed, Durability::Memory, Crashes::AnyAtOnce));
+}
+
+#[test]
+fn nothing_mirrored_is_lost_while_machines_fail_one_at_a_time() {
+    (0..SEEDS).for_each(|seed| survive(seed, Durability::Memory, Crashes::OneAtATime));
 }

@@ -55,6 +55,10 @@ pub struct World {
     pub promises: BTreeMap<ShardId, Promise>,
     /// The furthest that a reader has taken for saved, on the word of witnesses.
     pub witnessed: BTreeMap<ShardId, Promise>,
+    /// The furthest that any primary has reported as mirrored.
+    mirrored: BTreeMap<ShardId, Promise>,
+    /// Every copy may lose power at once, so only what is saved need be kept.
+    pub may_lose_mirrored: bool,
     hearings: Vec<Hearing>,
     pub loss_percent: u64,
     pub jitter_us: u64,
@@ -82,6 +86,8 @@ impl World {
             coordinator: Coordinator::new(charter, (0..machines).map(peer).collect(), shards),
             promises: (0..shards as u32).map(|shard| (ShardId(shard), Promise::default())).collect(),
             witnessed: BTreeMap::new(),
+            mirrored: BTreeMap::new(),
+            may_lose_mirrored: false,
             hearings: Vec::new(),
             loss_percent: 0,
             jitter_us: 1,
@@ -343,6 +349,9 @@ impl World {
                 if let Some(it) = self.witnessed.get(&shard).filter(|it| epoch > it.epoch && !in_snapshot(it)) {
                     assert_eq!(led.digests.get(&it.lsn), Some(&it.digest), "witnessed records were lost");
                 }
+                if let Some(it) = self.mirrored.get(&shard).filter(|it| epoch > it.epoch && !self.may_lose_mirrored) {
+                    assert_eq!(led.digests.get(&it.lsn), Some(&it.digest), "mirrored records were lost");
+                }
                 if Some(me) == self.coordinator.config(shard).primary {
                     assert!(led.tables.blobs.is_subset(&machine.disk.blobs), "a blob was lost");
                 }
@@ -352,7 +361,7 @@ impl World {
             Event::Demoted { shard } => assert!(machine.led.remove(&shard).is_some()),
             Event::Saved { shard, through, mirrored } => {
                 assert!(mirrored >= through);
-                self.machines[at].led.get_mut(&shard).unwrap().mirrored = mirrored;
+                self.handle_mirrored(at, shard, mirrored);
                 self.handle_saved(at, shard, through)
             }
             Event::BlobCopied(blob) => {
@@ -368,6 +377,23 @@ impl World {
                 }
             }
             Event::Unkeep(blob) => assert!(machine.fetching.remove(&blob).is_some() | machine.disk.blobs.remove(&blob)),
+        }
+    }
+
+    fn handle_mirrored(&mut self, at: usize, shard: ShardId, through: Lsn) {
+        let led = self.machines[at].led.get_mut(&shard).unwrap();
+        assert!(std::mem::replace(&mut led.mirrored, through) <= through);
+        if self.may_lose_mirrored {
+            return;
+        }
+        let reported = Promise { lsn: through, digest: led.digests[&through], epoch: led.epoch };
+        let promise = self.mirrored.entry(shard).or_insert(reported);
+        if led.epoch >= promise.epoch {
+            assert_eq!(led.digests.get(&promise.lsn), Some(&promise.digest), "mirrored records were changed");
+            assert!(through >= promise.lsn);
+            *promise = reported;
+        } else {
+            assert!(through <= promise.lsn, "a deposed primary mirrored what its successor lacks");
         }
     }
 
