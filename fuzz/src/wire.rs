@@ -7,7 +7,7 @@ use upwell_link::{Error, frame::FrameReader};
 use upwell_protocol::coordination::{self, Body, Delta};
 use upwell_protocol::replication::{self, ToFollower};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{Message, Spec, hotline::Response};
+use upwell_protocol::{Mail, Message, Spec, hotline::Response};
 
 use crate::encoding::{self, assert_round_trip};
 use crate::stored;
@@ -51,7 +51,12 @@ fn check_contents(message: Message) {
             ToFollower::Chunk(chunk) => _ = stored::check_snapshot(&chunk.bytes),
             ToFollower::Invite | ToFollower::Orders { .. } | ToFollower::Attest { .. } => {}
         },
-        Message::Mail(mail) => mail.letters.iter().for_each(|letter| _ = stored::check_letter(letter)),
+        Message::Mail(mail) => check_letters(&mail),
+        Message::AdvanceMail(advance) => check_letters(&advance.mail),
         _ => {}
     }
+}
+
+fn check_letters(mail: &Mail) {
+    mail.letters.iter().for_each(|letter| _ = stored::check_letter(letter));
 }
