@@ -64,13 +64,17 @@ within one boot. Carry values of up to 128 kB in the log, or mirror blobs too.
 
 - **The model** (`cargo test -p upwell-model --test replication`) visits every state with a promotion between the marks (158,500
   states), with an eviction and a death (5.7 million), and with a power cut or the killing of every process, and a bad disk (670,159).
+  It also covers a power cut and a death (5.1 million), a blob with an empty disk and two deaths (2.0 million), and founding with one
+  death and a write, or two deaths and none. Founding with two deaths and a write passed once (20.5 million), but is too slow to keep.
   It finds the loss if the mirror is kept in the process, if a learner is proven without what is mirrored, or if a follower calls the
   mirrored saved. It has one shard, so it says nothing of letters.
+- **The store's random test** holds each new primary to all that was mirrored while machines fail one at a time, and to all that was
+  saved when any number fail at once.
 - **The simulator** (`cargo run --release -p upwell-sim -- --memory --seeds 0..3000`) now gives this mode every fault that `disk`
   gets, and in these runs half of the faults kill or power off many nodes at once. Its judge is as strict as with `disk` until a view
   shows a shard that depends on disks alone, each of which lost unsynced frames or was damaged. It then forgets that shard's
-  submissions that were only mirrored, and what steps have read. It forgets the reads of steps on every shard, which is more than it
-  need. What drivers have read it never forgets.
+  submissions that were only mirrored, what the steps on its node have read, and how often the steps that it owns or ran were
+  started. What drivers and other shards' steps have read still stands, and so do the kills and names that follow from it.
 - **Four planted bugs** (`MEMORY_BUGS` in `crates/sim/plant_bugs.py`) were each caught within 100 seeds: a driver shown what is only
   mirrored, a letter posted then, a driver told that it is saved, and a mirror that dies with its process.
 - **Real processes:** `make chaos CHAOS_FLAGS="--durability memory"` deals every fault but a power cut everywhere, since its checker

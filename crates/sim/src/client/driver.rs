@@ -10,7 +10,7 @@ use super::pipe::{Delivery, Pipe, Upload};
 use super::thread::Thread;
 use crate::cluster::host_at;
 use crate::context::{Context, DriverId, Event, HostId};
-use crate::oracle::{Promise, Reading};
+use crate::oracle::{Audience, Promise, Reading};
 use crate::trace::Detail;
 use crate::workload::FunctionId;
 
@@ -153,7 +153,7 @@ impl Driver {
         if let Reply::Previews(previews) = &delivery.reply {
             for (object, value) in previews {
                 let outcome = delivery.outcome(*object, value, &mut cx.oracle);
-                cx.oracle.shown_to_driver(&Reading { object: *object, outcome });
+                cx.oracle.read(Audience::Driver, Reading { object: *object, outcome });
             }
         }
         caller.hear_confirmation(&delivery.reply, cx);

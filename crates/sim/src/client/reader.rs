@@ -3,18 +3,19 @@
 use std::cmp::Ordering;
 
 use upwell_protocol::session::{Op, Reply, is_race};
-use upwell_protocol::{ObjectId, Spec, StreamPart, TaskId, Value};
+use upwell_protocol::{ObjectId, ShardId, Spec, StreamPart, TaskId, Value};
 
 use super::caller::Caller;
 use super::memory::Memory;
 use super::pipe::Delivery;
 use crate::context::Context;
-use crate::oracle::Reading;
+use crate::oracle::{Audience, Reading};
 use crate::workload::Outcome;
 
 #[derive(Default)]
 pub struct Reader {
-    step: Option<TaskId>,
+    /// The step, and the shard of the node that runs it.
+    step: Option<(TaskId, ShardId)>,
     declared: bool,
     /// What a declared step has read. The engine may show it values that are not yet saved.
     pub readings: Vec<Reading>,
@@ -25,8 +26,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn of(spec: &Spec) -> Self {
-        Reader { step: Some(spec.id), declared: spec.deterministic, ..Reader::default() }
+    pub fn of(spec: &Spec, shard: ShardId) -> Self {
+        Reader { step: Some((spec.id, shard)), declared: spec.deterministic, ..Reader::default() }
     }
 
     /// The wait that decides what the open get raises, if this answers its request `asked` and shows that it will
@@ -82,15 +83,13 @@ impl Reader {
         assert_eq!(objects.len(), values.len(), "the node answered {objects:?} with {values:?}");
         let read_one = |(object, value): (&ObjectId, &Value)| {
             let reading = Reading { object: *object, outcome: delivery.outcome(*object, value, &mut cx.oracle) };
-            if self.declared {
-                cx.oracle.glimpsed(&reading);
-                self.step.inspect(|step| cx.oracle.reread(*step, self.readings.len(), &reading));
-                self.readings.push(reading.clone());
-            } else if self.step.is_none() {
-                cx.oracle.shown_to_driver(&reading);
-            } else {
-                cx.oracle.shown(&reading);
-            }
+            let audience = match self.step {
+                None => Audience::Driver,
+                Some((step, shard)) if self.declared => Audience::Declared { shard, step, nth: self.readings.len() },
+                Some((_, shard)) => Audience::Undeclared { shard },
+            };
+            cx.oracle.read(audience, reading.clone());
+            self.readings.extend(self.declared.then(|| reading.clone()));
             reading.outcome
         };
         objects.iter().zip(values).map(read_one).collect()
@@ -116,7 +115,7 @@ impl Reader {
             caller.send(None, Op::Consume { task, count: index + 1 }, cx);
         }
         if let Some(inner) = inner.filter(|_| self.step.is_none() || cx.oracle.is_answered_by_engine(wrapper)) {
-            caller.send(self.step, Op::Hold(vec![inner]), cx);
+            caller.send(self.step.map(|(step, _)| step), Op::Hold(vec![inner]), cx);
         }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use upwell_protocol::session::{Op, Reply, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Cancel, Demand, Digest, Flow, Kind, Name, ObjectId, Spec, StreamPart, TaskId, UNIT, Value,
-    Yield,
+    ActorOptions, CallerId, Cancel, Demand, Digest, Flow, Kind, Name, ObjectId, ShardId, Spec, StreamPart, TaskId,
+    UNIT, Value, Yield,
 };
 use upwell_scheduler::Newborn;
 
@@ -65,11 +65,11 @@ impl Thread {
         }
     }
 
-    pub fn step(function: FunctionId, memory: Memory, run: &Run) -> Self {
+    pub fn step(function: FunctionId, memory: Memory, run: &Run, shard: ShardId) -> Self {
         let Run { spec, implied, replaying, .. } = run;
         let (step, declared) = (Some(spec.id), spec.deterministic);
         let script = Thread::script(function, memory, spec.driver);
-        Thread { step, declared, reader: Reader::of(spec), implied: *implied, replaying: *replaying, ..script }
+        Thread { step, declared, reader: Reader::of(spec, shard), implied: *implied, replaying: *replaying, ..script }
     }
 
     pub fn describe(&self) -> String {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Op, Reply, Run};
-use upwell_protocol::{Failure, Kind, TaskId, Time, Value, codec};
+use upwell_protocol::{Failure, Kind, NodeId, TaskId, Time, Value, codec};
 
 use super::caller::Caller;
 use super::hotline::End;
@@ -238,7 +238,7 @@ impl Work {
             (Kind::Task(_) | Kind::Actor(..), None) => Memory::new(token, &spec.refs),
             _ => return cx.oracle.flag(Promise::Contract, format!("{spec:?} was sent to the wrong kind of worker")),
         };
-        let mut thread = Thread::step(function, memory, run);
+        let mut thread = Thread::step(function, memory, run, NodeId(life.host as u32).shard());
         let outcomes = thread.reader.read(&spec.needs, &run.values, delivery, cx);
         outcomes.iter().for_each(|outcome| thread.memory.learn_outcome(outcome));
         let doom = outcomes.into_iter().find_map(Result::err);

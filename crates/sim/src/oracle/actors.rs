@@ -1,6 +1,6 @@
 //! What each actor must have applied, and who has each name.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take};
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, GroupId, Kind, Map, Set, Spec, TaskId};
@@ -44,6 +44,13 @@ pub struct Actors {
     lookups: Map<TaskId, Vec<ActorId>>,
 }
 
+/// What was known of names and kills when each lookup was made.
+pub struct Lookups {
+    winners: Map<TaskId, Vec<ActorId>>,
+    killed: Vec<ActorId>,
+    killed_before: Map<TaskId, usize>,
+}
+
 impl Actors {
     pub fn submitted(&mut self, spec: &Spec, &Origin { step, instruction, .. }: &Origin) {
         if let (Kind::Actor(..), Some(step)) = (&spec.kind, step) {
@@ -77,8 +84,24 @@ impl Actors {
         self.saved_calls.values_mut().chain(self.behind.values_mut()).for_each(|all| all.retain(|it| *it != token));
     }
 
-    pub fn forget_readings(&mut self) {
-        (self.acknowledged, self.killed, self.killed_before, self.winners, self.lookups) = Default::default();
+    /// Call [`Actors::restore_lookups`] once the readings that still stand have been shown again.
+    pub fn forget_readings(&mut self) -> Lookups {
+        let (winners, killed, killed_before) =
+            (take(&mut self.lookups), take(&mut self.killed), take(&mut self.killed_before));
+        (self.acknowledged, self.winners) = Default::default();
+        Lookups { winners, killed, killed_before }
+    }
+
+    /// Each lookup is still held to what was known when it was made, as far as that is known yet.
+    pub fn restore_lookups(&mut self, Lookups { mut winners, mut killed, mut killed_before }: Lookups) {
+        let has_won = |actor: &ActorId| self.winners.values().any(|winners| winners.contains(actor));
+        winners.values_mut().for_each(|winners| winners.retain(has_won));
+        let is_killed = |actor: &ActorId| self.killed.contains(actor);
+        for count in killed_before.values_mut() {
+            *count = killed[..*count].iter().filter(|actor| is_killed(actor)).count();
+        }
+        killed.retain(is_killed);
+        (self.lookups, self.killed, self.killed_before) = (winners, killed, killed_before);
     }
 
     pub fn excuse(&mut self, token: u64) {

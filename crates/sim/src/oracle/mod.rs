@@ -6,7 +6,7 @@
 //! of one object must agree, since a step has side effects.
 //!
 //! With `memory` durability the judge is as strict, until [`power_cuts`] finds that a shard may have lost its tail. It
-//! then forgets what only steps have read, and that shard's submissions that were only mirrored.
+//! then forgets what only that shard's steps have read, and its submissions that were only mirrored.
 
 mod actors;
 mod glimpses;
@@ -33,6 +33,7 @@ use upwell_protocol::{
 
 pub use actors::Applied;
 pub use ledger::{Origin, Product, Reading};
+pub use power_cuts::Audience;
 pub use violation::{Promise, Violation};
 
 use crate::context::{HostId, Life};
@@ -60,7 +61,8 @@ pub struct Oracle {
     doubtful_cancels: Set<TaskId>,
     callers: Set<CallerId>,
     shown: Shown,
-    shown_to_drivers: Vec<Reading>,
+    /// Every read, to be judged again without those that a lost tail takes with it.
+    reads: Vec<(Audience, Reading)>,
     /// Submissions that have returned, and that nobody has yet been told are on the disks.
     only_mirrored: BTreeSet<TaskId>,
     pub(crate) power_cuts: PowerCuts,
@@ -92,7 +94,7 @@ impl Oracle {
             doubtful_cancels: Set::default(),
             callers: Set::default(),
             shown: Shown::default(),
-            shown_to_drivers: Vec::new(),
+            reads: Vec::new(),
             only_mirrored: BTreeSet::new(),
             power_cuts: PowerCuts::default(),
             glimpses: Glimpses::default(),
@@ -192,11 +194,13 @@ impl Oracle {
         }
         self.notebook.forget_tail_of(shard);
         (self.shown, self.glimpses, self.first_glimpses) = Default::default();
-        self.actors.forget_readings();
+        let lookups = self.actors.forget_readings();
         self.streams.forget_readings();
-        self.reruns.forget_starts();
+        self.reruns.forget_starts_known_to(shard);
         let failures = self.failures_shown.len();
-        std::mem::take(&mut self.shown_to_drivers).iter().for_each(|reading| self.shown_to_driver(reading));
+        let standing = std::mem::take(&mut self.reads).into_iter().filter(|(it, _)| !it.may_see_tail_of(shard));
+        standing.for_each(|(audience, reading)| self.read(audience, reading));
+        self.actors.restore_lookups(lookups);
         self.failures_shown.truncate(failures);
     }
 
@@ -247,11 +251,11 @@ impl Oracle {
         if run.implied && !spec.deterministic {
             self.flag(Promise::Contract, format!("{:?} is undeclared, but was run as implied", spec.id));
         }
-        self.count_start(run);
+        self.count_start(run, NodeId(host as u32).shard());
     }
 
-    fn count_start(&mut self, Run { spec, replaying, .. }: &Run) {
-        let starts = self.reruns.started(spec.id);
+    fn count_start(&mut self, Run { spec, replaying, .. }: &Run, shard: ShardId) {
+        let starts = self.reruns.started(spec.id, shard);
         let actor = self.restarting_callee(spec.id);
         if actor.and_then(|it| it.extras.as_ref()?.max_call_retries).is_some_and(|retries| starts - 1 > retries) {
             self.flag(Promise::ActorCalls, format!("{:?} was begun more often than its retries allow", spec.id));
@@ -390,7 +394,7 @@ impl Oracle {
     }
 
     /// Whatever is read must be what that very submission made, or an error that it has earned.
-    pub(crate) fn glimpsed(&mut self, reading: &Reading) {
+    fn glimpsed(&mut self, reading: &Reading) {
         let Reading { object, outcome } = reading;
         if !self.library.has_liar() && !self.has_loss {
             let verdict = self.glimpses.add(reading);
@@ -412,7 +416,7 @@ impl Oracle {
 
     /// A declared step's `nth` read gives the same in every attempt, saved or not, unless something that the engine
     /// cannot replay has interfered: a false claim, or a kill that came before a call that had to be made anew.
-    pub(crate) fn reread(&mut self, step: TaskId, nth: usize, reading: &Reading) {
+    fn reread(&mut self, step: TaskId, nth: usize, reading: &Reading) {
         let Ok(datum) = &reading.outcome else { return };
         let first = *self.first_glimpses.entry((step, nth)).or_insert(datum.number);
         if first != datum.number && !self.library.has_liar() && !self.actors.any_doomed() {
@@ -460,12 +464,18 @@ impl Oracle {
         self.ledger.get(id).and_then(|entry| entry.origin.function).is_some_and(|id| self.library[id].crashes())
     }
 
-    pub(crate) fn shown_to_driver(&mut self, reading: &Reading) {
-        self.shown_to_drivers.push(reading.clone());
-        self.shown(reading);
+    pub(crate) fn read(&mut self, audience: Audience, reading: Reading) {
+        match audience {
+            Audience::Driver | Audience::Undeclared { .. } => self.shown(&reading),
+            Audience::Declared { step, nth, .. } => {
+                self.glimpsed(&reading);
+                self.reread(step, nth, &reading);
+            }
+        }
+        self.reads.push((audience, reading));
     }
 
-    pub(crate) fn shown(&mut self, reading: &Reading) {
+    fn shown(&mut self, reading: &Reading) {
         self.glimpsed(reading);
         let mut showings = vec![Showing { reading: reading.clone(), twins: Vec::new() }];
         while let Some(showing) = showings.pop() {

@@ -5,7 +5,21 @@
 
 use std::collections::BTreeSet;
 
-use upwell_protocol::{Durability, Epoch, Incarnation, Set, ShardId, View};
+use upwell_protocol::{Durability, Epoch, Incarnation, Set, ShardId, TaskId, View};
+
+/// Who has read a value. A step may read what its own node's shard has only mirrored, and nothing else that is unsaved.
+#[derive(Clone, Copy, Debug)]
+pub enum Audience {
+    Driver,
+    Undeclared { shard: ShardId },
+    Declared { shard: ShardId, step: TaskId, nth: usize },
+}
+
+impl Audience {
+    pub fn may_see_tail_of(self, cut: ShardId) -> bool {
+        matches!(self, Audience::Undeclared { shard } | Audience::Declared { shard, .. } if shard == cut)
+    }
+}
 
 #[derive(Default)]
 pub struct PowerCuts {

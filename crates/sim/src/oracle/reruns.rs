@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use upwell_protocol::{ActorId, CallerId, Kind, Map, Set, Spec, TaskId};
+use upwell_protocol::{ActorId, CallerId, Kind, Map, Set, ShardId, Spec, TaskId};
 
 use super::{Origin, Promise, Violation};
 
 #[derive(Default)]
 pub struct Reruns {
-    starts: Map<TaskId, u32>,
+    /// The shard of the node that made each start of each step.
+    starts: Map<TaskId, Vec<ShardId>>,
     /// The token of the first saved call from each instruction of each step.
     calls: Map<(TaskId, usize), u64>,
     forked: Set<TaskId>,
@@ -43,13 +44,16 @@ impl Reruns {
         }
     }
 
-    pub fn forget_starts(&mut self) {
-        self.starts.clear();
+    /// A step's starts are counted in the logs of the shard that owns it, and of those that ran it.
+    pub fn forget_starts_known_to(&mut self, shard: ShardId) {
+        self.starts.retain(|step, shards| step.caller.shard != shard && !shards.contains(&shard));
     }
 
     /// Returns how often it has now been started.
-    pub fn started(&mut self, step: TaskId) -> u32 {
-        *self.starts.entry(step).and_modify(|starts| *starts += 1).or_insert(1)
+    pub fn started(&mut self, step: TaskId, shard: ShardId) -> u32 {
+        let starts = self.starts.entry(step).or_default();
+        starts.push(shard);
+        starts.len() as u32
     }
 
     /// A replay begins that may differ from `instruction` on. What the step has made since is at stake, as is `own`.
@@ -73,7 +77,7 @@ impl Reruns {
     /// A driver is given the result of its own task. If the run that forked is the one that made it, the warning came the
     /// same way, and first.
     pub fn handed(&self, task: &Spec) -> Result<(), Violation> {
-        let is_due = self.forked.contains(&task.id) && self.starts.get(&task.id) == Some(&2);
+        let is_due = self.forked.contains(&task.id) && self.starts.get(&task.id).map(Vec::len) == Some(2);
         match is_due && !self.warnings.contains(&(task.driver, format!("diverged:{}", task.label))) {
             true => Promise::Loudness.broken(format!("{:?} forked, and its driver was not warned", task.id)),
             false => Ok(()),
