@@ -513,3 +513,45 @@ def test_a_call_that_leaves_a_marker_and_crashes_finds_it_on_its_next_attempt(te
             return datetime.datetime.now
 
     assert upwell.get(Flaky.remote().call.remote()) == datetime.datetime.now
+
+
+def test_a_task_does_not_stumble_on_a_file_that_it_had_just_moved(testbed):
+    inbox = pathlib.Path(testbed.cluster.directory, "inbox")
+    inbox.mkdir()
+    (inbox / "log").write_text("rows")
+
+    def program(sink):
+        for path in inbox.iterdir():
+            upwell.get(sink.add.remote(path.read_text()))
+            path.rename(inbox.with_name("done"))
+            with upwell.unrecorded():
+                while not inbox.with_name("killed").exists():
+                    time.sleep(0.01)
+
+    sink = Sink.remote()
+    ref = interrupted.remote(sink, program)
+    until(inbox.with_name("done").exists)
+    testbed.kill_node_of("interrupted")
+    inbox.with_name("killed").touch()
+    upwell.get([sink.open.remote(), ref])
+    assert upwell.get(sink.read.remote()) == ["rows"]
+
+
+def test_a_call_that_was_cut_short_after_writing_to_a_map_is_warned_of(testbed):
+    path = pathlib.Path(testbed.cluster.directory, "visits")
+
+    @upwell.remote
+    class Tally:
+        def __init__(self):
+            self.visits = np.memmap(path, np.int64, "w+", shape=(1,))
+
+        def add(self):
+            self.visits[0] += 1
+            time.sleep(3600 * (self.visits[0] == 1))
+
+    upwell.get((tally := Tally.remote()).__ray_ready__.remote())
+    ref = tally.add.remote()
+    until(lambda: np.fromfile(path, np.int64)[0])
+    testbed.kill_node_of("Tally")
+    upwell.get(ref)
+    assert str(path) in testbed.warnings()[0]

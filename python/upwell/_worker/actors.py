@@ -194,6 +194,8 @@ class HostedActor:
         if rest:
             self.get_background().restore(rest)
         self._watch_replies()
+        for path in checkpoints.overwritten:
+            self._warn("maps", checkpoints.explain_overwritten_map(path))
         for path in checkpoints.shortened:
             self._warn("files", f"has been recovered where {path} lacks what it had written. Use a shared folder.")
 

@@ -9,6 +9,7 @@ from upwell._serialization import custom_reducers
 from upwell._worker import inputs, randomness
 from upwell._worker.checkpoints.checkpointer import Checkpointer as Checkpointer
 from upwell._worker.checkpoints.checkpointer import HiddenStateError
+from upwell._worker.checkpoints.files import overwritten as overwritten
 from upwell._worker.checkpoints.files import shortened as shortened
 
 
@@ -51,6 +52,14 @@ def explain_clock(function: str) -> str:
     return (
         f"was recovered by running calls again, and its {function} asks NumPy for the time, which cannot be recorded. "
         "So times in its state may be later than they were. Use numpy.datetime64(datetime.datetime.utcnow()) instead."
+    )
+
+
+def explain_overwritten_map(path: str) -> str:
+    return (
+        f"has been recovered, and {path}, which it maps, may have changed since its last reply. If a call was cut "
+        "short after writing there, it now writes again. That is harmless if it assigns to the map, but not if it "
+        "adds to it."
     )
 
 

@@ -16,9 +16,11 @@ import types
 import weakref
 from typing import Any, NamedTuple
 
-from upwell._native import address_of
+from upwell._native import address_of, digest
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
+_MAX_COMPARED_BYTES = 32 << 20
+"""Of a map. It is read through for every reply, which at this size takes milliseconds."""
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_SYNC
 _DIALECT = (
     "delimiter",
@@ -183,14 +185,24 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     mapping = mapping_of(memory)
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
-    return _map, (mapping, len(memory), memory.tell())
+    return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory) if mapping.is_writable else b"")
 
 
-def _map(mapping: Mapping, size_bytes: int, position: int) -> mmap.mmap:
+def _fingerprint(memory: mmap.mmap) -> bytes | None:
+    return digest((0, [b"N."], [memoryview(memory)], [])) if len(memory) <= _MAX_COMPARED_BYTES else None
+
+
+overwritten: list[str] = []
+"""The mapped files that may hold more writes than the restored actor knows of, such as an unfinished call's."""
+
+
+def _map(mapping: Mapping, size_bytes: int, position: int, fingerprint: bytes | None) -> mmap.mmap:
     assert mapping.path is not None
     with io.FileIO(mapping.path, "r+" if mapping.is_writable else "r") as file:
         access = mmap.ACCESS_WRITE if mapping.is_writable else mmap.ACCESS_READ
         memory = mmap.mmap(file.fileno(), size_bytes, access=access, offset=mapping.offset)
+    if mapping.is_writable and (fingerprint is None or fingerprint != _fingerprint(memory)):
+        overwritten.append(mapping.path)
     memory.seek(position)
     return memory
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
@@ -19,8 +20,14 @@ _TOUCHED = site_of("outside")
 
 _bytes_read: int | None = None
 _is_unrecorded = False
-_is_resumed = False
-"""An actor's running call has been given a recorded outcome, and has not acted anew since."""
+
+
+class _Thread(threading.local):
+    resumed: object = None
+    """Its step, if that has been given a recorded outcome and has not acted anew since."""
+
+
+_thread = _Thread()
 
 
 class _Raised(NamedTuple):
@@ -50,8 +57,8 @@ def save_before_writing() -> None:
 
 def take_reads() -> tuple[int | None, bool]:
     """Since last time: how much was read, unless the outside was not touched, and whether any went unrecorded."""
-    global _bytes_read, _is_unrecorded, _is_resumed
-    reads, _bytes_read, _is_unrecorded, _is_resumed = (_bytes_read, _is_unrecorded), None, False, False
+    global _bytes_read, _is_unrecorded
+    reads, _bytes_read, _is_unrecorded = (_bytes_read, _is_unrecorded), None, False
     return reads
 
 
@@ -60,17 +67,18 @@ def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:
 
     One that has an effect is tried again all the same, since the effect may have been lost with its machine.
     """
-    global _is_resumed
     touch()
     outcome: Any
     if past := recall(site):
-        (outcome,), _is_resumed = past, process.actor is not None
+        (outcome,), _thread.resumed = past, _step()
         if has_effect and not isinstance(outcome, _Raised):
             with contextlib.suppress(OSError), unrecorded():
                 act()
     else:
         # The first action beyond the record may have been taken just before the failure.
-        may_be_done, _is_resumed = has_effect and _is_resumed, _is_resumed and not has_effect
+        may_be_done = has_effect and _thread.resumed is not None and _thread.resumed == _step()
+        if has_effect:
+            _thread.resumed = None
         try:
             with unrecorded():
                 outcome = act()
@@ -83,6 +91,10 @@ def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:
     if isinstance(outcome, _Raised):
         raise outcome.error
     return outcome  # type: ignore[no-any-return]
+
+
+def _step() -> bytes | None:
+    return branch.step if (branch := Recorder.branch()) else None
 
 
 def report_change(what: str) -> None:
