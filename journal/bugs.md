@@ -448,3 +448,13 @@ Seed 792 of `--dense` reported a value that expired while it was held. The hold 
 skipped the retention period. Our first answer, `b1b877e`, was wrong: it ended the queues with the congestion, and so made the fault
 milder. Since `e90adf2` the queues stay, and the audit waits for them and for its holds. The seed had drifted by then, and the old audit
 passed 8,000 dense seeds. So `queues_that_outlast_their_congestion_lose_nothing_that_is_held` stages the case, and fails with the old audit.
+
+## Found by the audits of ordinary programs, and by `make chaos` beside them
+
+| What went wrong | Cause | Cure |
+|---|---|---|
+| A restored actor wrote to a descriptor that meant nothing | A `functools.cache` held an object with a bare descriptor. A task had filled it, in the worker that then became the actor | Whoever opens a descriptor is noted, and such a cache is filled again |
+| A checkpoint never ended | A Cython array is its own `base` | The search for an owner stops there |
+| A worker could not pickle `datetime.now` | Its stand-in was a Python method, and travelled by value | It is pickled by its class and its name |
+| A re-run raised `FileNotFoundError` | Its lost run had moved the file after its last call | The first action beyond the record may turn out to be done |
+| A count in a memory map was one too high | The call in flight added to it twice | Not cured. The map is compared with the last reply's, and the actor's driver is warned |
