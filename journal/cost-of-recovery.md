@@ -54,3 +54,18 @@ machine, from five runs of two seconds in turn, show no gain over the first tabl
 The guess that many small checks explain it all was wrong. One at a time, a round trip has grown by about 15 µs, for tasks as much as
 for actors, though a task makes no look at the kernel's count and a call's checks come to under 1 µs in a loop. That cause has not been found.
 The next step is to bisect on tasks one at a time, and to look at how the node and the worker are woken.
+
+## With the new `memory` durability and the shorter round trips
+
+Three runs of each in turn on 32 cores, as the median and range. The later commit's runs had more time stolen by the host. The main job is
+`python -m benchmarks.training --seconds 6`, with `--declared --share 0.9` for the second row.
+
+| | `17597a7` | `fdc8af7` |
+|---|---|---|
+| The main job, ordinary, on 75%; p99 of tasks and calls in ms | 61.3% (59.5–62.5); 7.1 and 5.7 | 58.1% (58.1–60.7); 6.9 and 6.5 |
+| Declared, on 90% | 85.0% (84.2–86.3); 5.1 and 5.5 | 83.9% (83.4–84.9); 5.4 and 6.2 |
+| `memory`, four nodes: tasks a second in a plain loop | 11,700 (10,700–12,000) | 7,800 (7,600–8,800) |
+| `memory`, four nodes: broadcasts of 10 MB a second | 58 (57–60) | 25 (21–27) |
+| `memory`, sixteen nodes: p99 of the skewed rate in ms | 3.0 (2.9–3.2) | 11 (10–48) |
+
+In the new mode blobs and letters wait for the disks, and all of these nodes share one.
