@@ -68,4 +68,6 @@ Three runs of each in turn on 32 cores, as the median and range. The later commi
 | `memory`, four nodes: broadcasts of 10 MB a second | 58 (57–60) | 25 (21–27) |
 | `memory`, sixteen nodes: p99 of the skewed rate in ms | 3.0 (2.9–3.2) | 11 (10–48) |
 
-In the new mode blobs and letters wait for the disks, and all of these nodes share one.
+In the new mode blobs and letters wait for the disks, and all of these nodes share one. A second comparison, on a quieter host, puts the loss
+there. With `337cc93`, just before that mode, there were 60 broadcasts a second and a skewed p99 of 3.6 ms, against 27 and 7.3 with `1cfe678`.
+The ordinary main job kept 61.4% (59.2–62.2) and 62.2% (60.1–62.3) in those runs.
