@@ -458,3 +458,21 @@ passed 8,000 dense seeds. So `queues_that_outlast_their_congestion_lose_nothing_
 | A worker could not pickle `datetime.now` | Its stand-in was a Python method, and travelled by value | It is pickled by its class and its name |
 | A re-run raised `FileNotFoundError` | Its lost run had moved the file after its last call | The first action beyond the record may turn out to be done |
 | A count in a memory map was one too high | The call in flight added to it twice | Not cured. The map is compared with the last reply's, and the actor's driver is warned |
+
+## Open: the cluster did not recover from two restarts in a one-way partition
+
+`make chaos` with seed 1 failed once on `1cfe678`, in its first storm. The same seed had passed on `1bb0e18`, whose coordinator is the same.
+The cause is not known, nor whether it is new.
+
+| Seconds | Of seven nodes on five machines |
+|---|---|
+| About -2 | Node 2, a voter, is killed |
+| 0.0 | Nodes 3, 4 and 5, and the remote drivers, go unheard |
+| 1.1 | Node 6 is killed, and starts again at 2.0 |
+| 2.4 | The partition heals, and node 2 starts again |
+| 3.0 | Nodes 1 and 7 hear that they were declared dead, as of view 30, and start again |
+
+A minute later the cluster was still not whole, and the run's closing reads failed two minutes after that. The view had nodes 1, 4 and 7
+down, and 2, 3, 5 and 6 as its voters. Node 4 never logged its own death. Five of the seven shards were not ready. No node logged a panic.
+Two of the four voters had restarted, and Raft's state is not kept on disk, so the voters' recovery round (`coordinator/src/recovery.rs`)
+is the first place to look. That is a guess.
