@@ -456,7 +456,7 @@ passed 8,000 dense seeds. So `queues_that_outlast_their_congestion_lose_nothing_
 | A restored actor wrote to a descriptor that meant nothing | A `functools.cache` held an object with a bare descriptor. A task had filled it, in the worker that then became the actor | Whoever opens a descriptor is noted, and such a cache is filled again |
 | A checkpoint never ended | A Cython array is its own `base` | The search for an owner stops there |
 | A worker could not pickle `datetime.now` | Its stand-in was a Python method, and travelled by value | It is pickled by its class and its name |
-| A re-run raised `FileNotFoundError` | Its lost run had moved the file after its last call | The first action beyond the record may turn out to be done |
+| A re-run raised `FileNotFoundError` | Its lost run had moved the file after its last call | The intent is saved before the move |
 | A count in a memory map was one too high | The call in flight added to it twice | Not cured. The map is compared with the last reply's, and the actor's driver is warned |
 
 ## Open: the cluster did not recover from two restarts in a one-way partition

@@ -59,6 +59,9 @@ first and then in each other's.
 - **That a file's existence should simply be checked.** An actor that loads a checkpoint `if os.path.exists(path)` would load one that
   it saved later. Replaying the answer breaks the other common idiom: `makedirs` after a replayed "no" finds the folder there. So
   actions are recorded too. They are tried again, and give their first outcome.
+- **That an error from the first action beyond the record means that the lost run had done it.** That hid real errors, and gave `None` for
+  what `shutil.move` returns. Now an action that would fail if repeated saves its intent first, with what it found, so the re-run knows which
+  it is. That costs a save for each such action, so a step gets 256 of them. Past that, and where calls overlap, the error is raised with a warning.
 - **That a replayed seed is enough.** A task that crashes on one draw in ten would crash on the same draw until its retries ran out.
   Streams are now seeded again when the replay catches up, and the point at which that happened is itself recorded.
 - **That a PID can be left out of a comparison wherever it appears.** In a container a PID is a small number, which a counter passes

@@ -11,6 +11,7 @@ import pathlib
 import queue
 import random
 import secrets
+import shutil
 import socket
 import sqlite3
 import subprocess
@@ -535,6 +536,34 @@ def test_a_task_does_not_stumble_on_a_file_that_it_had_just_moved(testbed):
     inbox.with_name("killed").touch()
     upwell.get([sink.open.remote(), ref])
     assert upwell.get(sink.read.remote()) == ["rows"]
+
+
+@pytest.mark.parametrize("was_moved", [True, False])
+def test_a_rerun_tells_a_move_that_it_had_made_from_one_that_fails(testbed, was_moved):
+    folder = pathlib.Path(testbed.cluster.directory)
+    (folder / "archive").mkdir()
+    if was_moved:
+        (folder / "log").write_text("rows")
+
+    def program(sink):
+        upwell.get(sink.add.remote(os.path.exists(folder / "archive")))
+        try:
+            outcome = shutil.move(folder / "log", folder / "archive")
+        except FileNotFoundError:
+            outcome = "missing"
+        with upwell.unrecorded():
+            (folder / "tried").touch()
+            while not (folder / "killed").exists():
+                time.sleep(0.01)
+        sink.add.remote(outcome)
+
+    sink = Sink.remote()
+    ref = interrupted.remote(sink, program)
+    until((folder / "tried").exists)
+    testbed.kill_node_of("interrupted")
+    (folder / "killed").touch()
+    upwell.get([sink.open.remote(), ref])
+    assert upwell.get(sink.read.remote()) == [True, str(folder / "archive" / "log") if was_moved else "missing"]
 
 
 def test_a_call_that_was_cut_short_after_writing_to_a_map_is_warned_of(testbed):

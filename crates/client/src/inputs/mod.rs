@@ -80,14 +80,18 @@ impl Inputs {
         self.advance(step, |inputs| (inputs.has_history, inputs.has_forked) = (false, forked));
     }
 
-    /// What is left on the tape of a step that has caught up is stale. But overlapping calls have shown each other
-    /// their inputs, with or without an output of their own.
+    /// What is left on the tape of a step that has caught up is stale, unless a file was changed by it. And overlapping
+    /// calls have shown each other their inputs, with or without an output of their own.
     fn advance(&mut self, step: TaskId, change: impl FnOnce(&mut StepInputs)) {
         let Some(inputs) = self.steps.get_mut(&step) else { return };
         let was_behind = inputs.is_behind();
         change(inputs);
-        if inputs.has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent && !self.has_strands) {
-            self.open(step).0.tape.discard_past();
+        let has_forked = inputs.has_forked;
+        if has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent && !self.has_strands) {
+            let tape = &mut self.open(step).0.tape;
+            if has_forked || !tape.has_save_ahead() {
+                tape.discard_past();
+            }
         }
     }
 

@@ -212,7 +212,9 @@ impl Recorder<'_> {
         let Some((step, _)) = state.work.reader(author.contexts.get()).filter(|(step, _)| !step.finished) else {
             return Ok(());
         };
-        let pieces = state.work.inputs.open(step.id).0.tape.take_pieces();
+        let tape = &mut state.work.inputs.open(step.id).0.tape;
+        tape.note_save();
+        let pieces = tape.take_pieces();
         let send = |piece| state.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
         let Some(number) = pieces.into_iter().map(send).max().filter(|_| author.saves) else { return Ok(()) };
         drop(state);

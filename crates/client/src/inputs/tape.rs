@@ -27,6 +27,8 @@ pub type Key = (u64, Site);
 const ANCHORS: Key = (0, Site(0));
 /// Has an entry if some inputs were not recorded.
 const GAP: Key = (0, Site(1));
+/// Has an entry for each time that the tape was saved ahead of a change to the outside world.
+const SAVES: Key = (0, Site(2));
 
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
@@ -106,6 +108,18 @@ impl Tape {
         let before = track.fresh_bytes();
         write(track);
         self.fresh_bytes += track.fresh_bytes() - before;
+    }
+
+    /// Call just before the tape is saved for the sake of a change to the outside world.
+    pub fn note_save(&mut self) {
+        if self.recall(SAVES, Track::recall_flag).is_none() {
+            self.record(SAVES, |track| track.record_flag(true));
+        }
+    }
+
+    /// Whether an earlier attempt went on from here to change the outside world.
+    pub fn has_save_ahead(&self) -> bool {
+        self.tracks.get(&SAVES).is_some_and(Track::has_past)
     }
 
     /// The step has read something that is not on the tape.

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import Recorder
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import outside, sites
+from upwell._worker.inputs import intents, outside, sites
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
@@ -189,8 +189,10 @@ def _recording(real: Any, name: str, has_effect: bool) -> Any:
         site, act = sites.at(frame, name), functools.partial(real, *args, **keywords)
         if is_lazy:
             return _each(site, iter(act()))
+        if has_effect:
+            return outside.observe(site, intents.announced(site, name, act), has_effect=True)
         if not is_of_presence:
-            return outside.observe(site, act, has_effect=has_effect)
+            return outside.observe(site, act)
         was_there, machine = outside.observe(site, lambda: (act(), _this_machine()))
         # What was on a lost machine's own disk is gone, and must be made again.
         return was_there and (machine == _this_machine() or act())

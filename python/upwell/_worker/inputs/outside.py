@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
@@ -20,14 +19,6 @@ _TOUCHED = site_of("outside")
 
 _bytes_read: int | None = None
 _is_unrecorded = False
-
-
-class _Thread(threading.local):
-    resumed: object = None
-    """Its step, if that has been given a recorded outcome and has not acted anew since."""
-
-
-_thread = _Thread()
 
 
 class _Raised(NamedTuple):
@@ -70,31 +61,21 @@ def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:
     touch()
     outcome: Any
     if past := recall(site):
-        (outcome,), _thread.resumed = past, _step()
+        (outcome,) = past
         if has_effect and not isinstance(outcome, _Raised):
             with contextlib.suppress(OSError), unrecorded():
                 act()
     else:
-        # The first action beyond the record may have been taken just before the failure.
-        may_be_done = has_effect and _thread.resumed is not None and _thread.resumed == _step()
-        if has_effect:
-            _thread.resumed = None
         try:
             with unrecorded():
                 outcome = act()
         except OSError as error:
-            if not (may_be_done and isinstance(error, FileExistsError | FileNotFoundError)):
-                record(site, _Raised(error))
-                raise
-            outcome = None
+            record(site, _Raised(error))
+            raise
         record(site, outcome)
     if isinstance(outcome, _Raised):
         raise outcome.error
     return outcome  # type: ignore[no-any-return]
-
-
-def _step() -> bytes | None:
-    return branch.step if (branch := Recorder.branch()) else None
 
 
 def report_change(what: str) -> None:
