@@ -65,7 +65,8 @@ def announced(site: int, name: str, act: functools.partial[Any]) -> Callable[[],
     record(site, intent)
     if not can_save:
         return functools.partial(_act_unannounced, name, act) if _count.is_rerun else act
-    Recorder.save()
+    if is_possible:
+        Recorder.save()
     return act
 
 
