@@ -63,5 +63,24 @@ def test_a_difference_fails_it_even_if_no_reply_shows_it():
     assert re.fullmatch(r"self\.position was '\w+', and is '\w+'", verdicts["Drifter"][1])
 
 
+def test_a_false_claim_of_determinism_fails_it():
+    done, verdicts = drill("""
+        import time
+
+        @ray.remote(deterministic=True)
+        def stamp():
+            return {"at": time.time()}
+
+        @ray.remote(deterministic=True)
+        def square(number):
+            return {"of": number, "is": number * number}
+
+        ray.get([stamp.remote(), square.remote(3)])
+    """)
+    assert done.returncode == 1, done.stderr
+    assert (verdicts["stamp"][0], verdicts["square"][0]) == ("DIFFERED", "exact")
+    assert verdicts["stamp"][1].startswith("result['at'] was ")
+
+
 def test_a_drill_is_refused_a_cluster_that_others_may_be_using():
     assert "cannot be used with" in run_upwell("run", "--drill", "--dir", "shared", "script.py").stderr

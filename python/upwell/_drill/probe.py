@@ -1,7 +1,8 @@
 """A worker's part in a drill: it dies where a recovery has most to do, and checks what its successor is given.
 
-A task dies with its code run and its result unsent, so all of it is replayed. An actor dies between two calls, and the
-plain data in it is compared before the next. That finds a difference that no reply or outgoing call has shown yet.
+A task dies with its code run and its result unsent, so all of it is replayed. If it claims to be deterministic, the two
+results are compared. An actor dies between two calls, and the plain data in it is compared before the next. That finds
+a difference that no reply or outgoing call has shown yet.
 """
 
 from __future__ import annotations
@@ -14,10 +15,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._drill.logbook import Entry, Logbook
-from upwell._likeness import Likeness, difference
+from upwell._likeness import Likeness, difference, likenesses
 from upwell._native import Run
 from upwell._process import process
 from upwell._recording import unrecorded
+from upwell._serialization import loads, received
 
 if TYPE_CHECKING:
     from upwell._native import Session
@@ -64,7 +66,7 @@ class Probe:
         run, actor = getattr(self._taken, "run", None), process.actor
         self._taken.run = None
         if run and run.kind == "task":
-            self._after_task(run)
+            self._after_task(run, results)
         elif run and actor and not run.finished:
             self._note_actor(actor, run)
             is_last = any(it.is_checkpointed and it.calls == self._calls for it in self._due(actor.cls.__name__))
@@ -88,17 +90,18 @@ class Probe:
         return _ACTOR_ROUNDS[self._next_round.get(subject, 0) :][:1]
 
     @unrecorded()
-    def _after_task(self, run: Run) -> None:
+    def _after_task(self, run: Run, results: list[Any]) -> None:
         self._note("seen", run.label, run)
-        if self._logbook.read(run.id) is not None:
+        if (before := self._logbook.read(run.id)) is not None:
             self._logbook.discard(run.id)
-            self._write("exact", run.label, run)
+            found = difference(before, _claimed(run, results)) if before else None
+            self._write("differed" if found else "exact", run.label, run, found or "")
         while (number := self._next_round.get(run.label, 0)) < len(_TASK_ROUNDS):
             if (kills_node := _TASK_ROUNDS[number].kills_node or not run.may_crash) and self._shelters_anyone():
                 return
             self._next_round[run.label] = number + 1
             if self._logbook.claim(run.label, number):
-                self._die(run.label, run, run.id, {}, kills_node)
+                self._die(run.label, run, run.id, _claimed(run, results), kills_node)
 
     @unrecorded()
     def _before_call(self, actor: HostedActor, run: Run) -> None:
@@ -130,6 +133,14 @@ class Probe:
         if kills_node:
             self._logbook.ask_to_kill(self._session.node_id)
         os.kill(os.getpid(), signal.SIGSTOP if kills_node else signal.SIGKILL)
+
+
+def _claimed(run: Run, results: list[Any]) -> dict[str, Likeness]:
+    """Nothing for an ordinary task, since nobody has seen the result that is lost."""
+    with contextlib.suppress(Exception):  # A failure is no payload.
+        values = [loads(received(result)) for result in results if run.deterministic]
+        return likenesses("result", values[0] if len(values) == 1 else values, set()) if values else {}
+    return {}
 
 
 def _look_into(actor: HostedActor) -> dict[str, Likeness]:

@@ -229,7 +229,7 @@ class Worker:
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
-        self._orders.finish(results, checkpoint, digest_of)
+        (self._orders if siblings is None else self._session).finish(results, checkpoint, digest_of)
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls:
