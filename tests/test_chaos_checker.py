@@ -209,3 +209,11 @@ def test_only_a_killed_worker_excuses_a_used_retry(tmp_path):
 def test_the_checker_imports_neither_the_engine_nor_the_clients(pytestconfig):
     program = "import sys, chaos.checker.report; assert not {'upwell', 'chaos.clients'} & set(sys.modules)"
     subprocess.run([sys.executable, "-c", program], cwd=pytestconfig.rootpath, check=True)
+
+
+def test_a_stuck_run_is_reported_with_its_diagnosis_and_without_its_whole_status(tmp_path):
+    run = Run()
+    run.faults.append({"is": "stuck", "status": {"nodes": "pages of counts"}, "diagnosis": ["node5 is silent"]})
+    run.broken_rules(tmp_path)
+    (violation,) = check(History.load(tmp_path), tmp_path)
+    assert "node5 is silent" in violation.evidence and "pages of counts" not in violation.evidence

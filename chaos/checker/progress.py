@@ -33,10 +33,16 @@ def check(history: History) -> Iterator[Violation]:
             if note["is"] == "crash":
                 yield Violation("robustness", "a client's thread crashed", f"{client}: {note['traceback']}")
             elif client == record.FAULTS and note["is"] in TROUBLES:
-                yield Violation(*TROUBLES[note["is"]], str(note))
+                yield Violation(*TROUBLES[note["is"]], _in_brief(note))
     done = {op.asked["kind"] for name, op in history.submissions.items() if history.values(name)}
     if missing := REQUIRED_KINDS - done:
         yield Violation("progress", "too little was done to judge", f"no result of kind {sorted(missing)}")
+
+
+def _in_brief(note: dict) -> str:
+    """The cluster's whole status is in the record. Printed, it would push all else out of a log's tail."""
+    fields = {name: value for name, value in note.items() if name not in ("status", "diagnosis")}
+    return "\n  ".join([str(fields), *note["diagnosis"]]) if "diagnosis" in note else str(note)
 
 
 def check_logs(folder: Path) -> Iterator[Violation]:

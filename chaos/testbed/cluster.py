@@ -68,21 +68,27 @@ class Node:
         if self._process and self._process.poll() is not None:
             crashed = self._process.returncode < 0 and self._process.returncode != -signal.SIGTERM
             what = "node-stopped" if self.may_stop and not crashed else "node-died"
-            last_words = self._log.read_text(errors="replace").splitlines()[-3:]
-            self._notes.note(what, node=self.name, status=self._process.returncode, log=last_words)
+            self._notes.note(what, node=self.name, status=self._process.returncode, log=self.last_words(3))
             self._process = None
         return self._process is not None
+
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
+    def last_words(self, lines: int) -> list[str]:
+        return self._log.read_text(errors="replace").splitlines()[-lines:]
 
     def family(self) -> list[psutil.Process]:
         """The node first, then its workers' template, then its workers."""
         with contextlib.suppress(psutil.NoSuchProcess):
             if self.running():
-                root = psutil.Process(self._process.pid)
+                root = psutil.Process(self.pid)
                 return [root, *root.children(recursive=True)]
         return []
 
     def is_frozen(self) -> bool:
-        return self.running() and psutil.Process(self._process.pid).status() == psutil.STATUS_STOPPED
+        return self.running() and psutil.Process(self.pid).status() == psutil.STATUS_STOPPED
 
     def reap(self) -> None:
         """After a signal that ends it."""

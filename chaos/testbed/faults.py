@@ -8,6 +8,7 @@ import time
 import psutil
 
 from chaos import record
+from chaos.testbed import diagnosis
 from chaos.testbed.cluster import Cluster, Node, send
 
 # How long a node may take to leave after SIGTERM.
@@ -177,7 +178,9 @@ class Faults:
             since = time.time()
             while waiting := [it.name for it in self.cluster.clients if it.complete_until() < since + BROKEN_LINK_S]:
                 if time.time() > since + BYPASS_LIMIT_S:
-                    self.cluster.notes.note("stalled", waiting=waiting, status=self.cluster.status())
+                    status = self.cluster.status()
+                    found = diagnosis.of(self.cluster, status)
+                    self.cluster.notes.note("stalled", waiting=waiting, status=status, diagnosis=found)
                     break
                 time.sleep(0.1)
             yield {cut: sides, "answered after": round(time.time() - since, 1)}

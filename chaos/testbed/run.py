@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from chaos.testbed import diagnosis
 from chaos.testbed.cluster import Cluster
 from chaos.testbed.faults import Faults, struck
 
@@ -65,7 +66,9 @@ def _recovers(cluster: Cluster) -> bool:
             print(f"{time.strftime('%T')}   whole again after {time.time() - calm_since:.1f} s", flush=True)
             return True
         if time.time() > calm_since + RECOVERY_LIMIT_S:
-            cluster.notes.note("stuck", waiting=waiting, whole=cluster.is_whole(), status=cluster.status())
+            status = cluster.status()
+            found = diagnosis.of(cluster, status)
+            cluster.notes.note("stuck", waiting=waiting, whole=cluster.is_whole(), status=status, diagnosis=found)
             return False
         time.sleep(POLL_S)
 
