@@ -459,20 +459,29 @@ passed 8,000 dense seeds. So `queues_that_outlast_their_congestion_lose_nothing_
 | A re-run raised `FileNotFoundError` | Its lost run had moved the file after its last call | The intent is saved before the move |
 | A count in a memory map was one too high | The call in flight added to it twice | Not cured. The map is compared with the last reply's, and the actor's driver is warned |
 
-## Open: the cluster did not recover from two restarts in a one-way partition
+## A re-run was told that it had moved a file that never existed, and stopped its nodes
 
-`make chaos` with seed 1 failed once on `1cfe678`, in its first storm. The same seed had passed on `1bb0e18`, whose coordinator is the same.
-The cause is not known, nor whether it is new.
+`make chaos` with seed 1 failed in two of three runs, and each time the cluster never became whole. In the first, two of four voters had
+restarted during a one-way partition, three nodes were down, and one of those never logged its own death. In the second, one node that no
+fault had touched stayed down. No node logged a panic.
 
-| Seconds | Of seven nodes on five machines |
-|---|---|
-| About -2 | Node 2, a voter, is killed |
-| 0.0 | Nodes 3, 4 and 5, and the remote drivers, go unheard |
-| 1.1 | Node 6 is killed, and starts again at 2.0 |
-| 2.4 | The partition heals, and node 2 starts again |
-| 3.0 | Nodes 1 and 7 hear that they were declared dead, as of view 30, and start again |
+**Our guess was wrong.** Raft's state is not kept on disk, so we suspected the voters' recovery round. But the first run's last status showed
+that both restarted voters had joined, had been proven as copies and had got their shards back. Only then did they fall silent, one after
+the other, as three others had. That is not a protocol that waits. It is something that moves from node to node.
 
-A minute later the cluster was still not whole, and the run's closing reads failed two minutes after that. The view had nodes 1, 4 and 7
-down, and 2, 3, 5 and 6 as its voters. Node 4 never logged its own death. Five of the seven shards were not ready. No node logged a panic.
-Two of the four voters had restarted, and Raft's state is not kept on disk, so the voters' recovery round (`coordinator/src/recovery.rs`)
-is the first place to look. That is a guess.
+**How it was found.** A stuck run now says, for each node that does not answer, whether its process lives and what its threads are doing.
+`python -m chaos run --seconds 3` repeats the first storm alone, and failed in 3 of 18 runs, four at a time on a busy machine. In all three,
+every silent node had been stopped by a signal.
+
+**The cause** was `844c153`, which let the first change to a folder beyond a re-run's record swallow `FileNotFoundError`, since the lost run
+might have made that change. The audit's tasks poll for a *cue* by renaming a file, and the one that succeeds freezes its own node, for the
+fault that left the file to kill. A re-run of an undeclared rollout was told that its rename had succeeded, though there was no file and no
+such fault. It froze its node, was taken for lost, ran again on another node, and froze that one too. So this was a silently wrong answer to an
+ordinary program, and the coordinator was right to wait for a majority that was not running. The second failure fits the same cause: one
+re-run, and one node. Its records were not kept, so that is an inference.
+
+**The cure** is `633b4bb`: the intent is saved before such a change, with what was there, and no error is guessed away.
+`test_a_rerun_tells_a_move_that_it_had_made_from_one_that_fails` fails without it.
+
+**Why the simulator missed it.** It could not have found it: it runs no Python, and its tasks have no files. The commit was an hour old, and
+its own test tried only the case that it cured.
