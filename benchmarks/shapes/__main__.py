@@ -16,6 +16,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--engine", choices=["upwell", "ray"], default="upwell")
     parser.add_argument("--nodes", type=int, default=0, help="0: embedded, by init() alone")
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="of all nodes together")
+    parser.add_argument("--durability", choices=["disk", "memory"], default="disk")
+    parser.add_argument("--address", help="use this running cluster; every machine needs this package at the same path")
     parser.add_argument("--declared", action="store_true", help="tell Upwell which functions are deterministic")
     parser.add_argument("--seconds", type=float, default=2, help="for each shape, after a warm-up")
     parser.add_argument("--json", action="store_true")
@@ -26,20 +28,23 @@ def parse() -> argparse.Namespace:
 
 
 def start_cluster(options: argparse.Namespace) -> clusters.UpwellCluster | clusters.RayCluster | None:
-    if not options.nodes:
+    if options.address or not options.nodes:
         return None
     size = options.nodes, max(1, options.cores // options.nodes)
-    return clusters.RayCluster(*size) if options.engine == "ray" else clusters.UpwellCluster(*size, "disk")
+    return clusters.RayCluster(*size) if options.engine == "ray" else clusters.UpwellCluster(*size, options.durability)
 
 
 def main() -> None:
     options = parse()
-    if options.engine == "ray":
+    if options.engine == "ray" and not options.address:
         clusters.isolate()
     engine, cluster, figures = Engine(options.engine, options.declared), start_cluster(options), {}
     try:
-        engine.api.init(**{"address": cluster.address} if cluster else {"num_cpus": options.cores})
-        bench = Bench(engine, options.declared, options.cores, options.seconds)
+        address = cluster.address if cluster else options.address
+        engine.api.init(**{"address": address} if address else {"num_cpus": options.cores})
+        nodes = engine.working_nodes()
+        cores = round(sum(nodes.values())) if options.address else options.cores
+        bench = Bench(engine, options.declared, cores, options.seconds)
         for name in options.shapes or SHAPES:
             figures[name] = SHAPES[name](bench)
             if not options.json:
@@ -49,7 +54,7 @@ def main() -> None:
         if cluster:
             cluster.close(keep_logs=False)
     if options.json:
-        print(json.dumps({"engine": options.engine, "nodes": options.nodes, "declared": options.declared, **figures}))
+        print(json.dumps({"engine": options.engine, "nodes": len(nodes), "declared": options.declared, **figures}))
 
 
 if __name__ == "__main__":

@@ -33,7 +33,13 @@ class Bench:
             start, before = time.perf_counter(), done
             while (elapsed := time.perf_counter() - start) < seconds:
                 done += play_round(done)
-        return {"per_s": round((done - before) / elapsed)}
+        per_s = (done - before) / elapsed
+        return {"per_s": round(per_s, 1) if per_s < 100 else round(per_s)}
+
+    def spread(self, remote, count: int) -> list:
+        """So many of a task or an actor class, each placed on the next node."""
+        nodes = itertools.cycle(self.engine.working_nodes())
+        return [self.engine.near(node, remote) for node in itertools.islice(nodes, count)]
 
     def successors(self, arguments) -> list:
         with self.engine.batch():
@@ -164,8 +170,8 @@ for _name, _size_bytes in {"100B": 100, "10kB": 10_000, "100kB": 100_000, "1MB":
 @shape
 def nested(bench: Bench, litters: int = 4) -> Figures:
     """Tasks on every node create empty tasks, a thousand at a time."""
-    tasks, nodes, size = bench.tasks, list(bench.engine.working_nodes()), litters * work.LITTER
-    parents = [bench.engine.near(nodes[index % len(nodes)], tasks.parent) for index in range(max(1, bench.cores // 2))]
+    tasks, size = bench.tasks, litters * work.LITTER
+    parents = bench.spread(tasks.parent, max(1, bench.cores // 2))
     shares = []
 
     def play_round(first: int) -> int:
@@ -177,6 +183,102 @@ def nested(bench: Bench, litters: int = 4) -> Figures:
         return count
 
     return bench.rate(play_round) | {"share_in_parent": round(sum(shares) / len(shares), 3)}
+
+
+@shape
+def one_at_a_time(bench: Bench) -> Figures:
+    """The driver reads each result before it submits the next task. This and the next six use no `batch()`."""
+
+    def play_round(number: int) -> int:
+        check(bench.api.get(bench.tasks.successor.remote(number)), number + 1)
+        return 1
+
+    return bench.rate(play_round)
+
+
+@shape
+def plain_loop(bench: Bench, count: int = 200) -> Figures:
+    """The driver submits in a loop, and then reads."""
+
+    def play_round(first: int) -> int:
+        numbers = range(first, first + count)
+        check(bench.api.get([bench.tasks.successor.remote(it) for it in numbers]), [it + 1 for it in numbers])
+        return count
+
+    return bench.rate(play_round)
+
+
+@shape
+def stepped_actors(bench: Bench, step_ms: float = 2) -> Figures:
+    """The driver keeps an actor on half of the cores at work. It reads each reply, and then calls that actor again."""
+    actors = [actor.remote() for actor in bench.spread(bench.tasks.counter, max(1, bench.cores // 2))]
+    pending = {actor.add.remote(step_ms): (actor, 1) for actor in actors}
+    bench.api.get(list(pending))
+
+    def play_round(_: int) -> int:
+        (ready,), _ = bench.api.wait(list(pending))
+        actor, count = pending.pop(ready)
+        check(bench.api.get(ready), count)
+        pending[actor.add.remote(step_ms)] = actor, count + 1
+        return 1
+
+    figures = bench.rate(play_round)
+    bench.api.get(list(pending))
+    for actor in actors:
+        bench.api.kill(actor)
+    return figures
+
+
+@shape
+def returned_refs(bench: Bench, children: int = 16) -> Figures:
+    """Parents on every node return their children's refs, and the driver reads those one by one."""
+    parents = bench.spread(bench.tasks.delegate, max(1, bench.cores // 4))
+
+    def play_round(first: int) -> int:
+        firsts = range(first, first + children * len(parents), children)
+        refs = [parent.remote(bench.tasks.key, it, children) for parent, it in zip(parents, firsts, strict=True)]
+        answers = [bench.api.get(child) for parent in refs for child in bench.api.get(parent)]
+        check(answers, list(range(first + 1, firsts.stop + 1)))
+        return len(answers) + len(parents)
+
+    return bench.rate(play_round)
+
+
+def large_chains(bench: Bench, size_bytes: int, chains: int = 4, length: int = 50) -> Figures:
+    """Each task takes the last one's large value, and returns another."""
+
+    def play_round(first: int) -> int:
+        starts = [random.Random(first + number).randbytes(size_bytes) for number in range(chains)]
+        links = starts
+        for _ in range(length):
+            links = [bench.tasks.rotate.remote(link) for link in links]
+        check(bench.api.get(links), [start[length:] + start[:length] for start in starts])
+        return chains * length
+
+    return bench.rate(play_round)
+
+
+for _name, _size_bytes in {"100kB": 100_000, "1MB": 10**6}.items():
+    SHAPES[f"chain_{_name}"] = functools.partial(large_chains, size_bytes=_size_bytes)
+
+
+@shape
+def hot_buffer(bench: Bench, items: int = 50) -> Figures:
+    """Tasks on every node add items to a sharded buffer under Zipf-hot keys, and now and then sample a shard."""
+    tasks = bench.tasks
+    shards = [shard.remote() for shard in bench.spread(tasks.buffer, len(bench.engine.working_nodes()))]
+    writers, added = bench.spread(tasks.writer, max(1, bench.cores // 2)), []
+
+    def play_round(first: int) -> int:
+        refs = [writer.remote(tasks.key, shards, first + seed, items) for seed, writer in enumerate(writers)]
+        added.extend(bench.api.get(refs))
+        check(sum(bench.api.get([shard.total.remote() for shard in shards])), sum(added))
+        return len(writers) * (items + items // work.ADDS_PER_SAMPLE)
+
+    figures = bench.rate(play_round)
+    for shard in shards:
+        bench.api.kill(shard)
+    return figures
 
 
 @shape

@@ -1,12 +1,19 @@
 """The tasks and the actor that the shapes are made of."""
 
+import collections
 import functools
+import random
 import time
+import zlib
 
 from benchmarks.training.engines import Engine
 from benchmarks.training.work import spin
 
 LITTER = 1000
+ITEM_BYTES = 4_000
+ITEMS_KEPT = 256
+ITEMS_PER_SAMPLE = 32
+ADDS_PER_SAMPLE = 10
 
 # How many times this process has run `counted_successor`. No result that is checked depends on it.
 _runs_here = 0
@@ -24,6 +31,8 @@ class Remotes:
         self.fibonacci, self.comb = task(fibonacci), task(comb)
         self.parent, self.caller = task(parent, num_cpus=0), engine.task(caller, num_cpus=0)
         self.counter = engine.actor(Counter, deterministic=True)
+        self.delegate, self.rotate = task(delegate), task(rotate)
+        self.buffer, self.writer = engine.actor(Buffer, deterministic=True), engine.task(writer)
 
 
 remotes = functools.cache(Remotes)
@@ -72,10 +81,48 @@ def caller(key: tuple, counter, calls: int) -> list[int]:
     return [remotes(*key).get(counter.add.remote()) for _ in range(calls)]
 
 
+def delegate(key: tuple, first: int, children: int) -> list:
+    return [remotes(*key).successor.remote(number) for number in range(first, first + children)]
+
+
+def rotate(data: bytes) -> bytes:
+    return data[1:] + data[:1]
+
+
+def writer(key: tuple, shards: list, seed: int, items: int) -> int:
+    """The sum of the checksums of what it added."""
+    get, rng, total = remotes(*key).get, random.Random(seed), 0
+    hot = rng.choices(shards, [1 / rank for rank in range(1, len(shards) + 1)], k=items)
+    for count, shard in enumerate(hot, 1):
+        item = rng.randbytes(ITEM_BYTES)
+        total += zlib.crc32(item)
+        get(shard.add.remote(item))
+        if count % ADDS_PER_SAMPLE == 0:
+            assert all(zlib.crc32(item) == checksum for item, checksum in get(shard.sample.remote(count)))
+    return total
+
+
+class Buffer:
+    def __init__(self):
+        self._items, self._total = collections.deque(maxlen=ITEMS_KEPT), 0
+
+    def add(self, item: bytes) -> None:
+        self._items.append((item, checksum := zlib.crc32(item)))
+        self._total += checksum
+
+    def sample(self, seed: int) -> list[tuple[bytes, int]]:
+        return random.Random(seed).sample(self._items, min(ITEMS_PER_SAMPLE, len(self._items)))
+
+    def total(self) -> int:
+        return self._total
+
+
 class Counter:
     def __init__(self):
         self._count = 0
 
-    def add(self) -> int:
+    def add(self, busy_ms: float = 0) -> int:
+        if busy_ms:
+            spin(busy_ms)
         self._count += 1
         return self._count
