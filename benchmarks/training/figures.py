@@ -38,6 +38,7 @@ class Tally(NamedTuple):
     unfinished_calls: int
     task_overheads_ms: np.ndarray
     actor_overheads_ms: np.ndarray
+    overheads_by_kind_ms: dict[Kind, np.ndarray]
     # For each sampled call, whether it ran on its caller's node.
     tasks_local: np.ndarray
     steps_local: np.ndarray
@@ -65,6 +66,7 @@ def tally(record: Record, verdict: Verdict, samples: np.ndarray, window: Window,
         unfinished_calls=0 if faulty else _unfinished(record, calls),
         task_overheads_ms=tasks["overhead_ms"].copy(),
         actor_overheads_ms=calls["overhead_ms"][timed & np.isin(kind, ACTOR_CALLS)],
+        overheads_by_kind_ms={each: calls["overhead_ms"][timed & (kind == each)] for each in Kind},
         tasks_local=_ran_locally(tasks, ran),
         steps_local=_ran_locally(steps, ran),
         aftermath=aftermath(useful, window, len(record.episodes)) if faulty else None,
@@ -83,11 +85,16 @@ def figures(tallies: list[Tally], window: Window, cores: int) -> dict:
     ]
     return {
         "sections": len(tallies),
+        "start_s": round(window.start_s, 2),
         "all_stepping_after_s": round(float(max(all_of.all_stepping_s)) - window.launched_s, 1),
         "utilisation": round(busy_cores / cores, 4),
         "calls_per_s": round(sum(all_of.useful_calls) / calm_s),
         "task_overhead": summary(np.concatenate(all_of.task_overheads_ms), unfinished),
         "actor_overhead": summary(np.concatenate(all_of.actor_overheads_ms), unfinished),
+        "overhead_by_kind": {
+            kind.name.lower(): summary(np.concatenate([each[kind] for each in all_of.overheads_by_kind_ms]), 0)
+            for kind in Kind
+        },
         "tasks_placed_locally": _share(np.concatenate(all_of.tasks_local)),
         "steps_called_locally": _share(np.concatenate(all_of.steps_local)),
         "fault": None if window.fault_s is None else fault_figures(all_of.aftermath, window, busy_cores),

@@ -3,6 +3,8 @@
 import sys
 import time
 
+from .trace import ACTOR_CALLS, TASKS, Kind
+
 TERMINAL_PERIOD_S = 0.25
 LOG_PERIOD_S = 5.0
 MAX_PROBLEMS_SHOWN = 10
@@ -43,7 +45,9 @@ def render(result: dict) -> str:
         _row("steps called locally", _percent(result["steps_called_locally"])),
         _row("overhead in ms", "mean", "p50", "p99", "p99.9", "calls"),
         _overhead("  tasks", result["task_overhead"]),
+        *_kinds(result, TASKS),
         _overhead("  actor calls", result["actor_overhead"]),
+        *_kinds(result, ACTOR_CALLS),
     ]
     if fault:
         lines += [
@@ -62,6 +66,11 @@ def render(result: dict) -> str:
     else:
         lines += ["", f"RIGHT: a serial replay agrees with all {checked}"]
     return "\n".join(lines)
+
+
+def _kinds(result: dict, kinds: tuple[Kind, ...]) -> list[str]:
+    summaries = {name: result["overhead_by_kind"][name] for name in (kind.name.lower() for kind in kinds)}
+    return [_overhead(f"    {name}", summary) for name, summary in summaries.items() if summary["calls"]]
 
 
 def _row(label: str, *cells: str) -> str:
