@@ -33,7 +33,7 @@ test-rust: .venv/build-tools
 	cargo test --locked --workspace
 
 # Most tests mostly wait, so their files run side by side. Those that fill the machine have it to themselves.
-HEAVY_TESTS := $(patsubst %,tests/test_%.py,climb crowd dashboard documents endurance examples fleet simulated training)
+HEAVY_TESTS := $(patsubst %,tests/test_%.py,climb crowd dashboard documents endurance examples fleet machines simulated training)
 TEST_PROCESSES ?= 4
 test-python: build .venv/dev-tools system-tools
 	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile $(addprefix --ignore=,$(HEAVY_TESTS))

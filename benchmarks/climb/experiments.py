@@ -10,7 +10,7 @@ from ..training.engines import Engine
 from .host import Host
 
 SIMULATORS_EACH_NODE = 20
-POLL_PERIOD_S = 2.0
+POLL_PERIOD_S = 0.5
 
 _PROBES = ["fleet", "--per-node=0"]
 EXPERIMENTS = {

@@ -30,6 +30,9 @@ class Host:
     nodes_each: int
     # That its nodes share, if not one for each.
     cores: int | None = None
+    cpus_each: int = 1
+    # Flags for the node that founds an Upwell cluster.
+    founding: tuple[str, ...] = ()
 
     @property
     def nodes(self) -> int:
@@ -77,13 +80,13 @@ class Host:
         folder = self.dir / f"node-{slot}"
         founds = self.index == slot == 0 and not folder.exists()
         return [
-            *(sys.executable, "-m", "upwell", "node", "--cpus=1", f"--dir={folder}"),
+            *(sys.executable, "-m", "upwell", "node", f"--cpus={self.cpus_each}", f"--dir={folder}"),
             f"--listen={self._ip(self.index)}:{FIRST_PORT + slot}",
             f"--key-file={os.environ['UPWELL_KEY_FILE']}",
             f"--machine={self.names[self.index]}",
             f"--rack=rack-{self.index % RACKS}",
             f"--store-bytes={psutil.virtual_memory().total // (4 * self.nodes_each)}",
-            *([] if founds else [f"--join={self.address}"]),
+            *(self.founding if founds else [f"--join={self.address}"]),
         ]
 
     def _ray_command(self, slot: int, *flags: str) -> list[str]:
@@ -91,7 +94,7 @@ class Host:
         return [
             *(sys.executable, "-m", "ray.scripts.scripts", "start", "--block", "--disable-usage-stats", *flags),
             f"--node-ip-address={self._ip(self.index)}",
-            f"--object-store-memory={RAY_STORE_BYTES}",
+            f"--object-store-memory={RAY_STORE_BYTES * self.cpus_each}",
             f"--min-worker-port={first_port}",
             f"--max-worker-port={first_port + 1_999}",
             "--dashboard-agent-listen-port=0",
