@@ -57,9 +57,9 @@ BUGS = {
         "Sight::Undeclared => Lsn(0)",
     ),
     "post-an-unsaved-letter": (
-        "node/src/shard/log/ledger.rs",
-        "self.eventually_after(self.appended, Deferred::Post(to, count))",
-        "self.eventually_after(Lsn(0), Deferred::Post(to, count))",
+        "node/src/shard/mod.rs",
+        "ledger.defer(Mark::Saved, lsn, Deferred::Post(to, count))",
+        "ledger.defer(Mark::Saved, Lsn(0), Deferred::Post(to, count))",
     ),
     "read-advance-mail-without-witnesses": (
         "node/src/attestations.rs",
@@ -69,8 +69,8 @@ BUGS = {
     "attest-to-what-is-not-durable": ("store/src/copies/follower.rs", "|(at, _)| *at <= progress.durable", "|_| true"),
     "acknowledge-an-unsaved-letter": (
         "node/src/shard/log/mailer.rs",
-        "ledger.eventually_after(ledger.appended(), Deferred::Acknowledge",
-        "ledger.eventually_after(Default::default(), Deferred::Acknowledge",
+        "ledger.defer(Mark::Saved, ledger.appended(), Deferred::Acknowledge",
+        "ledger.defer(Mark::Saved, Default::default(), Deferred::Acknowledge",
     ),
     "reserve-what-is-taken": ("scheduler/src/local/mod.rs", "!self.load.free.covers(&all) || ", ""),
     "open-a-bundle-twice": (
@@ -157,8 +157,8 @@ BUGS = {
     "never-delete-a-blob": ("node/src/shard/upkeep/keeper.rs", "cx.copies.drop_blob(cx.now, blob);", ""),
     "delete-a-blob-before-that-is-saved": (
         "node/src/shard/upkeep/keeper.rs",
-        "ledger.eventually_after(ledger.appended(), Deferred::DropBlob",
-        "ledger.eventually_after(Default::default(), Deferred::DropBlob",
+        "ledger.defer(Mark::Saved, ledger.appended(), Deferred::DropBlob",
+        "ledger.defer(Mark::Saved, Default::default(), Deferred::DropBlob",
     ),
     "never-delete-a-segment": (
         "store/src/copies/disk/wal.rs",
@@ -179,9 +179,9 @@ BUGS = {
 MEMORY_BUGS = {
     "show-a-driver-what-is-only-mirrored": ("node/src/shard/log/ledger.rs", "if self == Sight::Driver {", "if false {"),
     "post-a-letter-that-is-only-mirrored": (
-        "node/src/shard/log/ledger.rs",
-        "self.eventually_after(self.appended, Deferred::Post(to, count))",
-        "self.eventually_once(Mark::Mirrored, self.appended, Deferred::Post(to, count))",
+        "node/src/shard/mod.rs",
+        "ledger.defer(Mark::Saved, lsn, Deferred::Post(to, count))",
+        "ledger.defer(Mark::Mirrored, lsn, Deferred::Post(to, count))",
     ),
     "tell-a-driver-that-the-mirrored-is-saved": (
         "node/src/shard/sessions/requests.rs",

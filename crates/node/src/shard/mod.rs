@@ -200,9 +200,14 @@ impl Shard {
             Effect::Cancelled(step) => self.interruptions.cancel(step),
             Effect::Posted(to, count) => {
                 self.advances.handle_posted(to);
-                ledger.post(to, count)
+                let (lsn, deadline) =
+                    (ledger.appended(), executor.pooling.handle_posted(cx.now, to, ledger.appended()));
+                ledger.flush_by(Mark::Saved, lsn, deadline);
+                ledger.defer(Mark::Saved, lsn, Deferred::Post(to, count))
             }
-            Effect::PostedAtLeisure(to, count) => ledger.eventually_after(ledger.appended(), Deferred::Post(to, count)),
+            Effect::PostedAtLeisure(to, count) => {
+                ledger.defer(Mark::Saved, ledger.appended(), Deferred::Post(to, count))
+            }
             Effect::BlobMentioned(blob, to) => {
                 if let Some(reader) = cx.view.primary(to) {
                     cx.blobs.handle_mentioned(cx.now, blob, reader, cx.view, cx.outbox);
@@ -302,12 +307,14 @@ impl Shard {
                 break;
             }
         }
-        if self.ledger.is_pooling() && !self.executor.staffing.local.has_brief_queue() {
-            self.ledger.stop_pooling();
+        if self.executor.pooling.is_on() && !self.executor.staffing.local.has_brief_queue() {
+            self.executor.pooling.stop(&mut self.ledger);
         }
         self.mailer.poll(cx, &self.ledger);
-        self.pairing.poll(cx.now, &mut self.ledger);
         self.ledger.poll(cx);
+        if self.ledger.is_flushed() {
+            self.executor.pooling.stop(&mut self.ledger);
+        }
         self.advances.poll(cx, &self.ledger, &self.mailer);
         self.reads.arm(cx.now, &self.ledger);
         self.lookout.arm(cx.now, &self.ledger);
@@ -366,7 +373,6 @@ impl Shard {
             self.interruptions.deadline(),
             self.lookout.deadline(),
             self.mailer.deadline(),
-            self.pairing.deadline(),
             self.placer.deadline(self.ledger.shard, &self.executor),
             self.planner.deadline(),
             self.quota_timer.deadline(),

@@ -166,7 +166,7 @@ impl Host {
             let basis = job.has_state().then(|| job.basis_of(step))?;
             if !ledger.has_reached(Mark::Mirrored, basis) {
                 self.stalled = true;
-                ledger.once(Mark::Mirrored, basis, Deferred::Retry(Waiter::Job(self.job)));
+                ledger.wait_for(Mark::Mirrored, basis, Deferred::Retry(Waiter::Job(self.job)));
                 return None;
             }
         }

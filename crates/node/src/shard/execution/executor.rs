@@ -14,6 +14,7 @@ use super::booking::{self, BOOKING_PATIENCE};
 use super::checkpoints::{Effort, Pacer};
 use super::divergence::Replay;
 use super::lateness::{self, Lateness};
+use super::pooling::Pooling;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
 use super::{bundle, hotline, outcome};
@@ -27,6 +28,7 @@ use crate::shard::upkeep::Keeper;
 const MAX_FETCHED_AHEAD: usize = 16 << 10;
 
 pub(crate) struct Executor {
+    pub pooling: Pooling,
     pub staffing: Staffing,
     pub run_times: RunTimes,
     /// By the ID of the step's own spec, which is what a worker quotes.
@@ -55,6 +57,7 @@ pub(crate) struct Executor {
 impl Executor {
     pub fn new(resources: Resources, caller: CallerId) -> Self {
         Executor {
+            pooling: Pooling::default(),
             staffing: Staffing::new(resources),
             run_times: RunTimes::default(),
             attempts: Map::default(),
@@ -369,7 +372,7 @@ impl Executor {
             && !self.hosts.contains_key(&id.job)
             && self.staffing.local.has_brief_queue()
         {
-            ledger.pool_letters_to(task.caller.shard);
+            self.pooling.start(task.caller.shard);
         }
         let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job), kills: &mut self.kills };
         outcome::record(cx, ledger, replay, finish);

@@ -14,6 +14,7 @@ pub(crate) mod hotline;
 mod interruptions;
 mod lateness;
 mod outcome;
+mod pooling;
 mod staffing;
 mod streak;
 mod vitals;

@@ -1,13 +1,14 @@
 //! A shard's tables, how much of its log is saved, and all that waits for either.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{
-    BlobId, Duration, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, earliest,
+    BlobId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, earliest,
 };
 use upwell_store::tables::{Effect, Marks, Record, Tables};
 
+use super::flush::{AT_ONCE, FlushTimer, LAZY_FLUSH};
 use super::gate::{Gate, Mark, Reached};
 use super::private::PrivateChildren;
 use super::snapshots::Snapshots;
@@ -16,31 +17,19 @@ use crate::Applying;
 use crate::context::Context;
 use crate::shard::sessions::ReadId;
 
-/// Records that nobody is waiting for are sent within this long, so that they share packets and syncs.
-const LAZY_FLUSH: Duration = Duration::from_millis(16);
-/// The longest that a caller with time to spare waits for somebody else to start a save.
-const SHARING_WAIT: Duration = Duration::from_micros(600);
-
 pub(crate) struct Ledger {
     pub shard: ShardId,
     tables: Tables,
     /// The end of the log that this primary started from. Other copies may lack some of it at first.
     inherited: Lsn,
     appended: Lsn,
-    flushed: Lsn,
+    flush_timer: FlushTimer,
     /// `None` until the shard has enough copies to save anything.
     reached: Option<Reached>,
     /// Somebody is waiting for the log to reach one mark or the other this far.
     awaited: Lsn,
-    /// Somebody has begun to wait for the disks, and the copies are yet to be told.
-    is_sync_awaited: bool,
     /// The end of the log when a caller was last refused.
     pub last_refusal: Lsn,
-    /// It will be awaited this far from the next flush on.
-    awaited_soon: Lsn,
-    flush_at: Option<Time>,
-    /// The shards that letters are in no hurry to reach, and where the last such letter ends.
-    pooling: (BTreeSet<ShardId>, Lsn),
     pub private: PrivateChildren,
     pub snapshots: Snapshots,
     pub stopwatch: Stopwatch,
@@ -136,14 +125,10 @@ impl Ledger {
             tables,
             inherited: end,
             appended: end,
-            flushed: end,
+            flush_timer: FlushTimer::new(end),
             reached: None,
             awaited: end,
-            is_sync_awaited: false,
             last_refusal: Lsn(0),
-            awaited_soon: end,
-            flush_at: None,
-            pooling: Default::default(),
             private: PrivateChildren::default(),
             snapshots,
             stopwatch: Stopwatch::default(),
@@ -171,7 +156,7 @@ impl Ledger {
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.flushed == self.appended
+        self.flush_timer.flushed() == self.appended
     }
 
     /// How far somebody is waiting for the log to be saved, unless it is.
@@ -182,7 +167,7 @@ impl Ledger {
     /// The only way in which the tables change. A record that they panic at is never flushed.
     pub fn commit(&mut self, cx: &mut Context, record: Record) {
         self.appended = cx.copies.append(self.shard, &record);
-        self.flush_at.get_or_insert(cx.now + LAZY_FLUSH);
+        self.flush_timer.flush_by(Mark::Mirrored, self.appended, cx.now + LAZY_FLUSH);
         self.snapshots.handle_change(cx.now);
         cx.chronicle.note_record(cx.now, &self.tables, &record, self.shard.home() != cx.me());
         if let Some(hook) = cx.hook {
@@ -200,64 +185,26 @@ impl Ledger {
         }
     }
 
-    /// Sends the log to its copies this far without delay.
-    pub fn hasten(&mut self, lsn: Lsn) {
-        self.awaited = self.awaited.max(lsn);
+    /// Somebody needs the log to reach this mark as far as `lsn`, so it must be on its way by the deadline.
+    pub fn flush_by(&mut self, mark: Mark, lsn: Lsn, deadline: Time) {
+        if !self.has_reached(mark, lsn) {
+            self.awaited = self.awaited.max(lsn);
+            self.flush_timer.flush_by(mark, lsn, deadline);
+        }
     }
 
-    /// The same, and for the later mark the copies do not put off their syncs either.
-    pub fn hasten_to(&mut self, mark: Mark, lsn: Lsn) {
-        self.hasten(lsn);
-        self.is_sync_awaited |= mark == Mark::Saved && !self.is_saved(lsn);
-    }
-
-    /// Starts saving all so far, if nothing else does within [`SHARING_WAIT`].
-    pub fn hasten_soon(&mut self, now: Time) {
-        self.awaited_soon = self.appended;
-        self.flush_at = earliest([self.flush_at, Some(now + SHARING_WAIT)]);
-    }
-
-    pub fn after(&mut self, lsn: Lsn, deferred: Deferred) {
-        self.once(Mark::Saved, lsn, deferred);
-    }
-
-    pub fn eventually_after(&mut self, lsn: Lsn, deferred: Deferred) {
-        self.eventually_once(Mark::Saved, lsn, deferred);
-    }
-
-    pub fn once(&mut self, mark: Mark, lsn: Lsn, deferred: Deferred) {
-        self.hasten_to(mark, lsn);
-        self.eventually_once(mark, lsn, deferred);
-    }
-
-    pub fn eventually_once(&mut self, mark: Mark, lsn: Lsn, deferred: Deferred) {
+    /// Holds something back until the log has reached this mark as far as `lsn`, in its own time.
+    pub fn defer(&mut self, mark: Mark, lsn: Lsn, deferred: Deferred) {
         if self.has_reached(mark, lsn) {
             return self.agenda.push_back(deferred);
         }
         self.gate.hold(mark, lsn.max(self.inherited), deferred);
     }
 
-    /// Lets this many letters to a shard leave, once they are saved.
-    pub fn post(&mut self, to: ShardId, count: u64) {
-        match &mut self.pooling {
-            (shards, through) if shards.contains(&to) => *through = self.appended,
-            _ => self.hasten_to(Mark::Saved, self.appended),
-        }
-        self.eventually_after(self.appended, Deferred::Post(to, count));
-    }
-
-    /// More results for that shard are about to follow, so letters to it can wait for the next save.
-    pub fn pool_letters_to(&mut self, shard: ShardId) {
-        self.pooling.0.insert(shard);
-    }
-
-    pub fn stop_pooling(&mut self) {
-        let (_, through) = std::mem::take(&mut self.pooling);
-        self.hasten_to(Mark::Saved, through);
-    }
-
-    pub fn is_pooling(&self) -> bool {
-        !self.pooling.0.is_empty()
+    /// The same, for something that is awaited.
+    pub fn wait_for(&mut self, mark: Mark, lsn: Lsn, deferred: Deferred) {
+        self.flush_by(mark, lsn, AT_ONCE);
+        self.defer(mark, lsn, deferred);
     }
 
     pub fn handle_saved(&mut self, reached: Reached) {
@@ -321,10 +268,10 @@ impl Ledger {
             |id: &ObjectId| table.value(*id).map_or_else(|| Failure::Expired.into(), |(value, _)| value.clone());
         let values = objects.iter().map(value).collect();
         let lsn = self.showable_at(objects.iter().copied(), sight);
-        self.hasten_to(sight.mark(), lsn);
+        self.flush_by(sight.mark(), lsn, AT_ONCE);
         let values = self.fetch(cx, waiter, values)?;
         if !self.has_reached(sight.mark(), lsn) {
-            self.once(sight.mark(), lsn, Deferred::Retry(waiter));
+            self.defer(sight.mark(), lsn, Deferred::Retry(waiter));
             return Err(Lack::Save);
         }
         Ok(values)
@@ -353,15 +300,12 @@ impl Ledger {
         if let Some(took) = self.stopwatch.poll(cx.now, self.reached.map(|reached| reached.mirrored)) {
             cx.chronicle.totals.saves.note(took);
         }
-        if self.awaited > self.flushed || self.flush_at.is_some_and(|at| at <= cx.now) {
-            (self.flushed, self.flush_at) = (self.appended, None);
-            self.hasten(self.awaited_soon);
-            self.pooling.0.clear();
+        if self.flush_timer.poll_flush(cx.now, self.appended) {
             cx.copies.flush(cx.now, self.shard);
-            self.stopwatch.handle_flushed(cx.now, self.flushed);
+            self.stopwatch.handle_flushed(cx.now, self.appended);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);
         }
-        if std::mem::take(&mut self.is_sync_awaited) {
+        if self.flush_timer.poll_sync() {
             cx.copies.hasten_sync(cx.now, self.shard);
         }
         self.snapshots.poll(cx, self.shard, &self.tables);
@@ -372,6 +316,6 @@ impl Ledger {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.flush_at, self.snapshots.deadline()])
+        earliest([self.flush_timer.deadline(), self.snapshots.deadline()])
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use upwell_protocol::{Duration, Epoch, Inquiry, Mail, Map, Peer, Relayable, ShardId, Time, earliest};
 use upwell_store::tables::{Channel, Record};
 
+use super::gate::Mark;
 use super::ledger::{Deferred, Ledger};
 use crate::context::Context;
 
@@ -55,7 +56,7 @@ impl Mailer {
         let channels = ledger.tables().post().channels();
         let counts: Vec<_> = channels.map(|(other, channel)| (other, channel.written())).collect();
         for (other, written) in counts {
-            ledger.after(ledger.appended(), Deferred::Post(other, written));
+            ledger.wait_for(Mark::Saved, ledger.appended(), Deferred::Post(other, written));
         }
         Mailer::default()
     }
@@ -122,7 +123,7 @@ impl Mailer {
             ledger.commit(cx, Record::Letter { from, envelope });
             received += 1;
         }
-        ledger.eventually_after(ledger.appended(), Deferred::Acknowledge(from, received));
+        ledger.defer(Mark::Saved, ledger.appended(), Deferred::Acknowledge(from, received));
     }
 
     pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger) {

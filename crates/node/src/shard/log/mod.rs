@@ -2,6 +2,7 @@
 
 mod advance;
 pub(crate) mod borrow_route;
+mod flush;
 mod gate;
 mod ledger;
 mod lookout;
@@ -13,6 +14,7 @@ mod stopwatch;
 mod sweeper;
 
 pub(crate) use self::advance::Advances;
+pub(crate) use self::flush::{AT_ONCE, LAZY_FLUSH};
 pub(crate) use self::ledger::{Deferred, Lack, Ledger, Sight, Waiter};
 pub(crate) use self::lookout::{Lookout, warn_drivers};
 pub(crate) use self::mailer::Mailer;

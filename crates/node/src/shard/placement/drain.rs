@@ -5,7 +5,7 @@ use upwell_protocol::{BlobId, Duration, Lsn, SessionId, Time};
 use super::placer::Placer;
 use crate::context::Context;
 use crate::shard::execution::Executor;
-use crate::shard::log::Ledger;
+use crate::shard::log::{AT_ONCE, Ledger, Mark};
 use crate::shard::upkeep::Keeper;
 
 /// How long running steps get to finish. Those that need longer are replayed elsewhere, as after a crash.
@@ -42,7 +42,8 @@ impl Drain {
         executor.staffing.evict(ledger).into_iter().for_each(|job| placer.place(cx, ledger, executor, job));
         self.uncopied.retain(|blob| !keeper.preserve(cx, ledger, *blob));
         if self.uncopied.is_empty() && (self.grace_until.is_none() || executor.is_spent(ledger)) {
-            ledger.hasten(*self.emptied_at.get_or_insert(ledger.appended()));
+            let emptied_at = *self.emptied_at.get_or_insert(ledger.appended());
+            ledger.flush_by(Mark::Saved, emptied_at, AT_ONCE);
         }
         None
     }

@@ -37,7 +37,7 @@ pub(super) fn make(
     };
     if replayed.is_some() {
         let identity = Reply::Identity { number, id, replaying: host.background_replayed.is_some() };
-        ledger.once(Mark::Mirrored, ledger.appended(), Deferred::Reply(session, identity.into()));
+        ledger.wait_for(Mark::Mirrored, ledger.appended(), Deferred::Reply(session, identity.into()));
     }
     id
 }

@@ -11,10 +11,12 @@ use std::collections::VecDeque;
 
 use upwell_protocol::{ActorId, Duration, Map, ObjectId, SessionId, Set, Spec, Time};
 
-use crate::shard::log::Ledger;
+use crate::shard::log::{AT_ONCE, Ledger, Mark};
 
 /// The longest that a save is held back.
 const HOLD_LIMIT: Duration = Duration::from_millis(1);
+/// The longest that a caller with time to spare waits for somebody else to start a save.
+const SHARING_WAIT: Duration = Duration::from_micros(600);
 /// A read is prompt if it comes this soon after its submission is confirmed, and before the next.
 const PROMPT: Duration = Duration::from_millis(1);
 /// So many prompt reads in a row make a habit.
@@ -25,23 +27,11 @@ const RECENT_RESULTS: usize = 3;
 const COMPANY: Duration = Duration::from_millis(2);
 const CALLEES_PER_SESSION: usize = 64;
 
-/// How soon a request that its caller waits for is saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Haste {
-    Urgent,
-    /// The caller would next be waiting for a result anyway, and others are starting saves.
-    Slack,
-    /// Something else will start the save.
-    Held,
-}
-
 #[derive(Default)]
 pub(crate) struct Pairing {
     habits: Map<SessionId, Habits>,
     /// Results that are not sealed yet, and will probably be read soon.
     expected: Set<ObjectId>,
-    /// Until when a save is held back for one of those.
-    held_until: Option<Time>,
     /// The last two callers to submit, the latest first, and when they did.
     submitters: [Option<(SessionId, Time)>; 2],
 }
@@ -63,13 +53,13 @@ struct Unread {
 }
 
 impl Pairing {
-    /// For a submission whose caller is waiting for it to be saved.
-    pub fn handle_submission(&mut self, now: Time, session: SessionId, spec: &Spec) -> Haste {
+    /// For a submission whose caller is waiting for it to be saved. Returns by when that save must start.
+    pub fn handle_submission(&mut self, now: Time, session: SessionId, spec: &Spec) -> Time {
         let call = spec.callee().map(ActorId::object).or(spec.code()).zip(spec.results().next());
-        call.map_or(Haste::Urgent, |(callee, result)| self.expect(now, session, callee, result))
+        call.map_or(AT_ONCE, |(callee, result)| self.expect(now, session, callee, result))
     }
 
-    fn expect(&mut self, now: Time, session: SessionId, callee: ObjectId, result: ObjectId) -> Haste {
+    fn expect(&mut self, now: Time, session: SessionId, callee: ObjectId, result: ObjectId) -> Time {
         let other = self.submitters.into_iter().flatten().find(|(submitter, _)| *submitter != session);
         self.submitters = [Some((session, now)), other];
         let Habits { read_soon, unread } = self.habits.entry(session).or_default();
@@ -87,12 +77,11 @@ impl Pairing {
         if let Some(&prompt_reads) = read_soon.get(&callee) {
             self.expected.insert(result);
             if prompt_reads >= HABIT_READS {
-                self.held_until.get_or_insert(now + HOLD_LIMIT);
-                return Haste::Held;
+                return now + HOLD_LIMIT;
             }
         }
         let will_wait = unread.iter().any(|it| self.expected.contains(&it.result));
-        if will_wait && other.is_some_and(|(_, at)| now - at <= COMPANY) { Haste::Slack } else { Haste::Urgent }
+        if will_wait && other.is_some_and(|(_, at)| now - at <= COMPANY) { now + SHARING_WAIT } else { AT_ONCE }
     }
 
     pub fn handle_confirmed(&mut self, now: Time, session: SessionId) {
@@ -121,7 +110,7 @@ impl Pairing {
 
     pub fn handle_sealed(&mut self, ledger: &mut Ledger, object: ObjectId) {
         if !self.expected.is_empty() && self.expected.remove(&object) {
-            self.release(ledger);
+            ledger.flush_by(Mark::Mirrored, ledger.appended(), AT_ONCE);
         }
     }
 
@@ -129,22 +118,6 @@ impl Pairing {
         for unread in self.habits.remove(&session).into_iter().flat_map(|habits| habits.unread) {
             self.expected.remove(&unread.result);
         }
-    }
-
-    pub fn poll(&mut self, now: Time, ledger: &mut Ledger) {
-        if self.held_until.is_some_and(|until| until <= now) {
-            self.release(ledger);
-        }
-    }
-
-    /// One save covers all that was held back.
-    fn release(&mut self, ledger: &mut Ledger) {
-        self.held_until = None;
-        ledger.hasten(ledger.appended());
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        self.held_until
     }
 }
 
@@ -164,11 +137,11 @@ mod tests {
         for (position, act) in (1_000..).zip(script.chars().filter(|act| *act != ' ')) {
             if act.is_uppercase() {
                 let result = id(position).result(0);
-                report.push(match pairing.expect(now, session, id(act.into()).result(0), result) {
-                    Haste::Held => "held",
-                    Haste::Slack => "slack",
-                    Haste::Urgent if pairing.expected.contains(&result) => "early",
-                    Haste::Urgent => "plain",
+                report.push(match pairing.expect(now, session, id(act.into()).result(0), result) - now {
+                    HOLD_LIMIT => "held",
+                    SHARING_WAIT => "slack",
+                    _ if pairing.expected.contains(&result) => "early",
+                    _ => "plain",
                 });
                 pairing.handle_confirmed(now, session);
                 results.insert(act.to_ascii_lowercase(), result);

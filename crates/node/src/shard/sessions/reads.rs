@@ -377,10 +377,14 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
     if read.reader.task.is_none() {
         let previews = previews_of(ledger, indices.iter().map(|index| read.objects[*index as usize]));
         if !previews.is_empty() {
-            ledger.once(read.reader.sight.mark(), lsn, Deferred::Reply(id.session, Reply::Previews(previews).into()));
+            ledger.wait_for(
+                read.reader.sight.mark(),
+                lsn,
+                Deferred::Reply(id.session, Reply::Previews(previews).into()),
+            );
         }
     }
-    ledger.once(
+    ledger.wait_for(
         read.reader.sight.mark(),
         lsn,
         Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }.into()),

@@ -14,7 +14,7 @@ use super::requests::{Desk, is_repeat};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Standing, hotline};
-use crate::shard::log::{Deferred, Waiter, retention};
+use crate::shard::log::{Deferred, Mark, Waiter, retention};
 use crate::shard::upkeep::price;
 
 pub(crate) struct Reception<'a> {
@@ -80,9 +80,13 @@ impl Reception<'_> {
         self.desk.ledger.commit(cx, Record::Settle);
         let proof = self.desk.ledger.appended();
         self.callers.get(session).expect("it was just added").welcomed_at = proof;
-        self.desk.ledger.after(proof, Deferred::Reply(session, Box::new(welcome)));
+        self.desk.ledger.wait_for(Mark::Saved, proof, Deferred::Reply(session, Box::new(welcome)));
         for warning in self.desk.ledger.tables().warnings().of(caller).to_vec() {
-            self.desk.ledger.after(proof, Deferred::Reply(session, Reply::Notice(Notice::Saved(warning)).into()));
+            self.desk.ledger.wait_for(
+                Mark::Saved,
+                proof,
+                Deferred::Reply(session, Reply::Notice(Notice::Saved(warning)).into()),
+            );
         }
     }
 
@@ -226,9 +230,11 @@ impl Reception<'_> {
         cx.chronicle.note_notice(cx.now, &notice);
         let Some(session) = self.callers.session_of(driver) else { return };
         match self.callers.get(session).map(|caller| caller.welcomed_at).filter(|at| !self.desk.ledger.is_saved(*at)) {
-            Some(welcomed_at) => {
-                self.desk.ledger.after(welcomed_at, Deferred::Reply(session, Reply::Notice(notice).into()))
-            }
+            Some(welcomed_at) => self.desk.ledger.wait_for(
+                Mark::Saved,
+                welcomed_at,
+                Deferred::Reply(session, Reply::Notice(notice).into()),
+            ),
             None => cx.reply(session, Reply::Notice(notice)),
         }
     }

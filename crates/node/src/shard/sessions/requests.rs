@@ -11,13 +11,13 @@ use upwell_store::tables::{Answer, By, Job, Record, StepId, Tables, is_news};
 
 use super::background;
 use super::long_history::warn_if_long;
-use super::pairing::{Haste, Pairing};
+use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline, judge_background};
-use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
+use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 
@@ -84,10 +84,10 @@ impl Desk<'_> {
                 Asker { id, reader: Reader { task: None, sight }, by }
             }
         };
-        let haste = match &op {
+        let deadline = match &op {
             Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
-            Op::Direct { .. } => Haste::Held,
-            _ => Haste::Urgent,
+            Op::Direct { .. } => cx.now + LAZY_FLUSH,
+            _ => AT_ONCE,
         };
         let is_pin = matches!(op, Op::Pin(_));
         if !is_repeat {
@@ -104,11 +104,7 @@ impl Desk<'_> {
             }
         }
         if confirm {
-            match haste {
-                Haste::Urgent => self.ledger.hasten(self.ledger.appended()),
-                Haste::Slack => self.ledger.hasten_soon(cx.now),
-                Haste::Held => {}
-            }
+            self.ledger.flush_by(Mark::Mirrored, self.ledger.appended(), deadline);
             self.confirm(cx, id, driver, is_pin);
         }
     }
@@ -117,15 +113,15 @@ impl Desk<'_> {
         let (ledger, confirmation) = (&mut *self.ledger, |mark| Deferred::Confirm(session, (mark, number)));
         let (lsn, has_two_marks) = (ledger.appended(), cx.view.charter.durability == Durability::Memory);
         if !has_two_marks {
-            return ledger.eventually_after(lsn, confirmation(Mark::Saved));
+            return ledger.defer(Mark::Saved, lsn, confirmation(Mark::Saved));
         }
         // An ID that is written down outlasts any power cut. So must a refusal, which no confirmation may overtake.
         if is_pin || !ledger.is_saved(ledger.last_refusal) {
-            return ledger.after(lsn, confirmation(Mark::Saved));
+            return ledger.wait_for(Mark::Saved, lsn, confirmation(Mark::Saved));
         }
-        ledger.eventually_once(Mark::Mirrored, lsn, confirmation(Mark::Mirrored));
+        ledger.defer(Mark::Mirrored, lsn, confirmation(Mark::Mirrored));
         if driver {
-            ledger.eventually_after(lsn, confirmation(Mark::Saved));
+            ledger.defer(Mark::Saved, lsn, confirmation(Mark::Saved));
         }
     }
 
@@ -305,7 +301,7 @@ impl Desk<'_> {
         if matches!(asker.by, By::Lease { .. }) {
             let reply = Reply::Refused { id, failure };
             self.ledger.last_refusal = self.ledger.appended();
-            self.ledger.after(self.ledger.appended(), Deferred::Reply(asker.id.session, reply.into()));
+            self.ledger.wait_for(Mark::Saved, self.ledger.appended(), Deferred::Reply(asker.id.session, reply.into()));
         }
     }
 
@@ -362,7 +358,7 @@ impl Desk<'_> {
                 id == proposed && tables.job(attempt.step.job).is_some_and(|job| job.is_in_streak_with(actor));
             let since = tables.streak(actor).filter(|(task, _)| has_joined && *task == attempt.step.job);
             if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since)) {
-                self.ledger.hasten(lsn);
+                self.ledger.flush_by(Mark::Mirrored, lsn, AT_ONCE);
             }
         }
     }
@@ -393,7 +389,7 @@ impl Desk<'_> {
         let Some((actor, call_lsn)) = attempt.and_then(|attempt| attempt.streak.latest_among(&child.needs)) else {
             return;
         };
-        self.ledger.hasten(call_lsn);
+        self.ledger.flush_by(Mark::Mirrored, call_lsn, AT_ONCE);
         if child.refs.contains(&actor.object()) {
             hotline::make_way(cx, self.executor, actor.task);
         }
@@ -461,7 +457,7 @@ impl Desk<'_> {
             attempt.replaying =
                 self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
             let identity = Reply::Identity { number, id, replaying: attempt.replaying };
-            self.ledger.once(Mark::Mirrored, saved_at, Deferred::Reply(session, identity.into()));
+            self.ledger.wait_for(Mark::Mirrored, saved_at, Deferred::Reply(session, identity.into()));
         }
         id
     }

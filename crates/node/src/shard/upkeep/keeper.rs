@@ -7,7 +7,7 @@ use upwell_store::tables::{Custody, Record};
 use super::reruns::Reruns;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::log::{Deferred, Ledger, Sight, Waiter};
+use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
 
 pub(crate) struct Keeper {
     /// Blobs on their way to the shard's copies that no record names yet, and whether they have arrived.
@@ -105,7 +105,7 @@ impl Keeper {
     /// Until the record that freed it is saved, a new primary would still need the blob.
     pub fn handle_freed(&mut self, ledger: &mut Ledger, blob: BlobId) {
         ledger.wake(blob.object());
-        ledger.eventually_after(ledger.appended(), Deferred::DropBlob(blob));
+        ledger.defer(Mark::Saved, ledger.appended(), Deferred::DropBlob(blob));
     }
 
     pub fn drop_blob(&mut self, cx: &mut Context, ledger: &Ledger, blob: BlobId) {
@@ -161,7 +161,7 @@ impl Keeper {
             _ => ledger.commit(cx, Record::Broken { blob: id, failure: Failure::Diverged { function } }),
         }
         self.end_rebuild(cx, ledger, id);
-        ledger.after(ledger.appended(), Deferred::Retry(waiter));
+        ledger.wait_for(Mark::Saved, ledger.appended(), Deferred::Retry(waiter));
     }
 
     fn end_rebuild(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) {
