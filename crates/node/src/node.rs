@@ -314,7 +314,7 @@ impl Node {
             self.handle_blob(now, event);
             stirred = true;
         }
-        self.commons.blobs.poll_suspects(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
+        self.commons.blobs.suspects.poll(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
         relaying::probe(now, &mut self.commons);
         if let Commons { view: Some(view), disks, copies, outbox, .. } = &mut self.commons {
             disks.poll(now, view, copies.shards(), outbox);
@@ -403,7 +403,7 @@ impl Node {
         }
         let may_yet_be_named = self.shards.get(blob.owner()).is_some_and(|shard| shard.may_yet_name(blob));
         if may_yet_be_named && self.commons.blobs.is_fresh(blob) {
-            self.commons.blobs.suspect(now, blob);
+            self.commons.blobs.suspects.add(now, blob);
         } else {
             self.commons.blobs.discard(now, blob, &mut self.commons.outbox);
         }

@@ -1,0 +1,114 @@
+//! A blob as a replica: having the shard's copies make one, keeping one on disk, and learning that none is left.
+
+use std::net::SocketAddr;
+
+use upwell_protocol::{BlobId, BlobMessage, Durability, Message, Peer, Purpose, ShardConfig, Time, View};
+
+use super::entry::Entry;
+use super::pulls::Pull;
+use super::{BlobEvent, Blobs};
+use crate::Output;
+use crate::context::Outbox;
+
+impl Blobs {
+    /// The primary has begun to have the blob copied.
+    pub fn handle_copying(&mut self, now: Time, blob: BlobId, purpose: Purpose, view: &View, out: &mut Outbox) {
+        let backups = view.shards.get(&blob.owner()).into_iter().flat_map(|config| &config.backups);
+        for backup in backups.filter(|_| purpose == Purpose::Awaited) {
+            self.push(now, blob, *backup, view, out);
+        }
+        if let Some(entry) = self.entries.get_mut(&blob) {
+            (entry.purpose, entry.checkpointed_at) = (purpose, (purpose == Purpose::Checkpoint).then_some(now));
+            entry.is_being_copied = true;
+        }
+    }
+
+    /// Somebody has begun to wait for the blob's replicas to have it.
+    pub fn hasten_copying(&mut self, blob: BlobId, view: &View, out: &mut Outbox) {
+        let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.purpose != Purpose::Awaited) else { return };
+        entry.purpose = Purpose::Awaited;
+        for follower in view.shards.get(&blob.owner()).into_iter().flat_map(|config| config.followers()) {
+            out.send(follower.address, Message::Blob(BlobMessage::Hasten { blob }));
+        }
+    }
+
+    pub fn handle_copied(&mut self, now: Time, blob: BlobId) {
+        let Some(entry) = self.entries.get_mut(&blob) else { return };
+        entry.is_being_copied = false;
+        if let Some((since, stock)) = entry.checkpointed_at.take().zip(entry.present) {
+            let rate = (stock.available_bytes as f64 / (now - since).as_secs_f64()) as u64;
+            self.checkpoint_bytes_per_s = Some(self.checkpoint_bytes_per_s.map_or(rate, |last| last.midpoint(rate)));
+        }
+    }
+
+    pub fn keep(
+        &mut self,
+        now: Time,
+        blob: BlobId,
+        from: Option<SocketAddr>,
+        durability: Durability,
+        out: &mut Outbox,
+    ) {
+        let entry = self.entries.entry(blob).or_default();
+        entry.kept = true;
+        let at = entry.expected_until.take().unwrap_or(now);
+        if entry.present.is_some() {
+            self.persist(blob, durability, out);
+        } else {
+            self.pulls.schedule(blob, Pull::new(at.max(now), from));
+        }
+    }
+
+    pub(super) fn persist(&mut self, blob: BlobId, durability: Durability, out: &mut Outbox) {
+        let Entry { persisted, present, purpose, .. } = self.entries[&blob];
+        match present.filter(|_| !persisted && durability != Durability::None) {
+            // Otherwise nothing waits for the disk, and so nothing would bound the queue.
+            Some(stock) if purpose == Purpose::Repair => self.repair_writes.add(blob, stock.available_bytes),
+            Some(_) => out.push(Output::PersistBlob(blob)),
+            None => {}
+        }
+        if persisted || durability == Durability::None {
+            self.events.push_back(BlobEvent::Kept(blob));
+        }
+    }
+
+    pub fn unkeep(&mut self, blob: BlobId) {
+        self.entries.entry(blob).and_modify(|entry| entry.kept = false);
+    }
+
+    pub fn handle_persisted(&mut self, blob: BlobId) {
+        self.repair_writes.end(blob);
+        if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
+            entry.persisted = true;
+            self.events.extend(entry.kept.then_some(BlobEvent::Kept(blob)));
+        }
+    }
+
+    pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
+        if let Some(entry) = self.entries.get_mut(&blob) {
+            (entry.present, entry.persisted) = (None, false);
+            self.repair_writes.end(blob);
+            self.want(now, blob);
+        }
+    }
+
+    /// Whether no copy of the blob's shard has it, as far as its primary can ever tell.
+    pub fn is_nowhere(&self, blob: BlobId, view: &View) -> bool {
+        let (Some(entry), Some(config)) = (self.entries.get(&blob), view.shards.get(&blob.owner())) else {
+            return false;
+        };
+        // Until a copy that is down has been replaced, it may return with the bytes.
+        let is_whole =
+            config.backups.len() + 1 >= view.charter.copies.into() || view.members.values().all(|member| member.alive);
+        let all_lack_it =
+            config.followers().copied().chain(returned(config, view)).all(|copy| entry.lacking.contains(&copy));
+        entry.present.is_none() && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
+    }
+}
+
+/// A lone primary's last backups that are alive again and have no part in the shard.
+/// They keep their blobs until it is whole.
+pub(super) fn returned(config: &ShardConfig, view: &View) -> impl Iterator<Item = Peer> {
+    let living = config.last_backups().filter_map(|node| Some(view.living(node)?.peer));
+    living.filter(|peer| !config.learners.contains(peer))
+}
