@@ -18,6 +18,7 @@ class Mode:
 MODES = {
     "default": Mode(),
     "memory": Mode(durability="memory"),
+    "ahead": Mode(flags=("--run-ahead",)),
     "declared": Mode(flags=("--declared",)),
     "ray": Mode(engine="ray"),
 }

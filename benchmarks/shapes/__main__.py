@@ -5,7 +5,7 @@ import json
 import os
 
 from benchmarks.training import clusters
-from benchmarks.training.engines import Engine
+from benchmarks.training.engines import Engine, describe_mode
 
 from .shapes import SHAPES, Bench
 
@@ -19,6 +19,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--durability", choices=["disk", "memory"], default="disk")
     parser.add_argument("--address", help="use this running cluster; every machine needs this package at the same path")
     parser.add_argument("--declared", action="store_true", help="tell Upwell which functions are deterministic")
+    parser.add_argument("--run-ahead", action="store_true", help="let Upwell run ahead of the log")
     parser.add_argument("--seconds", type=float, default=2, help="for each shape, after a warm-up")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
@@ -41,10 +42,12 @@ def main() -> None:
     engine, cluster, figures = Engine(options.engine, options.declared), start_cluster(options), {}
     try:
         address = cluster.address if cluster else options.address
-        engine.api.init(**{"address": address} if address else {"num_cpus": options.cores})
+        engine.connect(options.run_ahead, **{"address": address} if address else {"num_cpus": options.cores})
         nodes = engine.working_nodes()
         cores = round(sum(nodes.values())) if options.address else options.cores
         bench = Bench(engine, options.declared, cores, options.seconds)
+        if not options.json:
+            print(f"{options.engine}: {describe_mode(options.declared, options.run_ahead)}")
         for name in options.shapes or SHAPES:
             figures[name] = SHAPES[name](bench)
             if not options.json:
@@ -54,7 +57,8 @@ def main() -> None:
         if cluster:
             cluster.close(keep_logs=False)
     if options.json:
-        print(json.dumps({"engine": options.engine, "nodes": len(nodes), "declared": options.declared, **figures}))
+        setup = {name: getattr(options, name) for name in ("engine", "declared", "run_ahead")}
+        print(json.dumps({**setup, "nodes": len(nodes), **figures}))
 
 
 if __name__ == "__main__":

@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--start-at", type=float, metavar="UNIX_TIME", help="begin measuring then, and not once all are warm")
     add("--section-nodes", type=int, default=SECTION_NODES, help="the most nodes in a section (default: %(default)s)")
     add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
+    add("--run-ahead", action="store_true", help="let the whole job run ahead of the log, which weakens the promises")
 
     add = parser.add_argument_group("a fault, half way").add_mutually_exclusive_group().add_argument
     add("--kill", nargs="?", const="any", metavar="NODE", help="any, leader, driver, other (than those two), or an ID")
@@ -58,6 +59,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--kill needs a cluster that this program started; with --address, use --fault")
     if args.dashboard and (args.address or args.engine == "ray"):
         parser.error("--dashboard needs an Upwell cluster that this program started")
+    if args.run_ahead and args.engine == "ray":
+        parser.error("--run-ahead is Upwell's: Ray has no log to wait for")
     if args.kill and args.nodes < 3:
         parser.error("--kill needs at least 3 nodes")
     if args.engine == "ray" and args.kill == "any":
@@ -102,7 +105,7 @@ def start_cluster(args: argparse.Namespace, progress: Progress) -> Cluster:
 
 def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progress) -> dict:
     engine = Engine(args.engine, args.declared)
-    engine.api.init(address=cluster.address if cluster else args.address)
+    engine.connect(args.run_ahead, address=cluster.address if cluster else args.address)
     nodes = engine.working_nodes()
     cpus = round(sum(nodes.values()))
     cores = min(cpus, CORES) if cluster else cpus  # a small machine's nodes share its cores
@@ -123,7 +126,8 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
     tallies = driver.judge(window, spared)
     engine.api.shutdown()
     return {
-        **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared")},
+        **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared", "run_ahead")},
+        "durability": args.durability if cluster and args.engine == "upwell" else None,
         **{"nodes": len(nodes), "cores": cores, "simulators": simulators, "updates": len(driver.records[0].updates)},
         **figures(tallies, window, cores),
     }

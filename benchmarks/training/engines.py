@@ -6,11 +6,19 @@ import importlib
 from typing import Any
 
 
+def describe_mode(declared: bool, run_ahead: bool) -> str:
+    return f"{'declared' if declared else 'undeclared'}, {'running ahead' if run_ahead else 'not running ahead'}"
+
+
 class Engine:
     def __init__(self, name: str, declared: bool):
         self.name = name
         self.api: Any = importlib.import_module(name)
         self._declared = declared and name == "upwell"
+
+    def connect(self, run_ahead: bool, **options) -> None:
+        """The mode is always named, so that no setting in the environment can make a report untrue."""
+        self.api.init(**options, **{"run_ahead": run_ahead} if self.name == "upwell" else {})
 
     def task(self, function, *, deterministic: bool = False, **options):
         """`deterministic` says what is true of the code. The engine is told only in a declared run."""

@@ -3,6 +3,7 @@
 import sys
 import time
 
+from .engines import describe_mode
 from .trace import ACTOR_CALLS, TASKS, Kind
 
 TERMINAL_PERIOD_S = 0.25
@@ -36,7 +37,7 @@ def render(result: dict) -> str:
     lines = [
         "",
         f"{result['engine']}: {result['nodes']} nodes, {result['cores']} cores, {result['simulators']} simulators, "
-        f"{'declared' if result['declared'] else 'undeclared'}, seed {result['seed']}",
+        f"{describe_mode(result['declared'], result['run_ahead'])}, seed {result['seed']}",
         "",
         "Measured before the fault" if fault else f"Measured over {result['seconds']:g} s",
         _row("useful utilisation", _percent(result["utilisation"])),

@@ -52,7 +52,7 @@ BUGS = {
         "lsn <= self.appended",
     ),
     "show-an-unsaved-result": (
-        "node/src/shard/log/ledger.rs",
+        "node/src/shard/log/sight.rs",
         "Sight::Undeclared => marks.copied",
         "Sight::Undeclared => Lsn(0)",
     ),
@@ -177,7 +177,7 @@ BUGS = {
 }
 # These can show only with `memory` durability, so they are looked for with `--memory`.
 MEMORY_BUGS = {
-    "show-a-driver-what-is-only-mirrored": ("node/src/shard/log/ledger.rs", "if self == Sight::Driver {", "if false {"),
+    "show-a-driver-what-is-only-mirrored": ("node/src/shard/log/sight.rs", "if self == Sight::Driver {", "if false {"),
     "post-a-letter-that-is-only-mirrored": (
         "node/src/shard/mod.rs",
         "ledger.defer(Mark::Saved, lsn, Deferred::Post(to, count))",

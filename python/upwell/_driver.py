@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import json
 import os
 import subprocess
@@ -16,6 +17,7 @@ from upwell._embedded import EmbeddedNode, Size
 from upwell._native import Session
 from upwell._printing import Printer
 from upwell._process import Attachment, Environment, Program, attached, process
+from upwell.exceptions import SessionLost
 from upwell.job_config import JobConfig
 
 # Ray's settings for parts that we do not have, or that change nothing about what a program computes.
@@ -53,8 +55,20 @@ class Driver(Mapping[str, Any]):
         self.attachment = Attachment(Session.driver(address), program)
         self.address_info = _address_info(address, self.attachment)
         self._node = node
+        self._has_provisional_work = False
         self._printer = threading.Thread(target=self._print, args=(log_to_driver,), name="upwell-notices", daemon=True)
         self._printer.start()
+
+    def _run_ahead(self) -> None:
+        self.attachment.session.run_ahead()
+        self._has_provisional_work = self._node is None  # An embedded node's work ends with this process anyway.
+
+    def _save_provisional_work(self) -> None:
+        """Only a driver that dies may lose submissions, so one that ends waits for them."""
+        try:
+            self.attachment.session.flush()
+        except SessionLost as error:
+            print(f"upwell: this program ran ahead, and its last submissions may be lost: {error}", file=sys.stderr)
 
     def _run_everything_here(self) -> None:
         from upwell._local.session import LocalSession  # It imports much that nothing else needs.
@@ -74,12 +88,13 @@ class Driver(Mapping[str, Any]):
             print(_INTERRUPTED_EMBEDDED if self._node else _INTERRUPTED, file=sys.stderr)
 
     def _close(self) -> None:
-        try:
-            self.attachment.session.close()
-            self._printer.join()
-        finally:
+        with contextlib.ExitStack() as ending:
             if self._node:
-                self._node.stop()
+                ending.callback(self._node.stop)
+            ending.callback(self._printer.join)
+            ending.callback(self.attachment.session.close)
+            if self._has_provisional_work:
+                self._save_provisional_work()
 
     def disconnect(self) -> None:
         shutdown()
@@ -142,6 +157,7 @@ def init(
     log_to_driver: bool | None = True,
     local_mode: bool | None = False,
     on_divergence: str | None = None,
+    run_ahead: bool | None = None,
     **others: Any,
 ) -> Any:
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
@@ -158,6 +174,9 @@ def init(
             UPWELL_LOCAL_MODE. See docs/libraries.md.
         on_divergence: that option of `remote`, for every function and class that lacks it. The default is the one in
             UPWELL_ON_DIVERGENCE.
+        run_ahead: let this program and all its tasks and actors run ahead of the log. That is faster, but a driver that
+            dies may lose its last submissions, and the side effects of a process that died may show what never came to
+            pass. The default is False, unless UPWELL_RUN_AHEAD is 1. See docs/guarantees.md.
     """
     global _driver
     address = address or others.pop("redis_address", None)
@@ -175,7 +194,8 @@ def init(
     on_divergence = on_divergence or os.environ.get("UPWELL_ON_DIVERGENCE") or None
     _options.ACTOR.merge({}, {"namespace": namespace, "runtime_env": runtime_env, "on_divergence": on_divergence})
     if process.is_script:
-        return _connect_script(namespace, runtime_env, on_divergence)
+        return _connect_script(namespace, runtime_env, on_divergence, run_ahead)
+    run_ahead = _is_run_ahead_configured() if run_ahead is None else run_ahead
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
@@ -184,6 +204,8 @@ def init(
         local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
         driver = _connect(None if local_mode else resolve(address), size, namespace, log_to_driver is not False)
         try:
+            if run_ahead:
+                driver._run_ahead()
             if local_mode:
                 driver._run_everything_here()
             session, program = driver.attachment
@@ -194,6 +216,13 @@ def init(
         program = program.changed(environment=environment, on_divergence=on_divergence)
         _driver, process.attachment = driver, Attachment(session, program)
         return _driver
+
+
+def _is_run_ahead_configured() -> bool:
+    setting = os.environ.get("UPWELL_RUN_AHEAD", "")
+    if setting not in ("", "0", "1"):
+        raise ValueError(f"UPWELL_RUN_AHEAD must be 0 or 1, not {setting!r}.")
+    return setting == "1"
 
 
 def _connect(address: str | None, size: Size, namespace: str | None, log_to_driver: bool) -> Driver:
@@ -223,9 +252,15 @@ def is_initialized() -> bool:
     return process.attachment is not None
 
 
-def _connect_script(namespace: str | None, runtime_env: dict[str, Any], on_divergence: str | None) -> ScriptConnection:
+def _connect_script(
+    namespace: str | None, runtime_env: dict[str, Any], on_divergence: str | None, run_ahead: bool | None
+) -> ScriptConnection:
     """Only these options of `init()` count. The cluster is the one that the script was sent to."""
     session, program = attachment = attached()
+    if run_ahead:
+        session.run_ahead()
+    elif run_ahead is not None and session.runs_ahead:
+        raise RuntimeError("This script asks not to run ahead of the log, but was submitted with --run-ahead.")
     environment = _environments.extend(program.environment, runtime_env, attachment)
     program = program.changed(
         namespace=namespace or program.namespace,

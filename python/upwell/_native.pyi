@@ -605,6 +605,13 @@ class Session:
         It waits for the node to hang up first, so that the exit is not taken for a crash.
         """
 
+    def run_ahead(self) -> None:
+        """From now on this process's submissions and puts are provisional, and so are those of all its jobs."""
+
+    @property
+    def runs_ahead(self) -> bool:
+        """Whether the calling thread's program runs ahead of the log."""
+
     def flush(self) -> None:
         """Waits until all that this process has sent is saved."""
 

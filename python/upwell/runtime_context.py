@@ -94,6 +94,11 @@ class RuntimeContext:
         return attached().program.namespace
 
     @property
+    def runs_ahead(self) -> bool:
+        """Whether this program has chosen to run ahead of the log."""
+        return attached().session.runs_ahead
+
+    @property
     def runtime_env(self) -> RuntimeEnv:
         return RuntimeEnv(**attached().program.environment.describe())
 

@@ -115,9 +115,19 @@ impl Target {
 }
 
 #[derive(Args)]
+pub struct Mode {
+    /// Let the whole program run ahead of the log. It is faster, but a driver that dies may lose its last submissions,
+    /// and the side effects of a process that died may show what never came to pass
+    #[arg(long)]
+    pub run_ahead: bool,
+}
+
+#[derive(Args)]
 pub struct Run {
     #[command(flatten)]
     pub target: Target,
+    #[command(flatten)]
+    pub mode: Mode,
     /// Run every task and actor in the program's own process, where `breakpoint()` works
     #[arg(long, conflicts_with_all = ["dir", "address"])]
     pub debug: bool,
@@ -143,6 +153,8 @@ pub struct Run {
 pub struct Submit {
     #[command(flatten)]
     pub target: Target,
+    #[command(flatten)]
+    pub mode: Mode,
     /// Then do as `wait` does. The ID goes to standard error, and the job goes on if this command is interrupted
     #[arg(long)]
     pub wait: bool,

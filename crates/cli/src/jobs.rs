@@ -3,7 +3,7 @@
 use std::os::unix::process::CommandExt;
 use std::{path::Path, process::Command, thread};
 
-use crate::args::{Run, Submit, Target, Wait};
+use crate::args::{Mode, Run, Submit, Target, Wait};
 use crate::cluster::Cluster;
 use crate::error::{At, Error};
 
@@ -11,8 +11,9 @@ pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
     if args.drill {
         return drill(args, python);
     }
-    let Run { target, debug, script, .. } = args;
+    let Run { target, mode, debug, script, .. } = args;
     let mut command = Command::new(python);
+    command.envs(environment_of(mode));
     if target.is_named() {
         command.env("UPWELL_ADDRESS", address_of(target)?);
     }
@@ -22,20 +23,20 @@ pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
     Err(command.args(["-m", "upwell._as_ray"]).args(script).exec()).at(python)
 }
 
-fn drill(Run { cpus, gpus, resources, script, .. }: &Run, python: &Path) -> Result<(), Error> {
+fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Path) -> Result<(), Error> {
     // Whatever fits on a private node must fit on one of these.
     let cpus = cpus.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from) as f64);
     let mut command = Command::new(python);
-    command.args(["-m", "upwell._drill"]).arg(format!("--cpus={cpus}"));
+    command.envs(environment_of(mode)).args(["-m", "upwell._drill"]).arg(format!("--cpus={cpus}"));
     command
         .args(gpus.map(|gpus| format!("--gpus={gpus}")))
         .args(resources.as_ref().map(|it| format!("--resources={it}")));
     Err(command.arg("--").args(script).exec()).at(python)
 }
 
-pub fn submit(Submit { target, wait, script }: &Submit, python: &Path) -> Result<(), Error> {
+pub fn submit(Submit { target, mode, wait, script }: &Submit, python: &Path) -> Result<(), Error> {
     let verb = if *wait { "run" } else { "submit" };
-    Err(driver(python, verb, target)?.args(script).exec()).at(python)
+    Err(driver(python, verb, target)?.envs(environment_of(mode)).args(script).exec()).at(python)
 }
 
 pub fn wait(Wait { job, target }: &Wait, python: &Path) -> Result<(), Error> {
@@ -44,6 +45,10 @@ pub fn wait(Wait { job, target }: &Wait, python: &Path) -> Result<(), Error> {
 
 pub fn stop(target: &Target, what: &[String], python: &Path) -> Result<(), Error> {
     Err(driver(python, "stop", target)?.args(what).exec()).at(python)
+}
+
+fn environment_of(mode: &Mode) -> Option<(&'static str, &'static str)> {
+    mode.run_ahead.then_some(("UPWELL_RUN_AHEAD", "1"))
 }
 
 fn driver(python: &Path, verb: &str, target: &Target) -> Result<Command, Error> {

@@ -36,6 +36,13 @@ pub enum Purpose {
     Code,
 }
 
+/// What a submission inherits from whoever makes it.
+#[derive(Clone, Copy, Debug)]
+pub struct Program {
+    pub driver: CallerId,
+    pub runs_ahead: bool,
+}
+
 pub struct Author {
     pub exchange: Arc<Exchange>,
     pub contexts: Contexts,
@@ -110,7 +117,7 @@ impl Author {
         host: &impl Host,
         purpose: Purpose,
         blobs: Vec<Staged>,
-        op: impl FnOnce(TaskId, CallerId) -> Op,
+        op: impl FnOnce(TaskId, Program) -> Op,
     ) -> Result<Made, Error> {
         let context = self.contexts.get();
         let mut state = self.exchange.open()?;
@@ -122,13 +129,15 @@ impl Author {
             state = self.exchange.wait(host, Want::Room, None)?;
         }
         let step = if purpose == Purpose::Code { None } else { state.speak_for(context) };
-        let needs_save = self.saves && purpose == Purpose::Shown && !step.is_some_and(|step| step.implied);
+        let program = state.work.program_of(step.or(state.work.acting_for(context.step)), self.caller);
+        let is_excused = program.runs_ahead || step.is_some_and(|step| step.implied);
+        let needs_save = self.saves && purpose == Purpose::Shown && !is_excused;
         let replaying = step.filter(|step| step.replaying);
         let confirm = needs_save && replaying.is_none() && context.open_batches == 0;
 
         let id = self.next_id();
         let within = step.map(|step| step.id);
-        let op = op(id, state.work.acting_for(context.step).map_or(self.caller, |step| step.driver));
+        let op = op(id, program);
         let unhindered = within.filter(|_| !needs_save && replaying.is_none());
         if let Some(number) = unhindered.and_then(|task| calling::call(&mut state, task, &op)) {
             return Ok(Made { id, step: within, number, needs_save });

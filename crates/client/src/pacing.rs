@@ -21,7 +21,9 @@ const BURST_GAP: Duration = Duration::from_micros(50);
 const BURST_START: u32 = 8;
 
 pub const BATCH_HINT: &str = "This program spends most of its time waiting for each remote() or put() to be saved. \
-    Submit inside `with upwell.batch():`, or use remote_many(), so that they share one wait.";
+    Submit inside `with upwell.batch():`, or use remote_many(), so that they share one wait. Or let the whole program \
+    run ahead of the log, with `upwell run --run-ahead` or init(run_ahead=True), if it may lose its last submissions \
+    should its driver die.";
 
 /// When the last submission was made, and how many came just before it.
 pub struct Burst {

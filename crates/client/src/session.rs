@@ -113,8 +113,8 @@ impl Session {
             self.ask(host, Op::AwaitRoom { below }, None)?;
         }
         let digest = recipe.digest(digest, needs);
-        let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, driver| {
-            let mut spec = Spec { args, refs, ..recipe.spec(id, driver, needs) };
+        let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
+            let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
             Op::Submit { spec: Arc::new(spec), digest, child: None }
         })?;
@@ -162,6 +162,21 @@ impl Session {
             state.queue(None, Op::Hold(vec![id]));
         }
         object
+    }
+
+    /// From now on this driver's or script's submissions and puts are provisional, and so are those of all its jobs.
+    pub fn run_ahead(&self) -> Result<(), Error> {
+        let mut state = self.author.exchange.open()?;
+        let step = state.work.acting_for(self.author.contexts.get().step);
+        state.work.program_ahead = Some(state.work.program_of(step, self.author.caller).driver);
+        Ok(())
+    }
+
+    /// Whether the calling thread's program runs ahead.
+    pub fn runs_ahead(&self) -> Result<bool, Error> {
+        let (state, context) = (self.author.exchange.lock()?, self.author.contexts.get());
+        let step = state.work.reader(context).map(|(step, _)| step).or(state.work.acting_for(context.step));
+        Ok(state.work.program_of(step, self.author.caller).runs_ahead)
     }
 
     /// Until the matching [`Session::end_batch`], this thread's submissions and puts do not wait for their save.

@@ -414,7 +414,8 @@ pub struct Run {
     /// The results are already sealed, and this run only rebuilds the actor's state.
     pub finished: bool,
     /// The step is declared deterministic and all that it rests on is saved, so its submissions need no confirming.
-    /// For any other declared step this becomes true with its first confirmed request.
+    /// For any other declared step this becomes true with its first confirmed request. Nothing rests on it in a program
+    /// that runs ahead, where it is true at once.
     pub implied: bool,
     /// Which of the node's GPUs a task or a constructor has. A process that is given any has run nothing before, and
     /// will run no other job.

@@ -23,6 +23,8 @@ pub struct Spec {
     pub returns: u32,
     /// The user's claim that running this again does the same. For an actor, it covers every method.
     pub deterministic: bool,
+    /// Its program has chosen to run ahead of the log: see [`Spec::program_ahead`].
+    pub runs_ahead: bool,
     pub extras: Option<Box<Extras>>,
 }
 
@@ -151,6 +153,15 @@ impl Spec {
     /// The object that has a task's function.
     pub fn code(&self) -> Option<ObjectId> {
         self.needs.first().copied().filter(|_| matches!(self.kind, Kind::Task(_)))
+    }
+
+    /// The driver of this submission's program, if that runs ahead of the log. Such a program's jobs do not wait for
+    /// their submissions to be saved, and read each other's unsaved results on their own node. They die with whatever
+    /// the log loses, and all that they do comes later in it, so any saved part of it is a state that really was.
+    ///
+    /// A call runs as part of its actor's program, whoever made it.
+    pub fn program_ahead(&self) -> Option<CallerId> {
+        self.runs_ahead.then_some(self.driver)
     }
 
     pub fn is_declared_task(&self) -> bool {

@@ -256,6 +256,15 @@ impl Session {
         unsafe { libc::_exit(0) }
     }
 
+    fn run_ahead(&self) -> PyResult<()> {
+        self.client.run_ahead().or_raise()
+    }
+
+    #[getter]
+    fn runs_ahead(&self) -> PyResult<bool> {
+        self.client.runs_ahead().or_raise()
+    }
+
     fn flush(&self, py: Python) -> PyResult<()> {
         self.client.flush(&self.host(py)).or_raise()
     }

@@ -26,12 +26,24 @@ impl Shard {
     fn with_history() -> Self {
         let (label, args, needs, refs, deterministic, extras) = Default::default();
         let kind = Kind::Task(Demand::default());
-        let spec = Spec { id: TASK, driver: CALLER, kind, label, args, needs, refs, returns: 1, deterministic, extras };
+        let spec = Spec {
+            id: TASK,
+            driver: CALLER,
+            kind,
+            label,
+            args,
+            needs,
+            refs,
+            returns: 1,
+            deterministic,
+            runs_ahead: false,
+            extras,
+        };
         let mut shard = Shard::new(0);
         shard.apply(Record::Submit { by: By::Lease { caller: CALLER, number: 1, driver: true }, spec: spec.into() });
         let by = By::Step { step: StepId { job: TASK, index: 0 }, slot: None };
         for put in puts() {
-            shard.apply(Record::Put { by, id: put.task, value: Value::done() });
+            shard.apply(Record::Put { by, id: put.task, value: Value::done(), program: None });
             shard.apply(Record::Hold {
                 routes: Vec::new(),
                 by,

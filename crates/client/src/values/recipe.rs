@@ -5,6 +5,7 @@ use upwell_scheduler::Newborn;
 
 use super::digest::Hash;
 use crate::Ref;
+use crate::author::Program;
 
 /// All of a submission but its arguments. It keeps its code or its actor alive.
 #[derive(Clone, Debug)]
@@ -97,7 +98,7 @@ impl Recipe {
     }
 
     /// A spec with no arguments yet. A named actor needs its own claim, so that it starts only once that is settled.
-    pub(crate) fn spec(&self, id: TaskId, driver: CallerId, needs: &[ObjectId]) -> Spec {
+    pub(crate) fn spec(&self, id: TaskId, Program { driver, runs_ahead }: Program, needs: &[ObjectId]) -> Spec {
         let has_code = matches!(self.kind, Kind::Task(_) | Kind::Actor(..));
         let code = self.target.as_ref().filter(|_| has_code).map(Ref::id);
         let claim = (self.is_actor() && self.returns == 1).then(|| id.result(0));
@@ -111,6 +112,7 @@ impl Recipe {
             refs: Vec::new(),
             returns: self.returns,
             deterministic: self.deterministic,
+            runs_ahead,
             extras: self.extras.clone(),
         }
     }

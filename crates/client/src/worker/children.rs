@@ -33,7 +33,8 @@ impl Children<'_> {
         let (id, args) = (author.next_id(), args.to_vec());
         let Some(child) = recipe.newborn(id, step.id, &args) else { return Ok(None) };
         let (now, deadline) = (state.time(Instant::now()), state.nursery.deadline());
-        let shared = state.nursery.keep(now, child, || recipe.spec(id, step.driver, &[]));
+        let program = state.work.program_of(Some(step), author.caller);
+        let shared = state.nursery.keep(now, child, || recipe.spec(id, program, &[]));
         if shared.is_some() {
             alert_keeper(&state, now, deadline);
         }

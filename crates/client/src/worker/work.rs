@@ -12,6 +12,7 @@ use super::cancellations::Cancellations;
 use super::effort::EffortMeter;
 use super::vigil::Vigil;
 use crate::Delivery;
+use crate::author::Program;
 use crate::inputs::Inputs;
 use crate::threads::context::Context;
 
@@ -38,6 +39,8 @@ pub struct Step {
     pub driver: CallerId,
     pub is_task: bool,
     pub deterministic: bool,
+    /// It is a task of a program that runs ahead.
+    pub runs_ahead: bool,
     pub replaying: bool,
     pub finished: bool,
     pub implied: bool,
@@ -60,6 +63,8 @@ struct Bundle {
 
 #[derive(Default)]
 pub struct Work {
+    /// The driver of this whole process's program, if that runs ahead. Tasks come and go, so each has its own say.
+    pub program_ahead: Option<CallerId>,
     orders: VecDeque<Order>,
     bundle: Option<Bundle>,
     steps: Map<TaskId, Step>,
@@ -195,6 +200,11 @@ impl Work {
                 }
                 _ => false,
             };
+            if let Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } = &order
+                && spec.demand().is_some()
+            {
+                self.program_ahead = spec.program_ahead();
+            }
             self.inputs.become_actor(self.is_concurrent);
         }
         match &order {
@@ -211,9 +221,21 @@ impl Work {
         let is_task = matches!(spec.kind, Kind::Task(_));
         // SAFETY: it has no preconditions.
         let thread = unsafe { libc::pthread_self() };
-        let branch = Branch::MAIN;
-        let step =
-            Step { id, driver, is_task, deterministic, replaying, finished, implied, unhurried, began, branch, thread };
+        let (branch, runs_ahead) = (Branch::MAIN, is_task && spec.runs_ahead);
+        let step = Step {
+            id,
+            driver,
+            is_task,
+            deterministic,
+            runs_ahead,
+            replaying,
+            finished,
+            implied,
+            unhurried,
+            began,
+            branch,
+            thread,
+        };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
     }
@@ -240,16 +262,26 @@ impl Work {
         self.steps.get(&id).copied().or(self.background.filter(|background| background.id == id))
     }
 
+    /// The program that a step's submissions are part of, or with `None` those of this process, `own`.
+    pub fn program_of(&self, step: Option<Step>, own: CallerId) -> Program {
+        match (self.program_ahead, step) {
+            (Some(driver), _) => Program { driver, runs_ahead: true },
+            (None, Some(Step { driver, runs_ahead, .. })) => Program { driver, runs_ahead },
+            (None, None) => Program { driver: own, runs_ahead: false },
+        }
+    }
+
     /// Until the node says otherwise, an earlier worker may have left it a history.
     pub fn begin_background(&mut self, id: TaskId, driver: CallerId) {
         self.inputs.has_strands = true;
-        let (is_task, deterministic, finished, implied, unhurried) = Default::default();
+        let (is_task, deterministic, runs_ahead, finished, implied, unhurried) = Default::default();
         let (began, thread, replaying) = (Instant::now(), 0, true);
         self.background = Some(Step {
             id,
             driver,
             is_task,
             deterministic,
+            runs_ahead,
             replaying,
             finished,
             implied,

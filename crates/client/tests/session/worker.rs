@@ -26,6 +26,7 @@ fn task(position: u64) -> Run {
         refs: Vec::new(),
         returns: 1,
         deterministic: true,
+        runs_ahead: false,
         extras: None,
     };
     Run {

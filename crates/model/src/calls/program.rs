@@ -26,7 +26,19 @@ pub fn driver_call_id(number: u8) -> TaskId {
 
 fn spec(id: TaskId, kind: Kind, returns: u32) -> Spec {
     let (label, args, needs, refs) = Default::default();
-    Spec { id, driver: DRIVER, kind, label, args, needs, refs, returns, deterministic: false, extras: None }
+    Spec {
+        id,
+        driver: DRIVER,
+        kind,
+        label,
+        args,
+        needs,
+        refs,
+        returns,
+        deterministic: false,
+        runs_ahead: false,
+        extras: None,
+    }
 }
 
 fn demand() -> Demand {

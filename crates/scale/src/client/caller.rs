@@ -172,7 +172,19 @@ impl Caller {
         let mut args = codec::encode(&function);
         args.resize(args.len().max(ARGUMENT_BYTES), 0);
         let (label, deterministic) = (function.label().into(), function.is_declared(&cx.shape.work));
-        Spec { id, driver, kind, label, args: args.into(), needs, refs, returns, deterministic, extras: None }
+        Spec {
+            id,
+            driver,
+            kind,
+            label,
+            args: args.into(),
+            needs,
+            refs,
+            returns,
+            deterministic,
+            runs_ahead: false,
+            extras: None,
+        }
     }
 
     pub fn lookup(&mut self, name: String, driver: CallerId) -> Spec {
@@ -187,6 +199,7 @@ impl Caller {
             refs,
             returns: 1,
             deterministic,
+            runs_ahead: false,
             extras: None,
         }
     }

@@ -69,7 +69,8 @@ struct Running {
 
 /// Whether the task asks for nothing that running in its parent's stead could not give it.
 fn is_keepable(spec: &Spec, environment: u64) -> bool {
-    let Spec { kind, needs, refs, deterministic, extras, returns, id: _, driver: _, label: _, args: _ } = spec;
+    let Spec { kind, needs, refs, deterministic, extras, returns, id: _, driver: _, runs_ahead: _, label: _, args: _ } =
+        spec;
     let Kind::Task(Demand { resources, placement, max_retries, terms, on_divergence: _ }) = kind else { return false };
     let is_usual = **terms == Conditions { environment, ..Conditions::default() };
     let is_plain = is_usual && *placement == Placement::Anywhere && Resources::cpus(1).covers(resources);

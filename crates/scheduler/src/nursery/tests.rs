@@ -15,7 +15,19 @@ fn spec(id: TaskId) -> Arc<Spec> {
     let kind = Kind::Task(Demand { resources: Resources::cpus(1), max_retries: 3, ..Demand::default() });
     let (label, args, refs) = Default::default();
     let needs = vec![CODE.result(0)];
-    Arc::new(Spec { id, driver: CALLER, kind, label, args, needs, refs, returns: 1, deterministic: true, extras: None })
+    Arc::new(Spec {
+        id,
+        driver: CALLER,
+        kind,
+        label,
+        args,
+        needs,
+        refs,
+        returns: 1,
+        deterministic: true,
+        runs_ahead: false,
+        extras: None,
+    })
 }
 
 fn keep(nursery: &mut Nursery, position: u64) -> bool {

@@ -59,7 +59,8 @@ impl Submitter {
         let extras = (extras != Extras::default()).then(|| extras.into());
         let origin =
             Origin { step, instruction, digest: submission_digest(seed, &args), token, function: Some(function) };
-        let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, extras };
+        let spec =
+            Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead: false, extras };
         Some(Submission { spec, origin, seed })
     }
 
@@ -77,6 +78,7 @@ impl Submitter {
             needs: Vec::new(),
             refs: Vec::new(),
             deterministic: false,
+            runs_ahead: false,
             extras: None,
         };
         (spec, origin)

@@ -214,9 +214,10 @@ fn may_book(job: &Job) -> bool {
 
 /// Has `deliver` send a job's call on its way, and notes what that means for a streak or a booking.
 pub(super) fn call(d: &mut Delivery, caller: TaskId, actor: ActorId, spec: &Spec, deliver: impl FnOnce(&mut Delivery)) {
+    let is_same_program = d.tables.job(actor.task).is_none_or(|it| it.spec().program_ahead() == spec.program_ahead());
     let Some(job) = d.tables.jobs.get_mut(&caller).filter(|job| may_book(job)) else { return deliver(d) };
     // An argument might come from one of the calls that a booking holds up.
-    let is_fit = spec.deterministic && spec.needs.is_empty();
+    let is_fit = spec.deterministic && spec.needs.is_empty() && is_same_program;
     match &mut job.partner {
         Some(Partner { actor: booked, booked_calls: Some(calls) }) if is_fit && *booked == actor => {
             *calls += 1;

@@ -113,10 +113,10 @@ fn void(d: &mut Delivery, task: TaskId) -> bool {
     let Some(call) = d.tables.lanes.unsent_mut(task) else { return false };
     let Spec { id, driver, ref kind, ref label, returns, .. } = *call.spec;
     debug_assert!(matches!(kind, Kind::Call(_)));
-    let (args, needs, refs, deterministic) = Default::default();
+    let (args, needs, refs, deterministic, runs_ahead) = Default::default();
     let (kind, label, extras) =
         (kind.clone(), label.clone(), Some(Box::new(Extras { is_void: true, ..Extras::default() })));
-    let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, extras };
+    let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead, extras };
     let spec = std::mem::replace(&mut call.spec, Arc::new(spec));
 
     let (objects, failure) = (&mut d.tables.objects, Failure::Cancelled { function: spec.label.clone() });

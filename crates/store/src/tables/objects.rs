@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
-use upwell_protocol::{ActorId, Blob, BlobId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
+use upwell_protocol::{ActorId, Blob, BlobId, CallerId, Failure, Lsn, Map, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::actor::Turn;
 use super::debts::Debts;
@@ -66,6 +66,8 @@ pub struct Marks {
     pub reproducible: Lsn,
     /// That holds only while nobody could cancel the task that made it.
     pub needs_privacy: bool,
+    /// The driver of the program that made it here. If that runs ahead, its own jobs need not wait at all.
+    pub program: Option<CallerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ pub(super) enum Chore {
 
 impl Marks {
     pub(super) fn at(lsn: Lsn) -> Self {
-        Marks { copied: lsn, reproducible: lsn, needs_privacy: false }
+        Marks { copied: lsn, reproducible: lsn, needs_privacy: false, program: None }
     }
 }
 
@@ -358,6 +360,17 @@ impl Objects {
     }
 
     /// The first value wins. One that nothing holds is dropped.
+    /// Says whose these values are, as far as the record at `lsn` has sealed them.
+    pub(super) fn attribute(&mut self, ids: impl IntoIterator<Item = ObjectId>, lsn: Lsn, program: Option<CallerId>) {
+        for id in ids {
+            if let Some(Entry { state: State::Sealed(sealed), .. }) = self.entries.get_mut(&id)
+                && sealed.marks.copied == lsn
+            {
+                sealed.marks.program = program;
+            }
+        }
+    }
+
     pub(super) fn seal(&mut self, id: ObjectId, value: Value, marks: Marks) {
         if !self.is_pending(id) {
             return;

@@ -29,7 +29,7 @@ pub(super) fn finish_step(
     if is_overruled || is_slow(took_us) || (keeps_no_history && id.index == 0) {
         booking::upset(job, d.lsn);
     }
-    let step = job.step(id.index).expect("a running step is in its job");
+    let (program, step) = (job.spec().program_ahead(), job.step(id.index).expect("a running step is in its job"));
     // What a task has made of an actor's replies is safe from a kill only once it is saved.
     let is_protected = if is_actor { booking::protects(job, step) } else { step.history.is_empty() };
     let basis = job.basis_of(step).max(linked_at.unwrap_or_default());
@@ -44,11 +44,14 @@ pub(super) fn finish_step(
         blobs.push(blob.id.object());
     }
     let (task, shard) = (step.spec.id, tables.shard);
-    let is_implied = step.spec.deterministic && is_protected && !is_overruled;
+    // Code that runs ahead may have read what no lineage would bring back.
+    let is_ahead = program.is_some() || step.spec.runs_ahead;
+    let is_implied = step.spec.deterministic && is_protected && !is_overruled && !is_ahead;
     let marks = Marks {
         copied: d.lsn,
         reproducible: if is_implied { basis } else { d.lsn },
         needs_privacy: !is_actor && linked_at.is_none(),
+        program,
     };
     if is_actor && task == id.job {
         // A constructor has no results: the one that its spec may list is the registry's to give.

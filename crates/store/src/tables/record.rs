@@ -39,6 +39,9 @@ pub enum Record {
         by: By,
         id: TaskId,
         value: Value,
+        /// As in [`super::Marks`], which matter only to the primary that wrote this.
+        #[serde(skip)]
+        program: Option<CallerId>,
     },
     Hold {
         by: By,

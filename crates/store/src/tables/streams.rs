@@ -62,6 +62,7 @@ pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
 pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest }: Yield) {
     let job = d.tables.jobs.named(id.job);
     let spec = job.step(id.index).expect("a running step is in its job").spec.clone();
+    let program = job.spec().program_ahead();
     let so_far = job.annex.get_or_insert_default().yielded.entry(id.index).or_default();
     match item.filter(|_| index == so_far.count) {
         Some(item) => {
@@ -71,6 +72,7 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest 
                 d.tables.objects.admit_blob(blob, || Custody::Copied);
             }
             send(d, &spec, index, Piece::Item(item));
+            d.tables.objects.attribute([spec.id.link(index), spec.id.item(index)], d.lsn, program);
             d.tables.objects.release_all(blob.map(BlobId::object));
         }
         None => {
@@ -91,6 +93,8 @@ pub(super) fn finish(d: &mut Delivery, id: StepId) {
     let Yielded { count, is_broken, .. } = so_far(d.tables, id);
     let failure = is_broken.then(|| Failure::StreamDiverged { function: spec.label.clone() });
     send(d, &spec, count, Piece::End(failure));
+    let program = d.tables.jobs.named(id.job).spec().program_ahead();
+    d.tables.objects.attribute([spec.id.link(count)], d.lsn, program);
 }
 
 /// The step will not run to its end. Its failure ends its stream, unless that is broken.

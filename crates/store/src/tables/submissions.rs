@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{Failure, Kind, Lsn, ObjectId, Spec, TaskId, Value};
+use upwell_protocol::{CallerId, Failure, Kind, Lsn, ObjectId, Spec, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job::{Answer, Job};
@@ -26,7 +26,8 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     };
     let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
     // A declared parent would submit this again, so the submission rests on no more than the parent does.
-    let rests_on = parent.filter(|(_, step)| step.spec.deterministic).map_or(d.lsn, |(job, step)| job.basis_of(step));
+    let sure_parent = parent.filter(|(job, step)| step.spec.deterministic && !job.spec().runs_ahead);
+    let rests_on = sure_parent.map_or(d.lsn, |(job, step)| job.basis_of(step));
     match &spec.kind {
         Kind::Task(_) => add_job(d, spec, depth, rests_on),
         Kind::Actor(_, options) => {
@@ -87,10 +88,10 @@ pub(super) fn refuse(d: &mut Delivery, by: By, spec: &Spec, failure: &Failure) {
     objects.release_all(spec.creates());
 }
 
-pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value) {
+pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value, program: Option<CallerId>) {
     let blob = admit_copied(d.tables, &value);
     create(d.tables, by, id, [id.result(0)], None);
-    d.tables.objects.seal(id.result(0), value, Marks::at(d.lsn));
+    d.tables.objects.seal(id.result(0), value, Marks { program, ..Marks::at(d.lsn) });
     d.tables.objects.release_all(blob.into_iter().chain([id.result(0)]));
 }
 

@@ -161,16 +161,19 @@ impl Host {
         }
         self.next = Some(index);
         let step = job.step(index)?;
-        if self.keeps_no_history && index > 0 {
-            // A call that the next primary had not heard of would be run again, though it may have no retries.
-            let basis = job.has_state().then(|| job.basis_of(step))?;
+        // A call that the next primary had not heard of would be run again, though it may have no retries.
+        let may_run_only_once = self.keeps_no_history && index > 0;
+        // Its arguments may hold what is unsaved, unless it came in a letter, and that must not reach another program.
+        let is_from_ahead = step.spec.runs_ahead && step.spec.id.owner() == ledger.shard;
+        if may_run_only_once || (is_from_ahead && step.spec.program_ahead() != job.spec().program_ahead()) {
+            let basis = (job.has_state() || !may_run_only_once).then(|| job.basis_of(step))?;
             if !ledger.has_reached(Mark::Mirrored, basis) {
                 self.stalled = true;
                 ledger.wait_for(Mark::Mirrored, basis, Deferred::Retry(Waiter::Job(self.job)));
                 return None;
             }
         }
-        let (needs, sight) = (step.spec.needs.clone(), Sight::of_arguments(&step.spec));
+        let (needs, sight) = (step.spec.needs.clone(), Sight::of_arguments(job.spec(), &step.spec));
         let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, sight);
         self.stalled = values.is_err();
         let (id, values) = (StepId { job: self.job, index }, values.ok()?);

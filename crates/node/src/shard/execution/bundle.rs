@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Reply, Run};
-use upwell_protocol::{SessionId, TaskId, Value};
+use upwell_protocol::{SessionId, Spec, TaskId, Value};
 use upwell_scheduler::{Local, RunTimes};
 use upwell_store::tables::{Job, Progress, StepId};
 
@@ -40,7 +40,8 @@ pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u
         values,
         replaying: step.has_run() || is_restart,
         finished: step.progress != Progress::Open,
-        implied: step.spec.deterministic && ledger.has_reached(Mark::Mirrored, step.rests_on),
+        implied: step.spec.deterministic
+            && (job.spec().runs_ahead || ledger.has_reached(Mark::Mirrored, step.rests_on)),
         gpus,
         unhurried: job.can_risk_a_crash() && step.spec.allows_haste(),
     }
@@ -67,12 +68,11 @@ pub(crate) fn lead(
 fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
     let shape = shape_of(ledger.tables().job(first.spec.id).expect("a step is run from the tables"));
     // Code that may be shown to a declared task may not yet be shown to others.
-    let likeness = (first.spec.code(), first.spec.driver, first.spec.deterministic);
+    let likeness = |spec: &Spec| (spec.code(), spec.driver, spec.deterministic, spec.runs_ahead);
+    let alike = likeness(&first.spec);
     let can_follow = |job: &Job| {
         let is_fresh = job.step(0).is_some_and(|step| !step.has_run());
-        is_fresh
-            && job.can_risk_a_crash()
-            && (job.spec().code(), job.spec().driver, job.spec().deterministic) == likeness
+        is_fresh && job.can_risk_a_crash() && likeness(job.spec()) == alike
     };
     let (mut runs, mut size_bytes) = (Vec::with_capacity(size.min(1 + local.load().queued as usize)), 0);
     runs.push(first);
@@ -80,9 +80,9 @@ fn fill(cx: &mut Context, ledger: &mut Ledger, local: &mut Local, first: Run, si
         let is_wanted = |id: TaskId| ledger.tables().job(id).is_some_and(can_follow);
         let Some(job) = local.take_next(&shape, is_wanted) else { break };
         let mut run = order(ledger, StepId { job, index: 0 }, Vec::new(), Vec::new());
+        let sight = Sight::of_arguments(&run.spec, &run.spec);
         // A task whose values cannot be shown yet is queued again when they can.
-        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, Sight::of_arguments(&run.spec))
-        {
+        if let Ok(values) = ledger.gather(cx, Waiter::Job(job), &run.spec.needs[1..], 0, sight) {
             size_bytes += run.spec.args.len() + values.iter().map(Value::inline_bytes).sum::<usize>();
             run.values = values;
             runs.push(run);

@@ -104,11 +104,14 @@ impl Executor {
         Some(Replay { attempt, host, kills: &mut self.kills })
     }
 
-    /// For the threads that a worker's steps have started: they are declared code if all those steps are.
+    /// For the threads that a worker's steps have started: they are declared, or run ahead, if all those steps do.
     pub fn sight_of(&self, ledger: &Ledger, session: SessionId) -> Sight {
+        let tables = ledger.tables();
         let on_worker = self.attempts.values().filter(|attempt| attempt.session == session);
-        let specs = on_worker.filter_map(|attempt| ledger.tables().step(attempt.step)).map(|step| &*step.spec);
-        specs.min_by_key(|spec| spec.deterministic).map_or(Sight::Undeclared, Sight::of)
+        let sights = on_worker.filter_map(|attempt| Sight::of_step(tables, attempt.step));
+        let common = sights.reduce(|one, other| if one == other { one } else { Sight::Undeclared });
+        let of_idle_actor = || Some(Sight::of(tables.job(self.actor_on(session)?)?.spec(), None));
+        common.or_else(of_idle_actor).unwrap_or(Sight::Undeclared)
     }
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
@@ -201,7 +204,7 @@ impl Executor {
             self.pump(cx, ledger, keeper, id);
             return true;
         }
-        let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec()));
+        let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec(), job.spec()));
         let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, sight) else {
             self.staffing.release(id);
             return true;

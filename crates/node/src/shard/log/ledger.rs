@@ -3,14 +3,13 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{
-    BlobId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, Spec, TaskId, Time, Value, earliest,
-};
-use upwell_store::tables::{Effect, Marks, Record, Tables};
+use upwell_protocol::{BlobId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, earliest};
+use upwell_store::tables::{Effect, Record, Tables};
 
 use super::flush::{AT_ONCE, FlushTimer, LAZY_FLUSH};
 use super::gate::{Gate, Mark, Reached};
 use super::private::PrivateChildren;
+use super::sight::Sight;
 use super::snapshots::Snapshots;
 use super::stopwatch::Stopwatch;
 use crate::Applying;
@@ -61,52 +60,6 @@ pub(crate) enum Deferred {
     /// This many letters from that shard are saved.
     Acknowledge(ShardId, u64),
     DropBlob(BlobId),
-}
-
-/// How soon a reader may be shown a value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Sight {
-    /// Once it is on every copy's disk. The others are for workers, and go by the earlier mark.
-    Driver,
-    /// Once it is copied.
-    Undeclared,
-    /// Once it can be reproduced.
-    Declared,
-    /// The same, for an argument of a step that is about to start.
-    DeclaredArgument,
-    /// The same, but the reply to the call in the record at `call` rests on an earlier record.
-    InStreak { call: Lsn, rests_on: Lsn },
-}
-
-impl Sight {
-    pub fn of(spec: &Spec) -> Self {
-        if spec.deterministic { Sight::Declared } else { Sight::Undeclared }
-    }
-
-    pub fn of_arguments(spec: &Spec) -> Self {
-        if spec.deterministic { Sight::DeclaredArgument } else { Sight::Undeclared }
-    }
-
-    pub fn is_declared(self) -> bool {
-        !matches!(self, Sight::Driver | Sight::Undeclared)
-    }
-
-    pub fn mark(self) -> Mark {
-        if self == Sight::Driver { Mark::Saved } else { Mark::Mirrored }
-    }
-
-    fn needs(self, task: TaskId, marks: Marks, private: &PrivateChildren) -> Lsn {
-        let may_be_cancelled = || match self {
-            Sight::DeclaredArgument => !private.may_show_as_argument(task),
-            _ => !private.may_show_to_holder(task),
-        };
-        match self {
-            Sight::Driver | Sight::Undeclared => marks.copied,
-            _ if marks.needs_privacy && may_be_cancelled() => marks.copied,
-            Sight::InStreak { call, rests_on } if marks.reproducible == call => rests_on,
-            Sight::Declared | Sight::DeclaredArgument | Sight::InStreak { .. } => marks.reproducible,
-        }
-    }
 }
 
 /// Why values cannot be shown yet. The waiter will be retried.

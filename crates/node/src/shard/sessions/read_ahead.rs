@@ -19,16 +19,16 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
-    /// The results after `read` that anyone may be shown, if reads have been going that way.
-    pub fn after(&mut self, ledger: &Ledger, read: ObjectId) -> Vec<ObjectId> {
+    /// The results after `read` that any thread of the reader's process may be shown, if reads have been going that way.
+    pub fn after(&mut self, ledger: &Ledger, read: ObjectId, sight: Sight) -> Vec<ObjectId> {
+        let sight = if sight.is_ahead() { sight } else { Sight::Undeclared };
         let TaskId { caller, position } = read.task;
         let is_in_order = |(first, last): &(u64, u64)| *first < position && position <= last.saturating_add(MAX_GAP);
         let ahead = if self.covered.get(&caller).is_some_and(is_in_order) { MAX_AHEAD } else { 0 };
         let objects = ledger.tables().objects();
         let later = (1..=ahead).map(|nth| TaskId { caller, position: position.saturating_add(nth) }.result(0));
-        let is_safe = |id: &ObjectId| {
-            !objects.is_error(*id) && ledger.is_saved(ledger.showable_at([*id].into_iter(), Sight::Undeclared))
-        };
+        let is_safe =
+            |id: &ObjectId| !objects.is_error(*id) && ledger.is_saved(ledger.showable_at([*id].into_iter(), sight));
         let ready: Vec<_> = later.take_while(|id| objects.value(*id).is_some()).filter(is_safe).collect();
         if self.covered.len() >= MAX_CALLERS {
             self.covered.clear();

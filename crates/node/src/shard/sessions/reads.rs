@@ -179,7 +179,8 @@ impl Reads {
                             if let [object] = read.objects[..]
                                 && !matches!(read.reader.sight, Sight::InStreak { .. })
                             {
-                                let previews = previews_of(ledger, self.read_ahead.after(ledger, object).into_iter());
+                                let following = self.read_ahead.after(ledger, object, read.reader.sight);
+                                let previews = previews_of(ledger, following.into_iter());
                                 if !previews.is_empty() {
                                     cx.reply(id.session, Reply::Previews(previews));
                                 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
-    Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, ObjectId, Placement, SessionId, Spec, TaskId,
+    Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, Lsn, ObjectId, Placement, SessionId, Spec,
+    TaskId,
 };
 use upwell_store::tables::{Answer, By, Job, Record, StepId, Tables, is_news};
 
@@ -65,16 +66,15 @@ impl Desk<'_> {
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.ledger.tables());
         let lease = By::Lease { caller, number, driver };
-        let step =
-            self.executor.attempt(session, within).and_then(|attempt| Some((attempt.step, tables.step(attempt.step)?)));
+        let step = self.executor.attempt(session, within).map(|attempt| attempt.step);
+        let step = step.and_then(|step| Some((step, Sight::of_step(tables, step)?)));
         // The job has just ended, say for what its replay did. Made on the lease, these could be made a second time.
         if step.is_none() && matches!(op, Op::Submit { .. }) && self.executor.attempt(session, within).is_some() {
             return;
         }
         let asker = match step {
-            Some((step, state)) => {
-                let reader = Reader { task: within, sight: Sight::of(&state.spec) };
-                Asker { id, reader, by: By::Step { step, slot: None } }
+            Some((step, sight)) => {
+                Asker { id, reader: Reader { task: within, sight }, by: By::Step { step, slot: None } }
             }
             None => {
                 let host = self.executor.host_on(session).filter(|_| within == Some(caller.background()));
@@ -138,7 +138,12 @@ impl Desk<'_> {
             }
             Op::Put { id, value, digest, .. } => {
                 let refusal = if let Body::Failure(failure) = &value.body { Some(failure.clone()) } else { None };
-                self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value });
+                let program = match self.sight_ahead(asker).unwrap_or(reader.sight) {
+                    Sight::Ahead(program) => Some(program),
+                    Sight::Driver => Some(id.caller),
+                    _ => None,
+                };
+                self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value, program });
                 refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
             Op::Hold(objects) => self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, objects)),
@@ -159,18 +164,19 @@ impl Desk<'_> {
                 };
                 let stepper = reader.task.filter(|_| matches!(sight, Sight::InStreak { .. }));
                 let offered = stepper.and_then(|task| hotline::offer(cx, self.ledger, self.executor, id, task));
-                let sight = offered.unwrap_or(sight);
+                let sight = if reader.sight.is_ahead() { reader.sight } else { offered.unwrap_or(sight) };
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout, until_error } => {
                 self.end_streak(cx, asker);
                 self.hold_strays(cx, by, &objects);
+                let sight = self.sight_ahead(asker).unwrap_or(reader.sight);
                 self.reads.wait(
                     cx,
                     self.ledger,
                     self.executor,
                     id,
-                    reader,
+                    Reader { sight, ..reader },
                     Wait { objects, count: count as usize, timeout, until_error },
                 );
             }
@@ -296,6 +302,13 @@ impl Desk<'_> {
         self.ledger.await_seals(Waiter::Session(session), &kills, 0).is_err()
     }
 
+    /// If the asker runs ahead. So it may if it is a worker's thread, or its lease, and no step.
+    fn sight_ahead(&self, Asker { id, reader, .. }: Asker) -> Option<Sight> {
+        let is_thread = reader.task.is_none() && reader.sight != Sight::Driver;
+        let sight = if is_thread { self.executor.sight_of(self.ledger, id.session) } else { reader.sight };
+        sight.is_ahead().then_some(sight)
+    }
+
     /// A step is not told, since its replay would not be.
     fn tell_of_refusal(&mut self, asker: Asker, id: TaskId, failure: Failure) {
         if matches!(asker.by, By::Lease { .. }) {
@@ -357,7 +370,9 @@ impl Desk<'_> {
             let has_joined =
                 id == proposed && tables.job(attempt.step.job).is_some_and(|job| job.is_in_streak_with(actor));
             let since = tables.streak(actor).filter(|(task, _)| has_joined && *task == attempt.step.job);
-            if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since)) {
+            if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since))
+                && !asker.reader.sight.is_ahead()
+            {
                 self.ledger.flush_by(Mark::Mirrored, lsn, AT_ONCE);
             }
         }
@@ -389,7 +404,9 @@ impl Desk<'_> {
         let Some((actor, call_lsn)) = attempt.and_then(|attempt| attempt.streak.latest_among(&child.needs)) else {
             return;
         };
-        self.ledger.flush_by(Mark::Mirrored, call_lsn, AT_ONCE);
+        if !child.runs_ahead {
+            self.ledger.flush_by(Mark::Mirrored, call_lsn, AT_ONCE);
+        }
         if child.refs.contains(&actor.object()) {
             hotline::make_way(cx, self.executor, actor.task);
         }
@@ -449,7 +466,11 @@ impl Desk<'_> {
         if let Some(record) = record {
             self.ledger.commit(cx, record);
         }
-        let saved_at = if is_implied { attempt.began } else { self.ledger.appended() };
+        let saved_at = match asker.reader.sight {
+            Sight::Ahead(_) => Lsn(0),
+            _ if is_implied => attempt.began,
+            _ => self.ledger.appended(),
+        };
         if attempt.replaying {
             if let Some(news) = self.ledger.tables().step(attempt.step).and_then(|it| attempt.news_of_catching_up(it)) {
                 cx.reply(session, news);
