@@ -1,6 +1,7 @@
 """Programs whose recovery is delicate: errors that race, a rollout in relays, odd state, and a very long history."""
 
 import asyncio
+import contextlib
 import random
 import time
 
@@ -48,6 +49,13 @@ def _show(folder, name, step, action, reply) -> None:
     diary(folder).note("shown", rollout=name, step=step, action=action, reply=reply)
 
 
+def _miss_a_file(folder) -> None:
+    """No attempt may be told that it moved a file that was never there."""
+    with contextlib.suppress(FileNotFoundError):
+        (folder / "absent").rename(folder / "moved")
+        raise AssertionError("a file that never existed was renamed")
+
+
 @task
 def gambler(name, size, ledger, folder, steps):
     """A rollout whose every action is the error that a list raised. A re-run that raised another would step twice."""
@@ -58,6 +66,7 @@ def gambler(name, size, ledger, folder, steps):
         runners += [child.remote(f"brief{index}", "raises" if dice.random() < 0.1 else None) for index in range(4)]
         actions.append(first_error(runners))
         take_cue(folder)
+        _miss_a_file(folder)
         replies.append(upwell.get(ledger.apply.remote(name, step, actions[-1])))
         _show(folder, name, step, actions[-1], replies[-1])
     return make(name, digest(name, replies[-1][1]), size, actions=actions, replies=replies)

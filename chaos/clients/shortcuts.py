@@ -52,8 +52,12 @@ def sight(folder: Path, name: str, value, by: str, **more) -> None:
     diary(folder).note("saw", name=name, value=value, by=by, **more)
 
 
+@upwell.unrecorded()
 def take_cue(folder: Path) -> None:
-    """If a fault is waiting for this moment, freezes this worker's node, so that nothing more can be saved."""
+    """If a fault is waiting for this moment, freezes this worker's node, so that nothing more can be saved.
+
+    If the engine replayed the rename, a re-run would freeze another node, with no fault there to end that.
+    """
     with contextlib.suppress(FileNotFoundError):
         (folder / record.CUE).rename(folder / record.TAKEN_CUE)
         psutil.Process().parent().parent().send_signal(signal.SIGSTOP)
