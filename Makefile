@@ -57,7 +57,6 @@ chaos: build
 
 # Thirty ordinary programs, each through the deaths of nodes and workers: see docs/audit.md. It needs root.
 ordinary: build .venv/dev-tools
-	$(BIN)/pip install --quiet pybullet
 	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
 
 # See docs/fuzzing.md. Each target's corpus grows from one run to the next, in build/fuzz.

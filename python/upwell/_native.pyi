@@ -623,3 +623,74 @@ class Session:
 
     def notify(self, driver: str, stream: Literal["stdout", "stderr", "warning"], source: str, text: str) -> None:
         """Sends a notice at once."""
+
+class SnapshotDeclined(RuntimeError):
+    """No image was made. The message says what the process has that cannot be carried."""
+
+    is_passing: bool
+    """Whether it was only a mishap, so that another attempt may well succeed."""
+
+class ImageRefused(RuntimeError):
+    """The image is damaged, lacks an earlier one, or does not fit this machine. The process is as it was."""
+
+@final
+class Written:
+    """An image that is complete."""
+
+    id: bytes
+    needs: list[bytes]
+    """The IDs of the earlier images whose pages it uses."""
+    index: bytes
+    """What a later capture is given, in order to be a delta against this one."""
+    requirements: bytes
+    size: int
+    memory_bytes: int
+    cpu_s: float
+    """Of its writer."""
+
+@final
+class ImageWriter:
+    """The process that is writing an image. It is killed if this is dropped, or if the thread that captured ends."""
+
+    pause_s: float
+
+    def fileno(self) -> int:
+        """Readable once it has finished. A capture made meanwhile must be told to leave it."""
+
+    def poll(self) -> Written | None: ...
+    def wait(self) -> Written:
+        """The outcome can be taken once. It may raise `SnapshotDeclined`."""
+
+@final
+class Resumed:
+    """What `restore_image` passed on."""
+
+    note: bytes
+    fds: list[int]
+
+def capture_image(
+    out_fd: int,
+    *,
+    earlier: Sequence[Buffer] = (),
+    inherit_fds: Sequence[int] = (0, 1, 2),
+    leave_fds: Sequence[int] = (),
+    leave_threads: Sequence[str] = (),
+    leave_mappings: Sequence[str] = (),
+    copy_ranges: Sequence[tuple[int, int]] = (),
+) -> ImageWriter | Resumed:
+    """Starts writing an image of this process to an empty file. It returns again in each process restored from that.
+
+    There `inherit_fds` are the restoring process's, and `leave_fds` can only be closed. Threads whose names begin with
+    any of `leave_threads` are gone. Mappings whose paths contain any of `leave_mappings` cannot be read, but for the
+    `copy_ranges` (address and length), which must not change until the image is written. All else is as it was.
+    """
+
+def image_index(image: Buffer) -> Written: ...
+def image_lacks(requirements: bytes) -> list[str]:
+    """Names each thing that this machine would need in order to restore the image, and has not."""
+
+def try_image(images: Sequence[Buffer]) -> float:
+    """Restores the first image in a fork, which ends before its own code would run. Gives the CPU seconds taken."""
+
+def restore_image(images: Sequence[Buffer], note: bytes = b"", pass_fds: Sequence[int] = ()) -> NoReturn:
+    """Turns this process, which must have one thread, into that of the first image. The rest are its `needs`."""

@@ -3,6 +3,7 @@
 mod caller;
 mod children;
 mod host;
+mod images;
 mod inputs;
 mod order;
 mod payload;
@@ -35,6 +36,8 @@ mod _native {
     use crate::{
         caller::Caller,
         host::{SessionLost, ShardQuarantinedError},
+        images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
+        images::{capture_image, image_index, image_lacks, restore_image, try_image},
         inputs::{ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},

@@ -1,0 +1,167 @@
+//! Images of the whole process: see the `snapshot` crate.
+
+use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::slice;
+
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Writer};
+
+pyo3::create_exception!(upwell._native, SnapshotDeclined, PyRuntimeError, "No image was made, for the reason given.");
+pyo3::create_exception!(upwell._native, ImageRefused, PyRuntimeError, "The image cannot be restored here.");
+
+fn declined(py: Python, why: Declined) -> PyErr {
+    let error = SnapshotDeclined::new_err(why.to_string());
+    error.value(py).setattr("is_passing", matches!(why, Declined::Failed(_))).err().unwrap_or(error)
+}
+
+fn refused(why: Refused) -> PyErr {
+    ImageRefused::new_err(why.to_string())
+}
+
+struct Buffers(Vec<PyUntypedBuffer>);
+
+impl Buffers {
+    fn of(objects: &[Bound<PyAny>]) -> PyResult<Self> {
+        let buffers = objects.iter().map(PyUntypedBuffer::get).collect::<PyResult<Vec<_>>>()?;
+        let are_whole = buffers.iter().all(|buffer| buffer.is_c_contiguous() && !buffer.buf_ptr().is_null());
+        are_whole.then_some(Buffers(buffers)).ok_or_else(|| PyValueError::new_err("an image must be contiguous"))
+    }
+
+    fn slices(&self) -> Vec<&[u8]> {
+        // SAFETY: each is contiguous, and stays where it is while it is exported. Callers do not write to images.
+        self.0.iter().map(|it| unsafe { slice::from_raw_parts(it.buf_ptr().cast(), it.len_bytes()) }).collect()
+    }
+}
+
+#[pyfunction]
+#[pyo3(signature = (
+    out_fd, *, earlier = vec![], inherit_fds = vec![0, 1, 2], leave_fds = vec![], leave_threads = vec![],
+    leave_mappings = vec![], copy_ranges = vec![],
+))]
+#[expect(clippy::too_many_arguments, reason = "they are keywords")]
+pub fn capture_image<'py>(
+    py: Python<'py>,
+    out_fd: u16,
+    earlier: Vec<Bound<PyAny>>,
+    inherit_fds: Vec<RawFd>,
+    leave_fds: Vec<RawFd>,
+    leave_threads: Vec<String>,
+    leave_mappings: Vec<String>,
+    copy_ranges: Vec<(usize, usize)>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let earlier = Buffers::of(&earlier)?;
+    let options = Options {
+        earlier: earlier.slices(),
+        inherit_descriptors: inherit_fds,
+        leave_descriptors: leave_fds,
+        leave_threads,
+        leave_mappings,
+        copy_ranges: copy_ranges.into_iter().map(|(start, bytes)| start..start + bytes).collect(),
+    };
+    // SAFETY: the caller keeps the file open for the call, and answers for what it leaves out.
+    let captured = unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), &options) };
+    match captured.map_err(|why| declined(py, why))? {
+        Captured::Writing(writer) => {
+            let (pause_s, descriptor) = (writer.pause().as_secs_f64(), writer.descriptor());
+            Ok(Bound::new(py, ImageWriter { writer: Some(writer), pause_s, descriptor })?.into_any())
+        }
+        Captured::Resumed(resumed) => {
+            let fds = resumed.descriptors.into_iter().map(IntoRawFd::into_raw_fd).collect();
+            Ok(Bound::new(py, Resumed { note: PyBytes::new(py, &resumed.note).unbind(), fds })?.into_any())
+        }
+    }
+}
+
+#[pyclass(module = "upwell._native")]
+pub struct ImageWriter {
+    writer: Option<Writer>,
+    #[pyo3(get)]
+    pause_s: f64,
+    descriptor: RawFd,
+}
+
+#[pymethods]
+impl ImageWriter {
+    fn fileno(&self) -> RawFd {
+        self.descriptor
+    }
+
+    fn poll(&mut self, py: Python) -> PyResult<Option<Written>> {
+        let is_busy = self.writer.is_some() && {
+            // SAFETY: the writer keeps it open.
+            let outcome = unsafe { BorrowedFd::borrow_raw(self.descriptor) };
+            poll(&mut [PollFd::new(&outcome, PollFlags::IN)], Some(&Timespec::default())).unwrap_or(0) == 0
+        };
+        if is_busy { Ok(None) } else { self.wait(py).map(Some) }
+    }
+
+    fn wait(&mut self, py: Python) -> PyResult<Written> {
+        let writer = self.writer.take().ok_or_else(|| PyValueError::new_err("its outcome has been taken"))?;
+        let written = py.detach(|| writer.wait()).map_err(|why| declined(py, why))?;
+        Written::read(py, &written.index, written.cpu.as_secs_f64())
+    }
+}
+
+#[pyclass(module = "upwell._native", frozen, get_all)]
+pub struct Written {
+    id: Py<PyBytes>,
+    needs: Vec<Py<PyBytes>>,
+    index: Py<PyBytes>,
+    requirements: Py<PyBytes>,
+    size: usize,
+    memory_bytes: usize,
+    cpu_s: f64,
+}
+
+impl Written {
+    fn read(py: Python, image: &[u8], cpu_s: f64) -> PyResult<Self> {
+        let index = Index::read(image).map_err(refused)?;
+        let bytes = |bytes: &[u8]| PyBytes::new(py, bytes).unbind();
+        Ok(Written {
+            id: bytes(&index.id().0),
+            needs: index.needs().iter().map(|id| bytes(&id.0)).collect(),
+            index: bytes(&image[image.len() - index.index_bytes()..]),
+            requirements: bytes(&index.requirements().encode()),
+            size: index.image_bytes(),
+            memory_bytes: index.memory_bytes(),
+            cpu_s,
+        })
+    }
+}
+
+#[pyclass(module = "upwell._native", frozen, get_all)]
+pub struct Resumed {
+    note: Py<PyBytes>,
+    fds: Vec<RawFd>,
+}
+
+#[pyfunction]
+pub fn image_index(image: Bound<PyAny>) -> PyResult<Written> {
+    Written::read(image.py(), Buffers::of(slice::from_ref(&image))?.slices()[0], 0.0)
+}
+
+#[pyfunction]
+pub fn image_lacks(py: Python, requirements: &[u8]) -> PyResult<Vec<String>> {
+    py.detach(|| Requirements::decode(requirements).map(|needed| needed.lacking())).map_err(refused)
+}
+
+#[pyfunction]
+pub fn try_image(py: Python, images: Vec<Bound<PyAny>>) -> PyResult<f64> {
+    let buffers = Buffers::of(&images)?;
+    let images = buffers.slices();
+    // SAFETY: images come from the cluster, as the code that a worker runs does.
+    py.detach(|| unsafe { upwell_snapshot::try_restore(&images) }).map(|cpu| cpu.as_secs_f64()).map_err(refused)
+}
+
+#[pyfunction]
+#[pyo3(signature = (images, note = &[][..], pass_fds = vec![]))]
+pub fn restore_image(images: Vec<Bound<PyAny>>, note: &[u8], pass_fds: Vec<u16>) -> PyResult<()> {
+    let pass: Vec<RawFd> = pass_fds.into_iter().map(RawFd::from).collect();
+    // SAFETY: as for `try_image`.
+    let Err(why) = unsafe { upwell_snapshot::restore(&Buffers::of(&images)?.slices(), note, &pass) };
+    Err(refused(why))
+}

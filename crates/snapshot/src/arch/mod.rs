@@ -1,0 +1,29 @@
+//! The only code that knows the processor. On any other, images are declined before they come to need it.
+
+#[cfg_attr(all(target_arch = "x86_64", target_env = "gnu"), path = "x86_64.rs")]
+#[cfg_attr(not(all(target_arch = "x86_64", target_env = "gnu")), path = "unsupported.rs")]
+mod native;
+
+pub use native::*;
+
+/// A system call's number, and then its arguments.
+pub type Call = [usize; 7];
+
+/// What a process exits with if a restore fails once its old memory is gone.
+pub const SWITCH_FAILED: i32 = 86;
+
+/// Where a thread goes on from: the stack on which `suspend` left its registers, and its thread-local storage.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Context {
+    pub stack: usize,
+    pub thread_pointer: usize,
+}
+
+/// What a signal found a thread doing.
+#[derive(Clone, Copy, Debug)]
+pub struct Interruption {
+    pub instruction: usize,
+    pub stack: usize,
+    /// Of the system call that it has just left, if it has.
+    pub result: isize,
+}

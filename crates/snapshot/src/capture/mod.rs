@@ -1,0 +1,179 @@
+//! The pause: stop the other threads, fork, and let them go.
+
+mod layout;
+mod memory;
+mod writer;
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, ptr};
+
+use rustix::pipe::{PipeFlags, pipe_with};
+
+use self::layout::PrivatelyShared;
+use self::writer::Job;
+pub use self::writer::Written;
+use crate::descriptors::Inventory;
+use crate::process::{self, Settings};
+use crate::restore::Handover;
+use crate::threads::{Parked, Rseq, Stopped, or_die};
+use crate::{Declined, maps, sys};
+
+/// Room in the list of mappings for each that was there just before the pause, and for as many again.
+const MAPS_BYTES_PER_LINE: usize = 512;
+
+/// What the caller answers for itself. Anything else that cannot be carried is declined.
+#[derive(Clone, Debug, Default)]
+pub struct Options<'a> {
+    /// Indexes of earlier images that will be kept, and so need not be repeated.
+    pub earlier: Vec<&'a [u8]>,
+    /// After a restore, each of these numbers is whatever it was in the restoring process.
+    pub inherit_descriptors: Vec<RawFd>,
+    /// After a restore, these can only be closed.
+    pub leave_descriptors: Vec<RawFd>,
+    /// Threads whose names begin so are not restored.
+    pub leave_threads: Vec<String>,
+    /// Mappings whose paths contain any of these come back as reserved addresses that cannot be read.
+    pub leave_mappings: Vec<String>,
+    /// Parts of those mappings that come back after all, as private memory. They must not change until it is written.
+    pub copy_ranges: Vec<Range<usize>>,
+}
+
+#[derive(Debug)]
+pub enum Captured {
+    /// This is the process that called.
+    Writing(Writer),
+    /// This is one that has been restored from the image.
+    Resumed(Resumed),
+}
+
+/// What the restoring process passed on.
+#[derive(Debug)]
+pub struct Resumed {
+    pub note: Vec<u8>,
+    pub descriptors: Vec<OwnedFd>,
+}
+
+/// Starts writing an image of this process to `out`, an empty file. It returns once here, and once more in each
+/// process that is restored from the image.
+///
+/// # Safety
+/// In a restored process nothing may read the mappings that were left, or depend on the threads that were.
+pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, Declined> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let began = Instant::now();
+    if let Some(shortcoming) = process::shortcoming() {
+        return Err(Declined::Platform(shortcoming.into()));
+    }
+    let (outcome, report) = pipe_with(PipeFlags::CLOEXEC)?;
+    let mut descriptors = Inventory::take(options, &[out.as_raw_fd(), outcome.as_raw_fd(), report.as_raw_fd()])?;
+    process::check_can_be_carried()?;
+    let mappings = maps::own()?;
+    let mut shared = PrivatelyShared::find(&mappings, options)?;
+    let vdso = mappings.iter().find(|mapping| mapping.is_vdso()).map_or(0..0, |vdso| vdso.range.clone());
+    let mut listing = vec![0; (mappings.len() + 64) * MAPS_BYTES_PER_LINE];
+    Rseq::find();
+
+    let mut others = Stopped::all(&options.leave_threads, &vdso)?;
+    // Until they are released nothing may allocate, not even an error.
+    let mask = sys::set_signal_mask(u64::MAX);
+    let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
+    let listing = descriptors
+        .refresh()
+        .map_err(io::Error::from)
+        .and(shared.save())
+        .and_then(|()| sys::read_into(c"/proc/thread-self/maps", &mut listing));
+    let mut forked = Err(io::ErrorKind::Other.into());
+    let restored = match listing {
+        Ok(listing) => {
+            let first = others.choose_first(&me);
+            me.suspend(|| {
+                let job = Job {
+                    options,
+                    descriptors: &descriptors,
+                    shared: &shared,
+                    listing,
+                    first_thread: first.context(),
+                    has_threads: others.carries_any(),
+                    paused_at: SystemTime::now(),
+                    out: out.as_raw_fd(),
+                    report: report.as_raw_fd(),
+                };
+                forked = job.start();
+            })
+        }
+        Err(error) => {
+            forked = Err(error);
+            None
+        }
+    };
+    if let Some(handover) = restored {
+        // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
+        unsafe {
+            or_die(settings.apply());
+            shared.put_back();
+            or_die(others.restart(handover, sys::monotonic_ns() - paused_ns));
+            Handover::end_if_trial(handover);
+        }
+    }
+    drop(others);
+    sys::set_signal_mask(mask);
+
+    Ok(match restored {
+        // SAFETY: `restore` gave that address, and nothing else takes it.
+        Some(handover) => Captured::Resumed(unsafe { Handover::take(handover) }),
+        None => {
+            let (child, parent) = (Some(forked?), std::process::id());
+            Captured::Writing(Writer { child, parent, outcome: outcome.into(), pause: began.elapsed() })
+        }
+    })
+}
+
+/// The process that is writing an image. It is killed if this is dropped, or if the thread that captured ends.
+#[derive(Debug)]
+pub struct Writer {
+    child: Option<libc::pid_t>,
+    /// A copy of this in a fork, or in a later image, has no child.
+    parent: u32,
+    outcome: File,
+    pause: Duration,
+}
+
+impl Writer {
+    /// How long the call to `capture` took.
+    pub fn pause(&self) -> Duration {
+        self.pause
+    }
+
+    /// It becomes readable when `wait` would return. A capture made meanwhile must be told to leave it.
+    pub fn descriptor(&self) -> RawFd {
+        self.outcome.as_raw_fd()
+    }
+
+    pub fn wait(mut self) -> Result<Written, Declined> {
+        let child = self.own_child().ok_or_else(|| Declined::Failed("its writer belongs to another process".into()))?;
+        let mut report = Vec::new();
+        let read = io::Read::read_to_end(&mut self.outcome, &mut report);
+        self.child = None;
+        let (status, cpu) = sys::reap(child)?;
+        read?;
+        writer::read_report(&report, status, cpu)
+    }
+
+    fn own_child(&self) -> Option<libc::pid_t> {
+        self.child.filter(|_| self.parent == std::process::id())
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if let Some(child) = self.own_child() {
+            sys::kill(child);
+            _ = sys::reap(child);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The forked child that writes an image.
+
+use std::fs::File;
+use std::hint::black_box;
+use std::io::{self, Write};
+use std::mem::ManuallyDrop;
+use std::os::fd::{FromRawFd, RawFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::{Duration, SystemTime};
+
+use super::layout::{self, PrivatelyShared};
+use super::memory::Frozen;
+use crate::arch::Context;
+use crate::descriptors::Inventory;
+use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements};
+use crate::maps::{self, Mapping};
+use crate::process::{self, Bounds, SignalAction};
+use crate::{Declined, Options, sys};
+
+/// Another thread may have been stopped with an allocator's lock, which in the writer nobody would ever release.
+const ALLOCATOR_TIMEOUT_S: u32 = 5;
+
+/// An image that is complete in its file.
+#[derive(Debug)]
+pub struct Written {
+    /// For [`Index::read`], and for the options of later captures.
+    pub index: Vec<u8>,
+    /// All that the writer took, in the kernel too.
+    pub cpu: Duration,
+}
+
+pub struct Job<'a> {
+    pub options: &'a Options<'a>,
+    pub descriptors: &'a Inventory,
+    pub shared: &'a PrivatelyShared,
+    /// Of the process's mappings, at the pause.
+    pub listing: &'a [u8],
+    pub first_thread: Context,
+    pub has_threads: bool,
+    pub paused_at: SystemTime,
+    pub out: RawFd,
+    pub report: RawFd,
+}
+
+impl Job<'_> {
+    /// All signals must be blocked.
+    pub fn start(&self) -> io::Result<libc::pid_t> {
+        let parent = rustix::process::getpid();
+        // SAFETY: the only locks that the child takes are the allocators', under an alarm, and it exits below.
+        if let Some(child) = unsafe { sys::fork_unseen() }? {
+            return Ok(child);
+        }
+        sys::die_with(parent);
+        let written = catch_unwind(AssertUnwindSafe(|| self.write()));
+        let outcome = written.unwrap_or_else(|_| Err(Declined::Failed("its writer panicked".into())));
+        // SAFETY: in this process nothing else uses it.
+        let mut report = unsafe { File::from_raw_fd(self.report) };
+        _ = report.write_all(&postcard::to_stdvec(&outcome).unwrap_or_default());
+        sys::exit(0)
+    }
+
+    fn write(&self) -> Result<Vec<u8>, Declined> {
+        let heap_end = process::heap_end();
+        let frozen = Frozen::fork()?;
+        _ = rustix::thread::set_name(c"upwell-image");
+        probe_allocators();
+        let open = sys::open_descriptors()?;
+        for &number in open.iter().filter(|number| ![self.out, self.report].contains(number)) {
+            // SAFETY: their owners never run here.
+            unsafe { sys::close(number) };
+        }
+
+        let earlier: Result<Vec<_>, _> = self.options.earlier.iter().map(|index| Index::read(index)).collect();
+        let earlier = earlier.map_err(|error| Declined::Failed(format!("of an earlier one, {error}")))?;
+        let mut files = FileCatalog::new(&earlier, self.paused_at)?;
+        let (descriptors, mut paths) = self.descriptors.describe(&open, &mut files)?;
+        let mappings = self.complete(frozen.mappings()?)?;
+        let regions = layout::plan(&mappings, self.options, &mut files)?;
+        if !self.shared.are_those_of(&regions) {
+            return Err(Declined::Failed("shared memory was mapped just as the process paused".into()));
+        }
+        let directory = std::env::current_dir().map_err(|_| Declined::Holds("a deleted working folder".into()))?;
+        paths.push(directory.clone());
+
+        // SAFETY: in this process nothing else uses it.
+        let out = ManuallyDrop::new(unsafe { File::from_raw_fd(self.out) });
+        let mut pages = PageWriter::new(&*out, &earlier)?;
+        frozen.copy(&regions, &mut pages)?;
+        let manifest = Manifest {
+            requirements: Requirements::here(self.has_threads, files.files, paths)?,
+            regions: regions.into_iter().map(|(region, _)| region).collect(),
+            pages: pages.finish()?,
+            descriptors,
+            directory,
+            bounds: Bounds::read(heap_end)?,
+            vdso: mappings.iter().find(|mapping| mapping.is_vdso()).map_or(0..0, |vdso| vdso.range.clone()),
+            first_thread: self.first_thread,
+        };
+        let index = manifest.encode_index()?;
+        (&*out).write_all(&index)?;
+        Ok(index)
+    }
+
+    /// A mapping can be kept from forks. If the caller leaves it anyway, its addresses must still be reserved.
+    fn complete(&self, mut forked: Vec<Mapping>) -> Result<Vec<Mapping>, Declined> {
+        let mut absent = maps::parse(self.listing)?;
+        absent.retain(|mapping| {
+            let place = forked.partition_point(|other| other.range.end <= mapping.range.start);
+            forked.get(place).is_none_or(|other| other.range.start >= mapping.range.end)
+        });
+        if let Some(lost) = absent.iter().find(|mapping| !layout::is_left(mapping, self.options)) {
+            let path = if lost.has_file() { lost.name() } else { format!("{:#x}", lost.range.start) };
+            return Err(Declined::Mapping { path, why: "is hidden from forks".into() });
+        }
+        forked.extend(absent);
+        forked.sort_by_key(|mapping| mapping.range.start);
+        Ok(forked)
+    }
+}
+
+fn probe_allocators() {
+    // SAFETY: the alarm has its default action, and the block is freed once.
+    unsafe {
+        SignalAction::default().install(libc::SIGALRM);
+        sys::set_signal_mask(!(1 << (libc::SIGALRM - 1)));
+        libc::alarm(ALLOCATOR_TIMEOUT_S);
+        libc::free(black_box(libc::malloc(64 << 10)));
+        drop(black_box(Vec::<u8>::with_capacity(64 << 10)));
+        libc::alarm(0);
+    }
+}
+
+pub fn read_report(report: &[u8], status: i32, cpu: Duration) -> Result<Written, Declined> {
+    match postcard::from_bytes::<Result<Vec<u8>, Declined>>(report) {
+        Ok(outcome) => outcome.map(|index| Written { index, cpu }),
+        Err(_) => Err(Declined::Failed(format!("its writer ended with {}", sys::describe_end(status)))),
+    }
+}

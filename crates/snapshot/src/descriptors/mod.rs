@@ -1,0 +1,38 @@
+//! Descriptors are opened again to the same thing under the same number, or else there is no image.
+
+mod inventory;
+mod reopening;
+
+use std::os::fd::RawFd;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::inventory::Inventory;
+pub use self::reopening::Reopened;
+use crate::image::FileId;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Descriptor {
+    number: RawFd,
+    closes_on_exec: bool,
+    /// As `F_GETFL` gives them.
+    flags: u32,
+    target: Target,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Target {
+    /// Whatever the restoring process has under this number.
+    Inherited,
+    /// Nothing that can be read or written. It only keeps the number from being used again.
+    Left,
+    /// It shares the offset and flags of an earlier descriptor.
+    Duplicate(RawFd),
+    File {
+        file: FileId,
+        offset: u64,
+    },
+    /// A folder, or a device without state.
+    Path(PathBuf),
+}

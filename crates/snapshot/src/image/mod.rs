@@ -1,0 +1,135 @@
+//! An image is its blocks of compressed pages, then its manifest, then a trailer. The last two are its *index*.
+//!
+//! A page is known by its digest. One that an earlier image holds is only referred to, and one that is still a file's,
+//! or all zeros, is not mentioned. So an image is a delta against whatever its writer was told will be kept.
+
+mod files;
+mod pages;
+mod requirements;
+
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+pub use self::files::{FileCatalog, FileId};
+pub use self::pages::{PageWriter, read_pages};
+pub use self::requirements::Requirements;
+use crate::Refused;
+use crate::arch::Context;
+use crate::descriptors::Descriptor;
+use crate::process::Bounds;
+
+/// Its last byte is the version of the format.
+const MAGIC: &[u8; 8] = b"upwlimg\x01";
+const TRAILER_BYTES: usize = 8 + size_of::<Digest>() + MAGIC.len();
+const COMPRESSION_LEVEL: i32 = 1;
+
+type Digest = [u8; 16];
+
+fn digest(bytes: &[u8]) -> Digest {
+    xxh3_128(bytes).to_le_bytes()
+}
+
+/// The digest of an image's manifest, and so of all that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ImageId(pub [u8; 16]);
+
+impl fmt::Display for ImageId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub requirements: Requirements,
+    pub regions: Vec<Region>,
+    pub pages: pages::PageTable,
+    pub descriptors: Vec<Descriptor>,
+    pub directory: PathBuf,
+    pub bounds: Bounds,
+    /// Where the C library expects the kernel's functions for reading clocks.
+    pub vdso: Range<usize>,
+    pub first_thread: Context,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Region {
+    pub range: Range<usize>,
+    pub protection: u32,
+    pub is_shared: bool,
+    pub grows_down: bool,
+    /// Whether the image may have pages for it.
+    pub has_pages: bool,
+    /// And the offset in it.
+    pub file: Option<(FileId, u64)>,
+    /// For `madvise`.
+    pub advice: Vec<i32>,
+}
+
+impl Manifest {
+    pub fn encode_index(&self) -> std::io::Result<Vec<u8>> {
+        let encoded = postcard::to_stdvec(self).map_err(std::io::Error::other)?;
+        let packed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?;
+        Ok([&packed[..], &(packed.len() as u64).to_le_bytes(), &digest(&packed), MAGIC].concat())
+    }
+}
+
+/// All of an image but its pages. It is what a later image needs in order to be a delta against this one.
+#[derive(Debug)]
+pub struct Index {
+    id: ImageId,
+    bytes: usize,
+    pub(crate) manifest: Manifest,
+}
+
+impl Index {
+    /// From a whole image, or from any end of one that includes its index.
+    pub fn read(image: &[u8]) -> Result<Self, Refused> {
+        let damaged = |why: &str| Refused::Damaged(why.into());
+        let (rest, magic) = image.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
+        if magic != MAGIC {
+            return Err(damaged("it is cut short, or of another format"));
+        }
+        let split = || {
+            let (rest, id) = rest.split_last_chunk()?;
+            let (rest, length) = rest.split_last_chunk()?;
+            Some((&rest[rest.len().checked_sub(u64::from_le_bytes(*length) as usize)?..], ImageId(*id)))
+        };
+        let intact = split().filter(|(packed, id)| digest(packed) == id.0);
+        let (packed, id) = intact.ok_or_else(|| damaged("its manifest does not match its digest"))?;
+        let manifest = zstd::decode_all(packed).ok().and_then(|encoded| postcard::from_bytes(&encoded).ok());
+        let manifest = manifest.ok_or_else(|| damaged("its manifest cannot be read"))?;
+        Ok(Index { id, bytes: packed.len() + TRAILER_BYTES, manifest })
+    }
+
+    pub fn id(&self) -> ImageId {
+        self.id
+    }
+
+    /// The earlier images whose pages it uses. What those need in turn, it does not.
+    pub fn needs(&self) -> &[ImageId] {
+        &self.manifest.pages.needs
+    }
+
+    pub fn requirements(&self) -> &Requirements {
+        &self.manifest.requirements
+    }
+
+    /// How much of the end of the image is this index.
+    pub fn index_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn image_bytes(&self) -> usize {
+        self.manifest.pages.body_bytes() + self.bytes
+    }
+
+    /// How much memory a restore fills.
+    pub fn memory_bytes(&self) -> usize {
+        self.manifest.pages.memory_bytes()
+    }
+}

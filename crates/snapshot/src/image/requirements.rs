@@ -1,0 +1,88 @@
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::files::{self, NeededFile};
+use crate::{Refused, arch, process};
+
+/// What a machine must have in order to restore an image. It is small, and can be checked without the image.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Requirements {
+    /// All that the writer's processor had, since libraries choose their code as they load.
+    instruction_sets: Vec<String>,
+    register_layout: String,
+    has_threads: bool,
+    pub(super) files: Vec<NeededFile>,
+    /// Folders and devices.
+    paths: Vec<PathBuf>,
+}
+
+impl Requirements {
+    pub(crate) fn here(has_threads: bool, files: Vec<NeededFile>, paths: Vec<PathBuf>) -> io::Result<Self> {
+        let register_layout = arch::register_layout(has_threads);
+        Ok(Requirements { instruction_sets: instruction_sets()?, register_layout, has_threads, files, paths })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("they were decoded from an index")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Refused> {
+        postcard::from_bytes(bytes).map_err(|_| Refused::Damaged("its requirements cannot be read".into()))
+    }
+
+    /// Names each thing that this machine lacks. It may read files, and so take a while.
+    pub fn lacking(&self) -> Vec<String> {
+        self.open_files().err().unwrap_or_default()
+    }
+
+    /// The files, in order, if nothing at all is lacking.
+    pub(crate) fn open_files(&self) -> Result<Vec<File>, Vec<String>> {
+        if let Some(shortcoming) = process::shortcoming() {
+            return Err(vec![shortcoming.into()]);
+        }
+        let unreadable = |error| vec![format!("a readable /proc: {error}")];
+        let (present, boot) = (instruction_sets().map_err(unreadable)?, files::boot().map_err(unreadable)?);
+        let absent: Vec<&str> =
+            self.instruction_sets.iter().filter(|it| !present.contains(it)).map(|it| &**it).collect();
+        let mut lacking = Vec::new();
+        let layout = arch::register_layout(self.has_threads);
+        if !absent.is_empty() {
+            lacking.push(format!("a processor with {}", absent.join(", ")));
+        } else if layout != self.register_layout {
+            lacking.push(format!("a processor whose registers are {}, not {layout}", self.register_layout));
+        }
+        lacking.extend(self.paths.iter().filter(|path| !path.exists()).map(|path| format!("{}", path.display())));
+        let files = self.files.iter().filter_map(|file| file.open(boot).map_err(|it| lacking.push(it)).ok()).collect();
+        if lacking.is_empty() { Ok(files) } else { Err(lacking) }
+    }
+}
+
+fn instruction_sets() -> io::Result<Vec<String>> {
+    let mut lines = BufReader::new(File::open("/proc/cpuinfo")?).lines().map_while(Result::ok);
+    let flags = lines.find(|line| line.starts_with("flags")).unwrap_or_default();
+    Ok(flags.split_whitespace().filter(|flag| arch::is_instruction_set(flag)).map(String::from).collect())
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lesser_processor_is_told_which_instructions_it_lacks() {
+        let mut needed = Requirements::here(false, vec![], vec![]).unwrap();
+        assert_eq!(needed.lacking(), [""; 0]);
+        needed.instruction_sets.extend(["avx1024".into(), "amx_future".into()]);
+        let needed = Requirements::decode(&needed.encode()).unwrap();
+        assert_eq!(needed.lacking(), ["a processor with avx1024, amx_future"]);
+    }
+
+    #[test]
+    fn a_processor_that_saves_its_registers_otherwise_does_not_match() {
+        let here = Requirements::here(true, vec![], vec![]).unwrap();
+        let needed = Requirements { register_layout: "XSAVE components 0x3 in 576 bytes".into(), ..here };
+        assert!(needed.lacking()[0].starts_with("a processor whose registers are XSAVE components 0x3 in"));
+    }
+}

@@ -1,0 +1,148 @@
+//! What the kernel keeps for a process as a whole, besides its memory and descriptors.
+
+use std::ffi::c_int;
+use std::{fs, io};
+
+use rustix::process::{WaitId, WaitIdOptions, waitid};
+use serde::{Deserialize, Serialize};
+
+use crate::sys::{address, address_mut, syscall};
+use crate::{Declined, arch};
+
+const SIGNALS: usize = 64;
+const TIMERS: [c_int; 3] = [libc::ITIMER_REAL, libc::ITIMER_VIRTUAL, libc::ITIMER_PROF];
+
+/// As the kernel has it. The C library would hide the signals that it reserves.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct SignalAction {
+    pub handler: usize,
+    pub flags: usize,
+    pub restorer: usize,
+    pub mask: u64,
+}
+
+impl SignalAction {
+    pub fn of(signal: c_int) -> Self {
+        let mut action = SignalAction::default();
+        // SAFETY: it writes one such structure there.
+        _ = unsafe { syscall(libc::SYS_rt_sigaction, [signal as usize, 0, address_mut(&mut action), 8]) };
+        action
+    }
+
+    /// # Safety
+    /// Its handler and restorer must be fit to run whenever the signal comes.
+    pub unsafe fn install(&self, signal: c_int) {
+        // SAFETY: the caller's promise. It fails only for the two signals that cannot be handled.
+        _ = unsafe { syscall(libc::SYS_rt_sigaction, [signal as usize, address(self), 0, 8]) };
+    }
+}
+
+/// It travels in the image's memory, and the restored process applies it to itself.
+pub struct Settings {
+    actions: [SignalAction; SIGNALS],
+    timers: [[i64; 4]; TIMERS.len()],
+    umask: libc::mode_t,
+    has_optional_registers: bool,
+}
+
+impl Settings {
+    /// The other threads must be stopped, since the only way to read the umask is to set it.
+    pub fn read() -> Self {
+        let timers = TIMERS.map(|which| {
+            let mut timer = [0; 4];
+            // SAFETY: it writes four words there.
+            _ = unsafe { syscall(libc::SYS_getitimer, [which as usize, address_mut(&mut timer)]) };
+            timer
+        });
+        let umask = rustix::process::umask(rustix::fs::Mode::empty());
+        rustix::process::umask(umask);
+        Settings {
+            actions: std::array::from_fn(|index| SignalAction::of(index as c_int + 1)),
+            timers,
+            umask: umask.bits(),
+            has_optional_registers: arch::has_optional_registers(),
+        }
+    }
+
+    /// # Safety
+    /// The process must have the memory with which these were read.
+    pub unsafe fn apply(&self) -> io::Result<()> {
+        for (signal, action) in (1..).zip(&self.actions) {
+            // SAFETY: the handlers are back where they were.
+            unsafe { action.install(signal) };
+        }
+        for (which, timer) in TIMERS.into_iter().zip(&self.timers) {
+            // SAFETY: it reads four words there.
+            unsafe { syscall(libc::SYS_setitimer, [which as usize, address(timer)]) }?;
+        }
+        rustix::process::umask(rustix::fs::Mode::from_bits_retain(self.umask));
+        if self.has_optional_registers { arch::request_optional_registers() } else { Ok(()) }
+    }
+}
+
+/// Where the kernel takes the heap, the stack and the arguments to be: its `prctl_mm_map`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[repr(C)]
+pub struct Bounds {
+    code_and_data: [u64; 4],
+    heap: [u64; 2],
+    stack: u64,
+    arguments_and_environment: [u64; 4],
+    auxiliary_vector: u64,
+    auxiliary_vector_bytes: u32,
+    executable: i32,
+}
+
+impl Bounds {
+    /// The end of the heap moves with allocations, so the caller says where it was.
+    pub fn read(heap_end: usize) -> io::Result<Self> {
+        let status = fs::read("/proc/thread-self/stat")?;
+        let after_name = String::from_utf8_lossy(status.rsplit(|&byte| byte == b')').next().unwrap_or_default());
+        let fields: Vec<u64> = after_name.split_whitespace().map(|field| field.parse().unwrap_or(0)).collect();
+        // By their numbers in the manual, where the first after the name is the third.
+        let field = |number: usize| fields.get(number - 3).copied().unwrap_or(0);
+        Ok(Bounds {
+            code_and_data: [26, 27, 45, 46].map(field),
+            heap: [field(47), heap_end as u64],
+            stack: field(28),
+            arguments_and_environment: [48, 49, 50, 51].map(field),
+            auxiliary_vector: 0,
+            auxiliary_vector_bytes: 0,
+            executable: -1,
+        })
+    }
+
+    /// The call that sets the bounds which are at this address.
+    pub fn set_from(address: usize) -> arch::Call {
+        let (number, option, map) = (libc::SYS_prctl as usize, libc::PR_SET_MM as usize, libc::PR_SET_MM_MAP as usize);
+        [number, option, map, address, size_of::<Bounds>(), 0, 0]
+    }
+}
+
+pub fn heap_end() -> usize {
+    // SAFETY: an impossible request changes nothing.
+    unsafe { syscall(libc::SYS_brk, [0]) }.unwrap_or(0)
+}
+
+/// What this machine lacks for any image at all.
+pub fn shortcoming() -> Option<&'static str> {
+    let (option, question, mut bytes) = (libc::PR_SET_MM as usize, libc::PR_SET_MM_MAP_SIZE as usize, 0_u32);
+    arch::shortcoming().or_else(|| {
+        // SAFETY: it writes one number there.
+        _ = unsafe { syscall(libc::SYS_prctl, [option, question, address_mut(&mut bytes)]) };
+        let is_able = bytes as usize == size_of::<Bounds>() && fs::exists("/proc/thread-self/pagemap").unwrap_or(false);
+        (!is_able).then_some("a Linux kernel built with CONFIG_CHECKPOINT_RESTORE, and /proc")
+    })
+}
+
+pub fn check_can_be_carried() -> Result<(), Declined> {
+    // Writers of earlier images are not seen here.
+    if waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok() {
+        return Err(Declined::Holds("a child process".into()));
+    }
+    if fs::read("/proc/self/timers").is_ok_and(|timers| !timers.is_empty()) {
+        return Err(Declined::Holds("a POSIX timer".into()));
+    }
+    Ok(())
+}

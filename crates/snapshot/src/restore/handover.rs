@@ -1,0 +1,76 @@
+//! What the restoring process leaves for the restored one, which may be of another build of this code.
+
+use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::{ptr, slice};
+
+use crate::{Resumed, sys};
+
+/// It is followed by the numbers of the descriptors, and then the note.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Handover {
+    is_trial: usize,
+    descriptors: usize,
+    note_bytes: usize,
+    /// The mapping that holds this and the rest of the switch.
+    scaffold: [usize; 2],
+}
+
+/// All of it but the place where it will be.
+pub struct Draft<'a> {
+    pub note: &'a [u8],
+    pub descriptors: Vec<RawFd>,
+    pub is_trial: bool,
+}
+
+impl Draft<'_> {
+    pub fn bytes(&self) -> usize {
+        size_of::<Handover>() + size_of_val(&self.descriptors[..]) + self.note.len()
+    }
+
+    pub fn encode(&self, scaffold: &std::ops::Range<usize>) -> Vec<u8> {
+        let header = [self.is_trial.into(), self.descriptors.len(), self.note.len(), scaffold.start, scaffold.len()];
+        let descriptors = self.descriptors.iter().flat_map(|number| number.to_ne_bytes());
+        header.into_iter().flat_map(usize::to_ne_bytes).chain(descriptors).chain(self.note.iter().copied()).collect()
+    }
+}
+
+impl Handover {
+    /// # Safety
+    /// The address must be the one that the switch gave, and the handover not yet taken.
+    unsafe fn at<'a>(address: usize) -> (Self, &'a [RawFd], &'a [u8]) {
+        let header = ptr::with_exposed_provenance::<Handover>(address);
+        // SAFETY: `Draft::encode` laid them out so, at an aligned address.
+        unsafe {
+            let descriptors = slice::from_raw_parts(header.add(1).cast::<RawFd>(), (*header).descriptors);
+            (*header, descriptors, slice::from_raw_parts(descriptors.as_ptr_range().end.cast(), (*header).note_bytes))
+        }
+    }
+
+    /// It does not allocate.
+    ///
+    /// # Safety
+    /// As for `at`.
+    pub unsafe fn end_if_trial(address: usize) {
+        // SAFETY: the caller's promise.
+        let (header, descriptors, _) = unsafe { Self::at(address) };
+        if header.is_trial != 0 {
+            const NO_REFUSAL: [u8; 1] = [0];
+            _ = rustix::io::write(sys::borrow(descriptors[0]), &NO_REFUSAL);
+            sys::exit(0);
+        }
+    }
+
+    /// # Safety
+    /// As for `at`.
+    pub unsafe fn take(address: usize) -> Resumed {
+        // SAFETY: the descriptors were opened for this alone, and every thread has left the scaffold.
+        unsafe {
+            let (header, descriptors, note) = Self::at(address);
+            let descriptors = descriptors.iter().map(|&number| OwnedFd::from_raw_fd(number)).collect();
+            let resumed = Resumed { note: note.to_vec(), descriptors };
+            _ = sys::syscall(libc::SYS_munmap, header.scaffold);
+            resumed
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! All that can fail is done first, beside the process's own memory. Then a few instructions, which depend on nothing,
+//! unmap that memory, move the image's into place, and jump.
+
+mod handover;
+mod staging;
+mod vdso;
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::fd::RawFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::pipe::{PipeFlags, pipe_with};
+
+use self::handover::Draft;
+pub use self::handover::Handover;
+use self::staging::Staging;
+use crate::descriptors::Reopened;
+use crate::image::{Index, read_pages};
+use crate::threads::{Rseq, or_die};
+use crate::{Refused, sys};
+
+/// Turns this process into the one whose image is the first of `images`. The others must include those that it needs.
+/// Its `capture` returns with `note` and `pass`, and this returns only to refuse.
+///
+/// The process must have one thread. It keeps its ID, limits, affinity and whatever else the kernel ties to that.
+///
+/// # Safety
+/// The images are run, so they must be trusted as a program is. No destructor runs, and nothing is flushed.
+pub unsafe fn restore(images: &[&[u8]], note: &[u8], pass: &[RawFd]) -> Result<Infallible, Refused> {
+    // SAFETY: the caller's promise.
+    unsafe { replace_process(images, note, pass, false) }
+}
+
+/// Restores the images in a fork, which ends just before any of its own code would run. Gives the processor time that
+/// this took.
+///
+/// # Safety
+/// The images must be trusted as a program is.
+pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
+    let (parent, (outcome, report)) = (rustix::process::getpid(), pipe_with(PipeFlags::CLOEXEC)?);
+    // SAFETY: the C library leaves its allocator usable in a fork, and the child never returns from here.
+    let child = match unsafe { libc::fork() } {
+        -1 => return Err(std::io::Error::last_os_error().into()),
+        0 => {
+            sys::die_with(parent);
+            let pass = [std::os::fd::AsRawFd::as_raw_fd(&report)];
+            // SAFETY: the caller's promise.
+            let attempt = || unsafe { replace_process(images, &[], &pass, true) };
+            if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
+                _ = File::from(report).write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
+            }
+            sys::exit(1)
+        }
+        child => child,
+    };
+    drop(report);
+    let mut said = Vec::new();
+    let read = File::from(outcome).read_to_end(&mut said);
+    // A process that ignores its children's ends is told nothing of them.
+    let (status, cpu) = sys::reap(child).unwrap_or_default();
+    read?;
+    match postcard::from_bytes::<Option<Refused>>(&said) {
+        Ok(None) => Ok(cpu),
+        Ok(Some(refused)) => Err(refused),
+        Err(_) => Err(Refused::Failed(format!("a trial ended with {}", sys::describe_end(status)))),
+    }
+}
+
+unsafe fn replace_process(
+    images: &[&[u8]],
+    note: &[u8],
+    pass: &[RawFd],
+    is_trial: bool,
+) -> Result<Infallible, Refused> {
+    let indexed: Vec<_> =
+        images.iter().map(|&image| Ok((Index::read(image)?, image))).collect::<Result<_, Refused>>()?;
+    let manifest = &indexed.first().ok_or_else(|| Refused::Failed("no image was given".into()))?.0.manifest;
+    let mut threads = 0;
+    sys::for_each_number(c"/proc/self/task", |_, _| threads += 1)?;
+    if threads != 1 {
+        return Err(Refused::Failed(format!("the restoring process has {threads} threads")));
+    }
+    let own_descriptors = sys::open_descriptors()?;
+    let files = manifest.requirements.open_files().map_err(Refused::Lacking)?;
+    let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass)?;
+    let directory = rustix::fs::open(&manifest.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
+
+    let handover = Draft { note, descriptors: descriptors.passed().collect(), is_trial };
+    let mut staging = Staging::map(manifest, &files, handover.bytes())?;
+    read_pages(&indexed, |address, pages| staging.fill(address, pages))?;
+    staging.redirect_vdso()?;
+    let switch = staging.finish(&handover)?;
+
+    // From here there is no way back.
+    sys::set_signal_mask(u64::MAX);
+    or_die(rustix::process::fchdir(directory).map_err(Into::into));
+    or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
+    // SAFETY: this process's own code has run for the last time, and the caller trusts the image's.
+    unsafe {
+        or_die(descriptors.install());
+        switch.run()
+    }
+}

@@ -1,0 +1,205 @@
+//! Builds an image's address space in a zone that neither it nor this process uses.
+//!
+//! The zone holds the switch's code, its data, room for the kernel's vDSO, and then each region in turn.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::{io, ptr, slice};
+
+use super::handover::Draft;
+use super::vdso;
+use crate::Refused;
+use crate::arch::{self, Call};
+use crate::image::{Manifest, Region};
+use crate::maps::{self, Mapping};
+use crate::process::Bounds;
+use crate::sys::{PAGE_BYTES, syscall};
+
+/// Far from where programs, heaps, libraries and mimalloc's arenas are put.
+const FIRST_ZONE: usize = 0x2a00_0000_0000;
+const ZONE_STEP: usize = 1 << 30;
+/// Calls of the switch besides one for each region.
+const OTHER_CALLS: usize = 16;
+const READ_WRITE: usize = (libc::PROT_READ | libc::PROT_WRITE) as usize;
+const NO_FILE: usize = usize::MAX;
+
+pub struct Staging<'a> {
+    manifest: &'a Manifest,
+    zone: Range<usize>,
+    scaffold: Range<usize>,
+    /// This process's vDSO and the pages that it reads, which must keep their distances.
+    kernel_pages: Vec<Mapping>,
+    /// Where each region is for now.
+    places: Vec<usize>,
+}
+
+/// The last step, ready to run.
+pub struct Switch<'a> {
+    staging: Staging<'a>,
+    calls: &'a [Call],
+    handover: usize,
+}
+
+impl<'a> Staging<'a> {
+    pub fn map(manifest: &'a Manifest, files: &[File], handover_bytes: usize) -> Result<Self, Refused> {
+        let kernel_pages: Vec<_> = maps::own()?.into_iter().filter(|it| it.is_vdso() || it.is_vvar()).collect();
+        let kernel_bytes = kernel_pages.last().map_or(0, |last| last.range.end - kernel_pages[0].range.start);
+        let calls_bytes = (manifest.regions.len() + OTHER_CALLS) * size_of::<Call>();
+        let scaffold_bytes =
+            (PAGE_BYTES + size_of::<Bounds>() + calls_bytes + handover_bytes).next_multiple_of(PAGE_BYTES);
+        let regions_bytes: usize = manifest.regions.iter().map(|region| region.range.len()).sum();
+        let zone = reserve(scaffold_bytes + kernel_bytes + regions_bytes, &manifest.regions)?;
+        let scaffold = zone.start..zone.start + scaffold_bytes;
+        let mut place = scaffold.end + kernel_bytes;
+        let mut staging = Staging { manifest, zone, scaffold, kernel_pages, places: Vec::new() };
+        for region in &manifest.regions {
+            staging.map_region(region, place, files)?;
+            staging.places.push(place);
+            place += region.range.len();
+        }
+        Ok(staging)
+    }
+
+    fn map_region(&self, region: &Region, place: usize, files: &[File]) -> io::Result<()> {
+        let mut flags = libc::MAP_FIXED | libc::MAP_NORESERVE;
+        flags |= if region.is_shared { libc::MAP_SHARED } else { libc::MAP_PRIVATE };
+        flags |= if region.grows_down { libc::MAP_GROWSDOWN } else { 0 };
+        flags |= if region.file.is_none() { libc::MAP_ANONYMOUS } else { 0 };
+        let (file, offset) = region.file.map_or((NO_FILE, 0), |(file, at)| (files[file.0].as_raw_fd() as usize, at));
+        let protection = if self.is_filled(region) { READ_WRITE } else { region.protection as usize };
+        // SAFETY: the place is within the zone, which nothing else uses.
+        unsafe {
+            syscall(libc::SYS_mmap, [place, region.range.len(), protection, flags as usize, file, offset as usize])?;
+            for &advice in &region.advice {
+                _ = syscall(libc::SYS_madvise, [place, region.range.len(), advice as usize]);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_filled(&self, region: &Region) -> bool {
+        region.has_pages || region.range.end == self.manifest.vdso.start
+    }
+
+    /// The staged memory that is to be at `address`, as far as the end of its region.
+    fn at(&mut self, address: usize) -> Result<&mut [u8], Refused> {
+        let number = self.manifest.regions.partition_point(|region| region.range.end <= address);
+        let region = self.manifest.regions.get(number).filter(|it| it.range.start <= address && self.is_filled(it));
+        let range = &region.ok_or_else(|| Refused::Damaged(format!("no region holds {address:#x}")))?.range;
+        let start = ptr::with_exposed_provenance_mut(self.places[number] + (address - range.start));
+        // SAFETY: it was mapped writable, and only this borrow of `self` reaches it.
+        Ok(unsafe { slice::from_raw_parts_mut(start, range.end - address) })
+    }
+
+    pub fn fill(&mut self, mut address: usize, mut bytes: &[u8]) -> Result<(), Refused> {
+        while !bytes.is_empty() {
+            let room = self.at(address)?;
+            let (part, rest) = bytes.split_at(bytes.len().min(room.len()));
+            // One call costs less than a fault for each page. Older kernels refuse it.
+            let populate = [room.as_ptr().addr(), part.len(), libc::MADV_POPULATE_WRITE as usize];
+            // SAFETY: it changes no contents.
+            _ = unsafe { syscall(libc::SYS_madvise, populate) };
+            room[..part.len()].copy_from_slice(part);
+            (address, bytes) = (address + part.len(), rest);
+        }
+        Ok(())
+    }
+
+    fn moved_kernel_page(&self, address: usize) -> usize {
+        self.scaffold.end + (address - self.kernel_pages[0].range.start)
+    }
+
+    pub fn redirect_vdso(&mut self) -> Result<(), Refused> {
+        let old = self.manifest.vdso.clone();
+        if old.is_empty() {
+            return Ok(());
+        }
+        let own = self.kernel_pages.iter().find(|mapping| mapping.is_vdso()).map(|vdso| &vdso.range);
+        // SAFETY: the kernel keeps it readable and unchanged.
+        let code = |own: &Range<usize>| unsafe { slice::from_raw_parts(own.start as *const u8, own.len()) };
+        let new = own.map(|own| (code(own), self.moved_kernel_page(own.start)));
+        for (address, bytes) in vdso::redirections((self.at(old.start)?, old.start), new)? {
+            self.fill(address, &bytes)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, handover: &Draft) -> io::Result<Switch<'a>> {
+        let staged = self.manifest.regions.iter().zip(&self.places);
+        for (region, &place) in staged.clone().filter(|(region, _)| self.is_filled(region)) {
+            // SAFETY: it is within the zone, and nothing borrows it now.
+            unsafe { syscall(libc::SYS_mprotect, [place, region.range.len(), region.protection as usize]) }?;
+        }
+        let (code, bounds) = (self.scaffold.start, self.scaffold.start + PAGE_BYTES);
+        let moves = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
+        let move_to = |from, bytes, to| [libc::SYS_mremap as usize, from, bytes, bytes, moves, to, 0];
+        let unmap = |start: usize, end: usize| [libc::SYS_munmap as usize, start, end - start, 0, 0, 0, 0];
+        let mut calls: Vec<Call> = Vec::new();
+        for Mapping { range, .. } in &self.kernel_pages {
+            calls.push(move_to(range.start, range.len(), self.moved_kernel_page(range.start)));
+        }
+        calls.extend([unmap(0, self.zone.start), unmap(self.zone.end, arch::ADDRESS_SPACE_END)]);
+        calls.extend(staged.map(|(region, &place)| move_to(place, region.range.len(), region.range.start)));
+        calls.extend([Bounds::set_from(bounds), arch::set_thread_pointer(self.manifest.first_thread.thread_pointer)]);
+        assert!(calls.len() <= self.manifest.regions.len() + OTHER_CALLS);
+
+        let calls_at = bounds + size_of::<Bounds>();
+        let handover_at = calls_at + size_of_val(&calls[..]);
+        // SAFETY: the scaffold is within the zone, and was sized for these, each of which is whole words long.
+        let calls = unsafe {
+            syscall(libc::SYS_mprotect, [code, self.scaffold.len(), READ_WRITE])?;
+            put(code, arch::switch_code());
+            put(bounds, &[self.manifest.bounds]);
+            put(handover_at, &handover.encode(&self.scaffold));
+            syscall(libc::SYS_mprotect, [code, PAGE_BYTES, (libc::PROT_READ | libc::PROT_EXEC) as usize])?;
+            put(calls_at, &calls)
+        };
+        Ok(Switch { staging: self, calls, handover: handover_at })
+    }
+}
+
+impl Drop for Staging<'_> {
+    fn drop(&mut self) {
+        // SAFETY: nothing else uses the zone.
+        _ = unsafe { syscall(libc::SYS_munmap, [self.zone.start, self.zone.len()]) };
+    }
+}
+
+impl Switch<'_> {
+    /// # Safety
+    /// This must be the only thread, with signals blocked, and the kernel must have no cause to write to its memory.
+    pub unsafe fn run(self) -> ! {
+        let Staging { scaffold, manifest, .. } = &self.staging;
+        // SAFETY: the calls spare the zone, and leave the image's memory and thread pointer in place.
+        unsafe { arch::switch(scaffold.start, self.calls, manifest.first_thread.stack, self.handover) }
+    }
+}
+
+/// # Safety
+/// There must be aligned, writable room for them there, for as long as the result is used.
+unsafe fn put<'a, T: Copy>(address: usize, items: &[T]) -> &'a [T] {
+    let start = ptr::with_exposed_provenance_mut(address);
+    // SAFETY: the caller's promise.
+    unsafe {
+        ptr::copy_nonoverlapping(items.as_ptr(), start, items.len());
+        slice::from_raw_parts(start, items.len())
+    }
+}
+
+fn reserve(bytes: usize, regions: &[Region]) -> io::Result<Range<usize>> {
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    for start in (FIRST_ZONE..arch::ADDRESS_SPACE_END.saturating_sub(bytes)).step_by(ZONE_STEP) {
+        if regions.iter().any(|region| region.range.start < start + bytes && start < region.range.end) {
+            continue;
+        }
+        // SAFETY: the address is only a hint, so nothing is replaced, and a mapping made elsewhere is given back.
+        unsafe {
+            match syscall(libc::SYS_mmap, [start, bytes, libc::PROT_NONE as usize, flags as usize, NO_FILE, 0])? {
+                mapped if mapped == start => return Ok(start..start + bytes),
+                elsewhere => syscall(libc::SYS_munmap, [elsewhere, bytes])?,
+            };
+        }
+    }
+    Err(io::Error::other("no addresses are free to build it in"))
+}

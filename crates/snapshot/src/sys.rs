@@ -1,0 +1,147 @@
+//! System calls that the libraries lack. None of these allocates, so they serve while other threads are stopped.
+
+use std::ffi::{CStr, c_long};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::time::Duration;
+use std::{io, ptr, str};
+
+use rustix::fs::{Mode, OFlags, RawDir, open};
+
+pub const PAGE_BYTES: usize = 4096;
+
+/// # Safety
+/// The call must be sound with these arguments. Those that are not given are zero.
+pub unsafe fn syscall<const N: usize>(number: c_long, given: [usize; N]) -> io::Result<usize> {
+    let mut all = [0; 6];
+    all[..N].copy_from_slice(&given);
+    // SAFETY: the caller's promise.
+    match unsafe { libc::syscall(number, all[0], all[1], all[2], all[3], all[4], all[5]) } {
+        -1 => Err(io::Error::last_os_error()),
+        result => Ok(result as usize),
+    }
+}
+
+/// As an argument of a system call that reads there.
+pub fn address<T>(value: &T) -> usize {
+    ptr::from_ref(value).expose_provenance()
+}
+
+/// As an argument of a system call that writes there.
+pub fn address_mut<T>(value: &mut T) -> usize {
+    ptr::from_mut(value).expose_provenance()
+}
+
+pub fn exit(code: i32) -> ! {
+    // SAFETY: it ends the process, and runs nothing.
+    unsafe { libc::_exit(code) }
+}
+
+/// Forks without running any library's handlers. The child sends no signal as it ends, and `wait` does not see it.
+///
+/// # Safety
+/// The child must not wait for a lock that another thread may have held, and must end in [`exit`].
+pub unsafe fn fork_unseen() -> io::Result<Option<libc::pid_t>> {
+    // SAFETY: with no flags, the child gets a copy of everything.
+    unsafe { syscall(libc::SYS_clone, []) }.map(|pid| (pid != 0).then_some(pid as libc::pid_t))
+}
+
+/// Waits for a child to end. Gives its status, and the processor time that it and its own children took.
+pub fn reap(child: libc::pid_t) -> io::Result<(i32, Duration)> {
+    let (mut status, mut usage) = (0, MaybeUninit::<libc::rusage>::zeroed());
+    // SAFETY: both are valid places to write.
+    while unsafe { libc::wait4(child, &mut status, libc::__WALL, usage.as_mut_ptr()) } == -1 {
+        let error = io::Error::last_os_error();
+        if error.kind() != io::ErrorKind::Interrupted {
+            return Err(error);
+        }
+    }
+    // SAFETY: it holds only numbers.
+    let usage = unsafe { usage.assume_init() };
+    let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    Ok((status, duration(usage.ru_utime) + duration(usage.ru_stime)))
+}
+
+pub fn kill(child: libc::pid_t) {
+    // SAFETY: it touches no memory.
+    unsafe { libc::kill(child, libc::SIGKILL) };
+}
+
+/// Sets the signals that this thread blocks, even those that the C library reserves, and gives the mask that it had.
+pub fn set_signal_mask(mask: u64) -> u64 {
+    let (how, mut before) = (libc::SIG_SETMASK as usize, 0_u64);
+    // SAFETY: both sets are of the size given.
+    _ = unsafe { syscall(libc::SYS_rt_sigprocmask, [how, address(&mask), address_mut(&mut before), 8]) };
+    before
+}
+
+/// Visits the entries of a folder of `/proc` that are named by numbers, and tells each visit the folder's descriptor.
+pub fn for_each_number(folder: &CStr, mut visit: impl FnMut(i32, RawFd)) -> io::Result<()> {
+    let folder = open(folder, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let mut buffer = [MaybeUninit::uninit(); 2048];
+    let mut entries = RawDir::new(&folder, &mut buffer);
+    while let Some(entry) = entries.next() {
+        if let Some(number) = entry?.file_name().to_str().ok().and_then(|name| name.parse().ok()) {
+            visit(number, folder.as_raw_fd());
+        }
+    }
+    Ok(())
+}
+
+pub fn open_descriptors() -> io::Result<Vec<RawFd>> {
+    let mut numbers = Vec::new();
+    for_each_number(c"/proc/thread-self/fd", |number, own| numbers.extend((number != own).then_some(number)))?;
+    Ok(numbers)
+}
+
+/// # Safety
+/// Nothing may use the descriptor afterwards, or close it again.
+pub unsafe fn close(number: RawFd) {
+    // SAFETY: the caller's promise.
+    unsafe { libc::close(number) };
+}
+
+/// For asking about a descriptor that other code owns.
+pub fn borrow(number: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: if it has been closed meanwhile, the question fails or its answer is found not to match.
+    unsafe { BorrowedFd::borrow_raw(number) }
+}
+
+/// Fails if the file does not fit in the buffer.
+pub fn read_into<'a>(path: &CStr, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+    let (file, mut filled) = (open(path, OFlags::CLOEXEC, Mode::empty())?, 0);
+    while filled < buffer.len() {
+        match rustix::io::read(&file, &mut buffer[filled..])? {
+            0 => return Ok(&buffer[..filled]),
+            count => filled += count,
+        }
+    }
+    Err(io::ErrorKind::FileTooLarge.into())
+}
+
+/// A small file of `/proc`, such as `/proc/self/task/12/comm`, less its last newline.
+pub fn read_line<'a>(path: std::fmt::Arguments, buffer: &'a mut [u8]) -> Option<&'a str> {
+    let mut name = [0; 64];
+    io::Write::write_fmt(&mut &mut name[..63], path).ok()?;
+    str::from_utf8(read_into(CStr::from_bytes_until_nul(&name).ok()?, buffer).ok()?).ok().map(str::trim_end)
+}
+
+pub fn monotonic_ns() -> i64 {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it is a valid place to write.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut now) };
+    now.tv_sec * 1_000_000_000 + now.tv_nsec
+}
+
+/// Has this fork killed when the thread that made it ends.
+pub fn die_with(parent: rustix::process::Pid) {
+    _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
+    if rustix::process::getppid() != Some(parent) {
+        exit(1);
+    }
+}
+
+/// How a child ended, given its status.
+pub fn describe_end(status: i32) -> String {
+    <std::process::ExitStatus as std::os::unix::process::ExitStatusExt>::from_raw(status).to_string()
+}

@@ -1,0 +1,299 @@
+//! Stops a process's other threads for the moment of its fork, and starts them again from an image.
+//!
+//! A thread is stopped in a signal handler, so the kernel has put all of its registers on its stack, where the image
+//! finds them. Restoring it is starting a new thread on that stack, which returns from the handler.
+//!
+//! A stopped thread may hold any lock, so nothing here allocates between stopping and releasing.
+
+mod registration;
+mod waits;
+
+use std::cell::UnsafeCell;
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+use std::{io, iter, mem, ptr, thread};
+
+use rustix::thread::futex;
+
+use self::registration::Registration;
+pub use self::registration::Rseq;
+use self::waits::Wait;
+use crate::Declined;
+use crate::arch::{self, Context};
+use crate::process::SignalAction;
+use crate::sys::{self, address, syscall};
+
+/// glibc's `SIGSETXID`. It lets no thread block this one, and its own handler ignores those that it did not send.
+const STOP_SIGNAL: c_int = 33;
+const MAX_THREADS: usize = 1024;
+/// On a crowded machine a thread must be scheduled before it can stop.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_POLL: Duration = Duration::from_micros(50);
+/// How long threads run between attempts to find them all in a fit place.
+const RETRY_AFTER: Duration = Duration::from_millis(1);
+
+const CLOSED: *mut Parked = ptr::dangling_mut();
+/// The threads that have stopped, as a list through their own stacks.
+static PARKED: AtomicPtr<Parked> = AtomicPtr::new(CLOSED);
+static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
+
+const STOPPED: u32 = 0;
+const RESTARTED: u32 = 1;
+const RELEASED: u32 = 2;
+
+/// A thread, for as long as it is suspended.
+pub struct Parked {
+    registration: Registration,
+    stack: UnsafeCell<usize>,
+    /// Null for the thread that is capturing.
+    frame: *mut libc::ucontext_t,
+    state: AtomicU32,
+    next: AtomicPtr<Parked>,
+    /// The capturing thread, if it is for this one to start it again.
+    starts: AtomicPtr<Parked>,
+}
+
+impl Parked {
+    pub fn this_thread(frame: *mut libc::ucontext_t) -> Self {
+        let (stack, state, next, starts) = Default::default();
+        Parked { registration: Registration::read(), stack, frame, state, next, starts }
+    }
+
+    /// Runs `during`. In a restored process it returns what `restore` has handed over.
+    pub fn suspend(&self, mut during: impl FnMut()) -> Option<usize> {
+        // SAFETY: only this thread writes there, before any other hears of it. Both callers' `during` only waits.
+        let handover = unsafe { arch::suspend(self.stack.get(), &mut during) };
+        (handover != 0).then(|| {
+            // SAFETY: this is the thread that has taken the place of the one that read it.
+            or_die(unsafe { self.registration.apply() });
+            handover
+        })
+    }
+
+    /// Only while it is suspended.
+    pub fn context(&self) -> Context {
+        // SAFETY: the thread wrote it before it made itself known.
+        Context { stack: unsafe { *self.stack.get() }, thread_pointer: self.registration.thread_pointer }
+    }
+
+    fn set_state(&self, state: u32) {
+        self.state.store(state, SeqCst);
+        _ = futex::wake(&self.state, futex::Flags::PRIVATE, 1);
+    }
+
+    fn wait_while(&self, state: u32) {
+        while self.state.load(SeqCst) == state {
+            _ = futex::wait(&self.state, futex::Flags::PRIVATE, state, None);
+        }
+    }
+}
+
+/// A process that is half restored can only end.
+pub fn or_die(result: io::Result<()>) {
+    if result.is_err() {
+        sys::exit(arch::SWITCH_FAILED);
+    }
+}
+
+extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *mut c_void) {
+    type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+    // SAFETY: the kernel passes a valid `info`. The handler is the one that was installed, with this signature.
+    unsafe {
+        if (*info).si_code != libc::SI_QUEUE {
+            return mem::transmute::<usize, Handler>(GLIBC_HANDLER.load(SeqCst))(signal, info, frame);
+        }
+    }
+    // SAFETY: every thread has an `errno`, and the interrupted code may be about to read it.
+    let errno = unsafe { *libc::__errno_location() };
+    let me = Parked::this_thread(frame.cast());
+    let restored = me.suspend(|| {
+        let join = |first| {
+            me.next.store(first, SeqCst);
+            (first != CLOSED).then_some(ptr::from_ref(&me).cast_mut())
+        };
+        if PARKED.fetch_update(SeqCst, SeqCst, join).is_ok() {
+            me.wait_while(STOPPED);
+        }
+    });
+    if let Some(handover) = restored {
+        // SAFETY: it is on the stack of the capturing thread, which was suspended too, and which only this one starts.
+        or_die(unsafe { me.starts.load(SeqCst).as_ref().map_or(Ok(()), |it| arch::spawn(it.context(), handover)) });
+        me.set_state(RESTARTED);
+        me.wait_while(RESTARTED);
+    }
+    // SAFETY: as above.
+    unsafe { *libc::__errno_location() = errno };
+}
+
+/// The other threads, stopped until this is dropped.
+pub struct Stopped<'a> {
+    /// Those that were signalled, and what each was waiting in.
+    asked: Vec<(i32, Option<Wait>)>,
+    leave: &'a [String],
+    glibc_action: Option<SignalAction>,
+    /// How far the monotonic clock has jumped, if this is a restored process.
+    clock_jump_ns: Option<i64>,
+}
+
+enum Obstacle {
+    Unresponsive(i32),
+    Busy(i32),
+    TooMany,
+    NotGlibc,
+    Failed(io::Error),
+}
+
+impl<'a> Stopped<'a> {
+    /// Only one thread may do this at a time. Threads whose names begin with any of `leave` will not be restored, so
+    /// they must be caught waiting. None may be caught in the vDSO, whose code is the kernel's.
+    pub fn all(leave: &'a [String], vdso: &Range<usize>) -> Result<Self, Declined> {
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        loop {
+            let asked = Vec::with_capacity(MAX_THREADS);
+            let mut stopped = Stopped { asked, leave, glibc_action: None, clock_jump_ns: None };
+            let Err(obstacle) = stopped.stop(deadline).and_then(|()| stopped.check(vdso)) else { return Ok(stopped) };
+            drop(stopped);
+            let because = |id: i32, why: &str| {
+                let name = sys::read_line(format_args!("/proc/self/task/{id}/comm"), &mut [0; 32]).map(String::from);
+                Declined::Thread { name: name.unwrap_or_else(|| id.to_string()), why: why.into() }
+            };
+            return Err(match obstacle {
+                Obstacle::Busy(_) if Instant::now() + STOP_TIMEOUT / 2 < deadline => {
+                    thread::sleep(RETRY_AFTER);
+                    continue;
+                }
+                Obstacle::Busy(id) => because(id, "was never found at rest"),
+                Obstacle::Unresponsive(id) => because(id, "does not stop for signals"),
+                Obstacle::TooMany => Declined::Holds(format!("more than {MAX_THREADS} threads")),
+                Obstacle::NotGlibc => Declined::Holds("threads that the C library did not start".into()),
+                Obstacle::Failed(error) => error.into(),
+            });
+        }
+    }
+
+    fn stop(&mut self, deadline: Instant) -> Result<(), Obstacle> {
+        let me = rustix::thread::gettid().as_raw_nonzero().get();
+        PARKED.store(ptr::null_mut(), SeqCst);
+        loop {
+            // One that stopped during the listing might have started another just before.
+            let parked_before = self.parked().count();
+            let (mut running, mut outcome) = (None, Ok(()));
+            let listing = sys::for_each_number(c"/proc/self/task", |id, _| {
+                if id != me && outcome.is_ok() && !self.parked().any(|parked| parked.registration.id == id) {
+                    running = Some(id);
+                    outcome = self.ask(id);
+                }
+            });
+            listing.map_err(Obstacle::Failed).and(outcome)?;
+            match running {
+                None if self.parked().count() == parked_before => return Ok(()),
+                Some(id) if Instant::now() > deadline => return Err(Obstacle::Unresponsive(id)),
+                _ => thread::sleep(STOP_POLL),
+            }
+        }
+    }
+
+    fn ask(&mut self, id: i32) -> Result<(), Obstacle> {
+        if self.asked.iter().any(|(asked, _)| *asked == id) {
+            return Ok(());
+        }
+        if self.asked.len() == MAX_THREADS {
+            return Err(Obstacle::TooMany);
+        }
+        if self.glibc_action.is_none() {
+            let theirs = SignalAction::of(STOP_SIGNAL);
+            if theirs.handler <= libc::SIG_IGN || theirs.flags & libc::SA_SIGINFO as usize == 0 {
+                return Err(Obstacle::NotGlibc);
+            }
+            GLIBC_HANDLER.store(theirs.handler, SeqCst);
+            let flags = (theirs.flags | libc::SA_RESTART as usize) & !(libc::SA_ONSTACK as usize);
+            let ours = SignalAction { handler: handle_signal as *const () as usize, flags, mask: u64::MAX, ..theirs };
+            // SAFETY: the handler takes no lock, and returns through glibc's restorer.
+            unsafe { ours.install(STOP_SIGNAL) };
+            self.glibc_action = Some(theirs);
+        }
+        self.asked.push((id, Wait::of(id)));
+        // SAFETY: it holds only numbers, and the kernel only reads it. A thread that has just ended needs no stopping.
+        unsafe {
+            let mut info: libc::siginfo_t = mem::zeroed();
+            (info.si_signo, info.si_code) = (STOP_SIGNAL, libc::SI_QUEUE);
+            let process = std::process::id() as usize;
+            _ = syscall(libc::SYS_rt_tgsigqueueinfo, [process, id as usize, STOP_SIGNAL as usize, address(&info)]);
+        }
+        Ok(())
+    }
+
+    fn check(&self, vdso: &Range<usize>) -> Result<(), Obstacle> {
+        let is_fit = |parked: &Parked| match self.is_left(parked) {
+            true => self.wait_of(parked).is_some(),
+            // SAFETY: the frame is on the stack of a thread that is stopped.
+            false => !vdso.contains(&arch::interruption(unsafe { &*parked.frame }).instruction),
+        };
+        self.parked().find(|parked| !is_fit(parked)).map_or(Ok(()), |busy| Err(Obstacle::Busy(busy.registration.id)))
+    }
+
+    fn parked(&self) -> impl Iterator<Item = &Parked> {
+        // SAFETY: each stays where it is until it is released, as `self` is dropped.
+        unsafe { iter::successors(PARKED.load(SeqCst).as_ref(), |parked| parked.next.load(SeqCst).as_ref()) }
+    }
+
+    fn is_left(&self, parked: &Parked) -> bool {
+        self.leave.iter().any(|prefix| parked.registration.name.starts_with(prefix.as_bytes()))
+    }
+
+    fn carried(&self) -> impl Iterator<Item = &Parked> {
+        self.parked().filter(|parked| !self.is_left(parked))
+    }
+
+    pub fn carries_any(&self) -> bool {
+        self.carried().next().is_some()
+    }
+
+    fn wait_of(&self, parked: &Parked) -> Option<Wait> {
+        let (_, wait) = self.asked.iter().find(|(id, _)| *id == parked.registration.id)?;
+        // SAFETY: the frame is on the stack of a thread that is stopped.
+        wait.filter(|wait| wait.was_interrupted(unsafe { &*parked.frame }))
+    }
+
+    /// The thread whose place the restoring one takes. That is the main thread, since a process whose first thread
+    /// has ended is of little use.
+    pub fn choose_first<'t>(&'t self, capturing: &'t Parked) -> &'t Parked {
+        let main = self.carried().find(|parked| parked.registration.id as u32 == std::process::id());
+        main.inspect(|main| main.starts.store(ptr::from_ref(capturing).cast_mut(), SeqCst)).unwrap_or(capturing)
+    }
+
+    /// Brings the threads back to where they were stopped.
+    ///
+    /// # Safety
+    /// It must be called once, in a restored process.
+    pub unsafe fn restart(&mut self, handover: usize, clock_jump_ns: i64) -> io::Result<()> {
+        self.clock_jump_ns = Some(clock_jump_ns);
+        for parked in self.carried().filter(|parked| parked.starts.load(SeqCst).is_null()) {
+            // SAFETY: it was suspended as the image was taken, and is not the thread that started this one.
+            unsafe { arch::spawn(parked.context(), handover) }?;
+        }
+        self.carried().for_each(|parked| parked.wait_while(STOPPED));
+        Ok(())
+    }
+}
+
+impl Drop for Stopped<'_> {
+    fn drop(&mut self) {
+        let mut next = PARKED.swap(CLOSED, SeqCst);
+        if let Some(action) = self.glibc_action {
+            // SAFETY: it is what was there before.
+            unsafe { action.install(STOP_SIGNAL) };
+        }
+        // SAFETY: each is valid until it is released, which is the last thing done to it.
+        while let Some(parked) = unsafe { next.as_ref() } {
+            next = parked.next.load(SeqCst);
+            if let Some(wait) = self.wait_of(parked) {
+                // SAFETY: the thread is still stopped, and was in this wait.
+                unsafe { wait.continue_in(&mut *parked.frame, self.clock_jump_ns) };
+            }
+            parked.set_state(RELEASED);
+        }
+    }
+}
