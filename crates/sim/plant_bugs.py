@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-CRATES = ["protocol", "store", "coordinator", "scheduler", "node", "sim"]
+CRATES = ["protocol", "store", "coordinator", "scheduler", "session", "node", "sim"]
 SEEDS_PER_ROUND = 100
 # A planted bug can make a node loop for ever, which is a way of being caught.
 ROUND_LIMIT_S = 60

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use upwell_protocol::{Failure, Invalid, NodeId, ObjectId};
+use upwell_session::ReadError;
+
+use crate::transport::connection::breach;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -39,6 +42,16 @@ pub enum Error {
     /// Whatever the [`crate::Host`] raised.
     #[error("interrupted: {0}")]
     Interrupted(Box<dyn std::error::Error + Send + Sync>),
+}
+
+impl From<ReadError> for Error {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Cancelled => Error::Cancelled,
+            ReadError::Stuck(reason) => Error::Stuck(reason),
+            ReadError::Breach(what) => breach(what).into(),
+        }
+    }
 }
 
 /// Why a session is over.

@@ -1,18 +1,13 @@
 //! A driver's or a worker's side of a session. It blocks, and any number of threads may share it.
 //!
-//! [`Session`] and [`Worker`] hold the rules: what to send, and what to wait for. `state` is what their threads share,
-//! under one lock. In `threads`, whichever of them is waiting reads the socket for all, and a background *keeper* sees
+//! The rules of what to send and what to wait for are [`upwell_session`]'s. `state` drives that state machine with
+//! sockets, under one lock. In `threads`, whichever of them is waiting reads the socket for all, and a background *keeper* sees
 //! to what nobody is waiting for, which includes finding a driver's shard again.
 
 mod author;
 mod caller;
 mod error;
-mod hotline;
 mod inputs;
-mod ledger;
-mod pacing;
-mod readiness;
-mod replies;
 mod session;
 mod state;
 mod threads;
@@ -26,12 +21,12 @@ pub use inputs::{Clock, InputFormats, OwnTape, Recorder, Site, Usage, stint};
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::host::{Host, Plain};
 pub use transport::status::{Report, Viewing, command, local_status, observe, observe_local, status, survey};
+pub use upwell_session::{Delivery, Order};
 pub use values::digest::{digest, op as pickle_opcodes, stand_in};
 pub use values::lease::Ref;
-pub use values::payload::{Delivery, Incoming, Outcome, Outgoing};
+pub use values::payload::{Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;
 pub use worker::children::{Children, Interlude};
 pub use worker::effort::note_sleep;
 pub use worker::performer::Performer;
-pub use worker::work::Order;
 pub use worker::{Inputs, Worker};

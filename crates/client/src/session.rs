@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,12 +16,14 @@ use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{
     CallerId, Digest, Failure, INLINE_LIMIT_BYTES, Invalid, MAX_RETURNS, NodeId, ObjectId, ShardId, Spec, require,
 };
+use upwell_session::{
+    self as session, Answer, Confirmation, Context, Get, Got, Made, Purpose, Question, Urgency, Wait,
+};
 
-use crate::author::{Author, Made, Purpose};
-use crate::ledger::Answer;
-use crate::state::{Role, State};
+use crate::author::Author;
+use crate::state::State;
 use crate::threads::alarm::Bell;
-use crate::threads::context::{Context, Contexts};
+use crate::threads::context::Contexts;
 use crate::threads::exchange::Exchange;
 use crate::threads::fork::Birthplace;
 use crate::threads::keeper;
@@ -29,15 +31,12 @@ use crate::threads::waiters::Want;
 use crate::transport::connection::{Welcome, breach};
 use crate::transport::dial;
 use crate::transport::dial::Dialled;
-use crate::values::getting;
 use crate::values::lease::Lease;
 use crate::values::payload::ARGS_ELSEWHERE;
 use crate::{Children, Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long after its timeout a wait is given up without the node's answer.
-const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
 /// How long the news that a node has joined may take to reach this one, and how often to ask for it.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
 const NEWS_TICK: Duration = Duration::from_millis(50);
@@ -66,11 +65,11 @@ impl Session {
     pub(crate) fn new(Dialled { role, connection, roaming, alarm }: Dialled) -> Result<Self, Error> {
         let (birthplace, Welcome { caller, saves, .. }) = (Birthplace::here(), connection.welcome);
         let lease = Lease::new(alarm.clone(), birthplace);
-        let state = Mutex::new(State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?));
-        let has_unshown_warning = state.lock().has_unshown_warning.clone();
-        let exchange = Arc::new(Exchange { state, alarm, birthplace });
+        let state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
+        let has_unshown_warning = state.has_unshown_warning.clone();
+        let exchange = Exchange::new(state, alarm, birthplace);
         keeper::spawn(exchange.clone(), roaming)?;
-        let author = Author { exchange, contexts: Contexts::new(), caller, role, saves, positions: AtomicU64::new(1) };
+        let author = Author { exchange, contexts: Contexts::new(), caller, role, saves };
         Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
     }
 
@@ -108,10 +107,7 @@ impl Session {
         let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
         let (args, refs) =
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
-        let below = self.author.exchange.open()?.pace_submission(args.len());
-        if let Some(below) = below {
-            self.ask(host, Op::AwaitRoom { below }, None)?;
-        }
+        self.pace(host, args.len())?;
         let digest = recipe.digest(digest, needs);
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
@@ -119,11 +115,21 @@ impl Session {
             Op::Submit { spec: Arc::new(spec), digest, child: None }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
-        self.author.settle(host, &made)?;
+        self.author.settle(host, made)?;
         match elsewhere.filter(|_| made.needs_save && self.author.contexts.get().open_batches == 0) {
-            Some(args) => self.author.check_acceptance(args.id().task).map(|()| refs),
+            Some(args) => {
+                let refusal = self.author.exchange.lock()?.session.refusal_of(args.id().task);
+                refusal.map_or(Ok(refs), |failure| Err(Error::Refused(failure)))
+            }
             None => Ok(refs),
         }
+    }
+
+    fn pace(&self, host: &impl Host, args_bytes: usize) -> Result<(), Error> {
+        let mut state = self.author.exchange.open()?;
+        let Some(op) = state.session.pace(args_bytes) else { return Ok(()) };
+        drop(state);
+        self.ask(host, op).map(drop)
     }
 
     pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
@@ -143,9 +149,9 @@ impl Session {
         let object = self.own(&made, made.id.result(0));
         // It may be refused, and must then not be remembered as stored.
         if is_code && is_large && self.author.saves {
-            self.author.await_acceptance(host, &made)?;
+            self.author.confirm(host, Some(Confirmation::acceptance(made)))?;
         }
-        self.author.settle(host, &made).map(|()| object)
+        self.author.settle(host, made).map(|()| object)
     }
 
     /// Whoever made an object holds it already.
@@ -159,39 +165,31 @@ impl Session {
         // A thread that a step started may outlive it.
         let (object, is_new) = self.lease.take(id);
         if is_new && let Ok(mut state) = self.author.exchange.open() {
-            state.queue(None, Op::Hold(vec![id]));
+            state.speak().queue(None, Op::Hold(vec![id]));
         }
         object
     }
 
     /// From now on this driver's or script's submissions and puts are provisional, and so are those of all its jobs.
     pub fn run_ahead(&self) -> Result<(), Error> {
-        let mut state = self.author.exchange.open()?;
-        let step = state.work.acting_for(self.author.contexts.get().step);
-        state.work.program_ahead = Some(state.work.program_of(step, self.author.caller).driver);
+        self.author.exchange.open()?.session.run_ahead(self.author.contexts.get());
         Ok(())
     }
 
     /// Whether the calling thread's program runs ahead.
     pub fn runs_ahead(&self) -> Result<bool, Error> {
-        let (state, context) = (self.author.exchange.lock()?, self.author.contexts.get());
-        let step = state.work.reader(context).map(|(step, _)| step).or(state.work.acting_for(context.step));
-        Ok(state.work.program_of(step, self.author.caller).runs_ahead)
+        Ok(self.author.exchange.lock()?.session.program_for(self.author.contexts.get()).runs_ahead)
     }
 
     /// Until the matching [`Session::end_batch`], this thread's submissions and puts do not wait for their save.
     pub fn begin_batch(&self) {
-        let context = self.author.contexts.get();
-        self.author.contexts.set(Context { open_batches: context.open_batches + 1, ..context });
+        self.author.contexts.change(Context::begin_batch);
     }
 
     pub fn end_batch(&self, host: &impl Host) -> Result<(), Error> {
-        let context = self.author.contexts.get();
-        let open_batches = context.open_batches.saturating_sub(1);
-        self.author.contexts.set(Context { open_batches, owed: None, ..context });
-        match context.owed {
-            Some(last) => self.author.await_save(host, &last),
-            None => self.author.exchange.lock().map(|mut state| state.write()),
+        match self.author.contexts.change(Context::end_batch) {
+            None => self.author.exchange.lock().map(|mut state| state.flush()),
+            owed => self.author.confirm(host, owed),
         }
     }
 
@@ -202,13 +200,35 @@ impl Session {
         objects: &[ObjectId],
         timeout: Option<Duration>,
     ) -> Result<Option<Vec<Outcome>>, Error> {
-        let deliveries = getting::get(self, host, objects, timeout)?;
+        let deliveries = self.fetch(host, objects, timeout)?;
         deliveries.map(|all| all.into_iter().map(|delivery| self.open(delivery)).collect()).transpose()
     }
 
-    /// As [`Session::get`], for the commonest case, which needs no lists.
+    /// As [`Session::get`], for the commonest case.
     pub fn get_one(&self, host: &impl Host, object: ObjectId) -> Result<Outcome, Error> {
-        self.open(getting::one(self, host, object)?)
+        self.open(self.fetch_one(host, object)?)
+    }
+
+    fn fetch(
+        &self,
+        host: &impl Host,
+        objects: &[ObjectId],
+        timeout: Option<Duration>,
+    ) -> Result<Option<Vec<Delivery>>, Error> {
+        let mut state = self.author.exchange.open()?;
+        state.speak();
+        Ok(
+            match self.author.exchange.drive(host, state, Get::new(self.author.contexts.get(), objects, timeout))?? {
+                Got::All(deliveries) => Some(deliveries),
+                Got::Error(_, delivery) => Some(vec![delivery]),
+                Got::TimedOut => None,
+            },
+        )
+    }
+
+    fn fetch_one(&self, host: &impl Host, object: ObjectId) -> Result<Delivery, Error> {
+        let delivery = self.fetch(host, &[object], None)?.and_then(|mut all| all.pop());
+        delivery.ok_or_else(|| breach("gave up on a get of one object").into())
     }
 
     /// The indices of at most `count` objects that are ready, in ascending order.
@@ -219,44 +239,13 @@ impl Session {
         count: usize,
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
-        self.await_ready(host, objects, count, timeout, false)
-    }
-
-    /// As [`Op::Wait`].
-    pub(crate) fn await_ready(
-        &self,
-        host: &impl Host,
-        objects: &[ObjectId],
-        count: usize,
-        timeout: Option<Duration>,
-        until_error: bool,
-    ) -> Result<Vec<u32>, Error> {
-        // A step's waits are choices in its history, so a worker leaves them all to its node.
-        let (count, is_driver) = (count.min(objects.len()), self.author.role != Role::Worker);
-        if is_driver
-            && let Some(indices) = self.author.exchange.open()?.readiness.answer(Instant::now(), objects, count)
-        {
-            return Ok(indices);
-        }
-        match self.ask(
-            host,
-            Op::Wait { objects: objects.to_vec(), count: count as u32, timeout, until_error },
-            timeout,
-        )? {
-            Some(Answer::Ready(mut indices)) => {
-                if is_driver && (!until_error || indices.len() == count) {
-                    self.author.exchange.lock()?.readiness.learn(Instant::now(), objects, &indices);
-                }
-                indices.truncate(count);
-                Ok(indices)
-            }
-            None => Ok(Vec::new()),
-            Some(_) => Err(breach("gave a wait the wrong answer").into()),
-        }
+        let (mut state, context) = (self.author.exchange.open()?, self.author.contexts.get());
+        let wait = Wait::new(state.now(), state.speak(), context, objects, count, timeout, false);
+        Ok(self.author.exchange.drive(host, state, wait)??)
     }
 
     pub fn describe(&self, host: &impl Host) -> Result<Vec<NodeReport>, Error> {
-        match self.ask(host, Op::Describe, None)? {
+        match self.ask(host, Op::Describe)? {
             Some(Answer::Cluster(nodes)) => Ok(nodes),
             _ => Err(breach("did not describe the cluster").into()),
         }
@@ -281,19 +270,11 @@ impl Session {
         Ok(())
     }
 
-    fn ask(&self, host: &impl Host, op: Op, timeout: Option<Duration>) -> Result<Option<Answer>, Error> {
+    fn ask(&self, host: &impl Host, op: Op) -> Result<Option<Answer>, Error> {
         let mut state = self.author.exchange.open()?;
-        let step = match op {
-            Op::Wait { .. } => state.speak_for(self.author.contexts.get()),
-            _ => self.author.step(&state),
-        };
-        let step = step.map(|step| step.id);
-        let ticket = state.ask(step, op);
-        drop(state);
-        // A step's timeout is a choice in its history, so only the node may call it.
-        let timeout = timeout.filter(|_| step.is_none());
-        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.saturating_add(TIMEOUT_GRACE)));
-        self.author.exchange.answer(host, ticket, deadline)
+        let step = state.session.within(self.author.contexts.get());
+        let question = Question::new(state.now(), state.speak(), step, op);
+        Ok(self.author.exchange.drive(host, state, question)??)
     }
 
     /// A named actor, and its name's handle.
@@ -314,11 +295,11 @@ impl Session {
     /// Submits a question that the engine answers itself, and waits for the answer.
     pub fn inquire(&self, host: &impl Host, question: &Recipe) -> Result<Result<Bytes, Failure>, Error> {
         let result = self.submit(host, question, &Outgoing::default(), &[])?;
-        Ok(getting::one(self, host, result[0].id())?.body)
+        Ok(self.fetch_one(host, result[0].id())?.body)
     }
 
     /// Takes a value apart. Outside a step its refs are held on the lease, so the value must still be held itself.
-    pub fn open(&self, Delivery { body, refs }: Delivery) -> Result<Outcome, Error> {
+    pub fn open(&self, Delivery { body, refs, .. }: Delivery) -> Result<Outcome, Error> {
         match body {
             Ok(bytes) if refs.is_empty() => Incoming::parse(bytes, Vec::new()).map(Ok),
             Ok(bytes) => Incoming::parse(bytes, self.hold_all(&refs, false)?).map(Ok),
@@ -333,7 +314,7 @@ impl Session {
 
     fn hold_all(&self, objects: &[ObjectId], from_outside: bool) -> Result<Vec<Ref>, Error> {
         let mut state = self.author.exchange.open()?;
-        let step = self.author.step(&state).map(|step| step.id);
+        let step = state.session.within(self.author.contexts.get());
         let mut unheld = Vec::new();
         let take = |id: &ObjectId| {
             let (object, is_new) =
@@ -343,8 +324,8 @@ impl Session {
         };
         let refs = objects.iter().map(take).collect();
         if !unheld.is_empty() {
-            state.queue(step, Op::Hold(unheld));
-            state.write_soon();
+            state.speak().queue(step, Op::Hold(unheld));
+            state.session.write(Urgency::Soon);
         }
         Ok(refs)
     }
@@ -356,42 +337,33 @@ impl Session {
 
     /// Makes an ID safe to write down: once this returns, the object is saved, and is kept for the retention period.
     pub fn pin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {
-        let mut state = self.author.exchange.open()?;
-        let step = self.author.step(&state).map(|step| step.id);
-        let number = state.send(step, self.author.saves, Op::Pin(object), Vec::new());
-        state.write();
-        drop(state);
-        let pin = Made { id: object.task, step, number, needs_save: self.author.saves };
-        if pin.needs_save { self.author.await_mark(host, &pin, Want::Saved) } else { Ok(()) }
+        let confirmation = self.author.exchange.open()?.speak().pin(self.author.contexts.get(), object);
+        self.author.confirm(host, confirmation)
     }
 
     /// Waits until all that this process has sent is as safe as a submission that has returned.
     pub fn flush(&self, host: &impl Host) -> Result<(), Error> {
-        let number = self.author.exchange.open()?.send(None, true, Op::Flush, Vec::new());
-        self.author.exchange.wait(host, Want::Mirrored(number), None).map(drop)
+        let number = self.author.exchange.open()?.speak().ask_for_save();
+        self.author.exchange.wait(host, Want::Heard(session::Want::Mirrored(number)), None).map(drop)
     }
 
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
-        let mut state = self.author.exchange.open()?;
-        state.queue(None, Op::Notify { driver, notice });
-        state.write();
+        self.author.exchange.open()?.speak().tell(None, Op::Notify { driver, notice });
         Ok(())
     }
 
     /// The warning is saved no later than anything that this process sends after it.
     pub fn warn_once(&self, driver: CallerId, warning: Warning) -> Result<(), Error> {
-        let mut state = self.author.exchange.open()?;
-        state.queue(None, Op::Warn { driver, warning });
-        state.write();
+        self.author.exchange.open()?.speak().tell(None, Op::Warn { driver, warning });
         Ok(())
     }
 
     /// Waits for notices. Those that came before the session ended are returned before the error.
     pub fn next_notices(&self, host: &impl Host) -> Result<Vec<Notice>, Error> {
         let state = self.author.exchange.lock()?;
-        self.has_unshown_warning.fetch_and(!state.notices.is_empty(), Relaxed);
+        self.has_unshown_warning.fetch_and(state.session.is_met(session::Want::Notice), Relaxed);
         drop(state);
-        Ok(self.author.exchange.wait(host, Want::Notice, None)?.notices.drain(..).collect())
+        Ok(self.author.exchange.wait(host, Want::Notice, None)?.session.take_notices())
     }
 
     /// Call before handing a result to the user, who should first see any warning that came ahead of it.
@@ -411,12 +383,10 @@ impl Session {
         let Ok(mut state) = exchange.open() else { return };
         let deadline = Some(Instant::now() + CLOSE_TIMEOUT);
         state.queue_chores();
-        let unsaved = state.ledger.last_unsaved().filter(|_| state.connection.is_some());
-        if let Some(number) = unsaved {
-            state.ask_confirmation(number);
-        }
+        let unsaved = if state.connection.is_some() { state.session.confirm_unsaved() } else { None };
         drop(state);
-        if let Ok(mut state) = exchange.wait(&Plain, Want::Saved(unsaved.unwrap_or(0)), deadline) {
+        if let Ok(mut state) = exchange.wait(&Plain, Want::Heard(session::Want::Saved(unsaved.unwrap_or(0))), deadline)
+        {
             // The last prints may have come since anyone looked.
             state.read();
             if let Some(connection) = &mut state.connection {
@@ -424,7 +394,7 @@ impl Session {
             }
         }
         drop(exchange.wait(&Plain, Want::Written, deadline));
-        exchange.state.lock().end(Ending::Closed);
+        exchange.state().end(Ending::Closed);
     }
 }
 

@@ -1,32 +1,28 @@
-//! All that the threads of a session share, under one lock. Nothing here blocks, or calls the host.
+//! All that the threads of a session share, under one lock: the protocol's state machine, and the sockets that it is
+//! driven with. Nothing here blocks, or calls the host.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{sync::Arc, thread::ThreadId};
 
-use bytes::Bytes;
-use upwell_link::Spinner;
-use upwell_protocol::session::{Notice, Op};
+use upwell_link::{Spinner, cores};
+use upwell_protocol::hotline::Response;
+use upwell_protocol::session::Request;
 use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{BlobId, Map, NodeId, TaskId, Time};
-use upwell_scheduler::{News, Nursery};
+use upwell_protocol::{BlobId, Map, NodeId, Time};
+use upwell_session::{self as session, ChannelId, Fault, Output, Role, Signal, Staged, Urgency};
 
-use crate::hotline::{Answering, Calling};
-use crate::ledger::{Ledger, Ticket};
-use crate::pacing::{BATCH_HINT, Burst, LoneSaves, Stride};
-use crate::readiness::Readiness;
+use crate::Ending;
+use crate::inputs::Inputs;
 use crate::threads::alarm::{Alarm, Bell};
-use crate::threads::context::Context;
 use crate::threads::waiters::{Waiters, Want};
-use crate::transport::connection::Connection;
+use crate::transport::burst::Burst;
+use crate::transport::channel::Channels;
+use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
-use crate::transport::outbox::Outbox;
 use crate::values::lease::Lease;
 use crate::worker::children;
-use crate::worker::tally::Unreported;
-use crate::worker::work::{Step, Work};
-use crate::{Ending, replies};
+use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
 const COALESCE_DELAY: Duration = Duration::from_micros(200);
@@ -38,23 +34,7 @@ const SPIN_WINDOW: Duration = Duration::from_millis(1);
 /// How often the keeper looks in on a driver that is busy.
 pub const KEEPER_TICK: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Worker,
-    /// A driver that ends with its node.
-    BoundDriver,
-    /// A driver that follows its shard from node to node.
-    RoamingDriver,
-}
-
-/// A blob that is ready to be named in a request.
-pub struct Staged {
-    pub id: BlobId,
-    /// The shared memory that it has been written to.
-    pub placed_in: Option<Arc<Memory>>,
-    /// Present if it was not placed, or may have to be sent to another node.
-    pub bytes: Option<Bytes>,
-}
+pub type Machine = session::Session<Inputs>;
 
 /// How far a request for room in the node's shared memory has got.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,67 +45,52 @@ pub enum Allocation {
 }
 
 pub struct State {
-    pub role: Role,
+    pub session: Machine,
     pub node: NodeId,
     /// `None` after the ending, and while a driver looks for its shard.
     pub connection: Option<Connection>,
     /// The last one, while a driver looks for its next. A node takes the hang-up of a local driver for its death.
     forsaken: Option<Connection>,
+    /// How many there have been before this one.
+    reconnections: u64,
+    pub channels: Channels,
     pub ending: Option<Ending>,
-    pub ledger: Ledger,
-    pub work: Work,
-    pub readiness: Readiness,
-    pub nursery: Nursery,
-    origin: Instant,
+    pub pool: Pool,
     pub waiters: Waiters,
-    pub notices: VecDeque<Notice>,
-    /// The keys of the saved warnings that this driver has had.
-    pub warned_of: BTreeSet<String>,
-    /// One of those has come, and whoever takes the notices has not yet come back for more.
+    /// A saved warning has come, and whoever takes the notices has not yet come back for more.
     pub has_unshown_warning: Arc<AtomicBool>,
     pub allocations: Map<BlobId, Allocation>,
     /// Some thread has used the session since the keeper last looked.
     pub is_busy: bool,
+    /// The keeper will look again by this time.
+    pub keeper_due: Option<Time>,
     pub spinner: Spinner,
-    pub stride: Stride,
-    pub unreported: Unreported,
-    pub calling: Option<Calling>,
-    pub answering: Option<Answering>,
-    /// The last request that had blobs, and so may hold up later ones, until an actor has allowed for that.
-    pub last_with_blobs: Option<u64>,
-    lone_saves: LoneSaves,
     burst: Burst,
+    origin: Instant,
     lease: Arc<Lease>,
-    pub alarm: Arc<Alarm>,
+    alarm: Arc<Alarm>,
 }
 
 impl State {
     pub fn new(role: Role, connection: Connection, lease: Arc<Lease>, alarm: Arc<Alarm>, bell: Bell) -> Self {
+        let Welcome { caller, node, saves, .. } = connection.welcome;
         let mut state = State {
-            role,
-            node: connection.welcome.node,
+            session: Machine::new(caller, role, saves, children::digest_of),
+            node,
             connection: Some(connection),
             forsaken: None,
+            reconnections: 0,
+            channels: Channels::default(),
             ending: None,
-            ledger: Ledger::new(role == Role::RoamingDriver),
-            work: Work::default(),
-            readiness: Readiness::default(),
-            nursery: Nursery::new(children::digest_of),
-            origin: Instant::now(),
+            pool: Pool::default(),
             waiters: Waiters::new(bell),
-            notices: VecDeque::new(),
-            warned_of: BTreeSet::new(),
             has_unshown_warning: Arc::default(),
             allocations: Map::default(),
             is_busy: false,
+            keeper_due: None,
             spinner: Spinner::new(SPIN_WINDOW),
-            stride: Stride::default(),
-            unreported: Unreported::default(),
-            calling: None,
-            answering: None,
-            last_with_blobs: None,
-            lone_saves: LoneSaves::default(),
             burst: Burst::new(Instant::now()),
+            origin: Instant::now(),
             lease,
             alarm,
         };
@@ -134,141 +99,23 @@ impl State {
         state
     }
 
-    /// Queues a request that has no blobs and needs no confirmation.
-    pub fn queue(&mut self, within: Option<TaskId>, op: Op) {
-        self.send(within, false, op, Vec::new());
+    /// On the state machine's clock.
+    pub fn now(&self) -> Time {
+        Time(0) + self.origin.elapsed()
     }
 
-    /// Has all that was queued before this confirmed.
-    pub fn ask_for_save(&mut self) {
-        self.send(None, true, Op::Flush, Vec::new());
+    pub fn instant(&self, at: Time) -> Option<Instant> {
+        self.origin.checked_add(at - Time(0))
     }
 
-    /// Queues a request, after the blobs that it names, and returns its number.
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
-        self.send_inputs(within, &op);
-        if !self.work.turns.is_empty() {
-            // Whatever is sent may show what these have done.
-            let turns = Op::Turns(std::mem::take(&mut self.work.turns).into());
-            self.queue(None, turns);
-        }
-        self.begin_write();
-        self.precede(within, &mut op);
-        self.calling.take_if(|calling| !blobs.is_empty() || !calling.outlasts(within, &op));
-        let (mut kept, has_blobs) = (None, !blobs.is_empty());
-        for Staged { id, placed_in, bytes } in blobs {
-            if let Some(Connection { outbox, memory, .. }) = &mut self.connection {
-                if placed_in.zip(memory.as_ref()).is_some_and(|(theirs, ours)| Arc::ptr_eq(&theirs, ours)) {
-                    outbox.push(&ClientFrame::Written(id));
-                } else {
-                    outbox.push_blob(id, bytes.clone().expect("only a driver changes nodes, and it keeps the bytes"));
-                }
-            }
-            kept = bytes.map(|bytes| (id, bytes));
-        }
-        let number = self.ledger.send(outbox(&mut self.connection), within, confirm, op, kept);
-        self.last_with_blobs = has_blobs.then_some(number).or(self.last_with_blobs);
-        number
-    }
-
-    /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
-    pub fn ask(&mut self, within: Option<TaskId>, mut op: Op) -> Ticket {
-        self.decline();
-        self.lone_saves.end();
-        self.send_inputs(within, &op);
-        self.begin_write();
-        self.precede(within, &mut op);
-        self.calling.take_if(|calling| !calling.outlasts(within, &op));
-        self.ledger.ask(outbox(&mut self.connection), within, op)
-    }
-
-    /// The step in whose history the thread's next request belongs. The node is told which branch is speaking.
-    pub fn speak_for(&mut self, context: Context) -> Option<Step> {
-        let (step, branch) = self.work.speaker(context)?;
-        if self.work.switch_branch(step.id, branch) {
-            self.queue(Some(step.id), Op::Branch(branch));
-        }
-        Some(step)
-    }
-
-    /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
-    fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
-        for (step, piece) in self.work.inputs_ahead_of(within, op) {
-            self.begin_write();
-            let inputs = Op::Inputs { piece, is_provisional: false };
-            self.ledger.send(outbox(&mut self.connection), Some(step), false, inputs, None);
-        }
-    }
-
-    /// Tells the node of the kept children that it must know of before this request.
-    fn precede(&mut self, within: Option<TaskId>, op: &mut Op) {
-        let news = self.nursery.precede(within, op);
-        self.reveal(news);
-    }
-
-    pub fn reveal(&mut self, news: News) {
-        for (within, op) in news {
-            self.ledger.send(outbox(&mut self.connection), Some(within), false, op, None);
-        }
-    }
-
-    /// On the nursery's clock.
-    pub fn time(&self, at: Instant) -> Time {
-        Time(0) + (at - self.origin)
-    }
-
-    /// Gives the node back the rest of the bundle, if there is one.
-    fn decline(&mut self) {
-        if let Some(current) = self.work.decline() {
-            self.queue(Some(current), Op::Decline);
-        }
-    }
-
-    /// Ends a step that has been taken, and has not begun.
-    pub fn withdraw(&mut self, step: TaskId) {
-        self.decline();
-        self.queue(Some(step), Op::Withdraw);
-        self.work.finish(step);
-        self.write();
-    }
-
-    pub fn decline_if_late(&mut self, now: Instant) {
-        if self.work.bundle_ends_at().is_some_and(|at| at <= now) {
-            self.decline();
-        }
-    }
-
-    /// Asks for room in the node's shared memory, if this process has it.
-    pub fn allocate(&mut self, blob: BlobId, size_bytes: u64) -> Option<Arc<Memory>> {
-        self.queue_chores();
-        let connection = self.connection.as_mut()?;
-        let memory = connection.memory.clone()?;
-        connection.outbox.push(&ClientFrame::Allocate { blob, size_bytes });
-        self.allocations.insert(blob, Allocation::Asked);
-        Some(memory)
-    }
-
-    /// Sees to it that a confirmation of this request will come.
-    pub fn ask_confirmation(&mut self, number: u64) {
-        if !self.ledger.will_be_confirmed(number) {
-            self.ask_for_save();
-        }
-    }
-
-    /// A submission or a put has waited for a save of its own.
-    pub fn note_lone_save(&mut self, since: Instant) {
-        if self.role != Role::Worker && self.lone_saves.add(since, Instant::now()) {
-            self.notices.push_back(Notice::Warning(BATCH_HINT.into()));
-            self.wake_satisfied();
-        }
-    }
-
-    /// Chores ride at the front of a write, where the confirmation of any request in it covers them too.
-    fn begin_write(&mut self) {
+    /// The state machine, for one who is about to make requests. Chores ride at the front of a write, where the
+    /// confirmation of any request in it covers them too.
+    pub fn speak(&mut self) -> &mut Machine {
         self.note_use();
-        if self.connection.as_ref().is_some_and(|connection| connection.outbox.is_empty()) {
+        if !self.session.has_output() && self.connection.as_ref().is_some_and(|it| it.outbox.is_empty()) {
             self.queue_chores();
         }
+        &mut self.session
     }
 
     /// Queues the releases and the returned loans that destructors have left.
@@ -276,38 +123,100 @@ impl State {
         if let Some(Connection { outbox, memory: Some(memory), .. }) = &mut self.connection {
             memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
         }
-        let releases = self.lease.releases();
-        if !releases.is_empty() {
-            let mut op = Op::Release(releases);
-            self.precede(None, &mut op);
-            self.ledger.send(outbox(&mut self.connection), None, false, op, None);
-        }
+        self.session.release(self.lease.releases());
+    }
+
+    /// Asks for room in the node's shared memory, if this process has it. Also returns the connection's number.
+    pub fn allocate(&mut self, blob: BlobId, size_bytes: u64) -> Option<(Arc<Memory>, u64)> {
+        self.queue_chores();
+        self.carry_out();
+        let connection = self.connection.as_mut()?;
+        let memory = connection.memory.clone()?;
+        connection.outbox.push(&ClientFrame::Allocate { blob, size_bytes });
+        self.allocations.insert(blob, Allocation::Asked);
+        Some((memory, self.reconnections))
     }
 
     pub fn note_use(&mut self) {
-        if !self.is_busy && self.role != Role::Worker {
+        if !self.is_busy && self.session.role != Role::Worker {
             self.is_busy = true;
             self.alarm.ring_within(KEEPER_TICK);
         }
     }
 
-    /// Writes now, unless this is the middle of a burst.
-    pub fn write_soon(&mut self) {
-        let now = Instant::now();
-        if !self.burst.add(now) || self.unwritten_bytes() >= COALESCE_BYTES {
-            self.write();
-            self.burst.handle_written(Instant::now());
-        } else {
-            self.alarm.ring_within(COALESCE_DELAY);
+    /// Does all that the state machine asks for. No thread lets go of the lock before this.
+    pub fn carry_out(&mut self) {
+        while let Some(output) = self.session.poll_output() {
+            match output {
+                Output::Request(request, blobs) => self.push(request, blobs),
+                Output::Write(urgency) => self.write(urgency),
+                Output::Knock => {
+                    self.connection.iter_mut().for_each(|connection| connection.outbox.push(&ClientFrame::Knock));
+                    self.write(Urgency::Now);
+                }
+                Output::Read if self.waiters.has_leader() => {}
+                Output::Read => self.read(),
+                Output::Signal(channel, signal) => self.signal(channel, signal),
+                Output::Interrupt(step) => self.pool.on_cancel.iter().for_each(|listener| listener(step)),
+                Output::Warned => self.has_unshown_warning.store(true, Relaxed),
+            }
+        }
+        if let Some(at) = self.session.deadline().filter(|at| self.keeper_due.is_none_or(|due| *at < due)) {
+            self.keeper_due = Some(at);
+            self.alarm.ring_within(at - self.now());
+        }
+    }
+
+    fn push(&mut self, request: Request, blobs: Vec<Staged>) {
+        let Some(Connection { outbox, .. }) = &mut self.connection else { return };
+        for Staged { id, placed_in, bytes } in blobs {
+            if placed_in == Some(self.reconnections) {
+                outbox.push(&ClientFrame::Written(id));
+            } else {
+                outbox.push_blob(id, bytes.expect("only a driver changes nodes, and it keeps the bytes"));
+            }
+        }
+        outbox.push(&ClientFrame::Request(request));
+    }
+
+    fn signal(&mut self, channel: ChannelId, signal: Signal) {
+        let is_written = self.connection.as_ref().is_some_and(|connection| !connection.has_unwritten());
+        let is_sent = self.channels.get(channel).filter(|_| is_written).is_some_and(|end| match signal {
+            Signal::Call(spec) => end.send(&spec),
+            Signal::Response(response) => {
+                end.send(&Response { core: self.pool.bearing.is_sharing().then(cores::current), ..response })
+            }
+            Signal::Closed => false,
+        });
+        if !is_sent {
+            self.channels.close(channel);
+            self.session.handle_signal(channel, Signal::Closed);
         }
     }
 
     /// Writes what the socket will take, and leaves the rest to the keeper.
-    pub fn write(&mut self) {
-        self.try_write();
+    fn write(&mut self, urgency: Urgency) {
+        match urgency {
+            Urgency::Soon if self.burst.add(Instant::now()) && self.unwritten_bytes() < COALESCE_BYTES => {}
+            Urgency::Soon => {
+                self.try_write();
+                self.burst.handle_written(Instant::now());
+            }
+            Urgency::Unread => {
+                self.connection.iter_mut().for_each(Connection::leave_in_tray);
+                self.try_write();
+            }
+            Urgency::Now => self.try_write(),
+        }
         if self.connection.as_ref().is_some_and(Connection::has_unwritten) {
             self.alarm.ring_within(COALESCE_DELAY);
         }
+    }
+
+    /// Writes all that has been said.
+    pub fn flush(&mut self) {
+        self.session.write(Urgency::Now);
+        self.carry_out();
     }
 
     pub fn try_write(&mut self) {
@@ -323,48 +232,69 @@ impl State {
     pub fn read(&mut self) {
         let Some(connection) = &mut self.connection else { return };
         let outcome = connection.read();
-        match replies::hear_all(self).and(outcome) {
+        match self.hear_all().and(outcome) {
             Ok(()) => self.wake_satisfied(),
             Err(error) => self.disconnect(&error.to_string()),
         }
     }
 
+    fn hear_all(&mut self) -> Result<(), upwell_link::Error> {
+        let now = self.now();
+        while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
+            match heard {
+                Heard::Reply(reply, deliveries, socket) => {
+                    let channel = socket.map(|socket| self.channels.add(socket));
+                    if let Err(fault) = self.session.handle_reply(now, reply, deliveries, channel) {
+                        self.handle_fault(fault);
+                    }
+                }
+                Heard::Allocated(blob, offset) => {
+                    let answer = offset.map_or(Allocation::Refused, |offset| Allocation::Granted { offset });
+                    self.allocations.entry(blob).and_modify(|allocation| *allocation = answer);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_fault(&mut self, fault: Fault) {
+        match fault {
+            Fault::Terminated(reason) => self.end(Ending::Terminated(reason)),
+            Fault::Displaced => self.disconnect(&breach("no longer serves this session").to_string()),
+            Fault::LeaseExpired => self.end(Ending::LeaseExpired),
+        }
+    }
+
     pub fn is_met(&self, want: Want, thread: ThreadId) -> bool {
         match want {
-            Want::Answer(ticket) => self.ledger.is_answered(ticket),
-            Want::Arrival => self.ledger.has_arrivals(),
-            Want::Mirrored(number) => self.ledger.is_mirrored(number),
-            Want::Saved(number) => self.ledger.is_saved(number),
+            Want::Heard(want) => self.session.is_met(want),
             Want::Allocation(blob) => self.allocations.get(&blob) != Some(&Allocation::Asked),
             Want::Room => self.has_room(),
             Want::Written => !self.connection.as_ref().is_some_and(Connection::has_unwritten),
-            Want::Order => self.work.queued() > 0 && self.work.serves(thread),
-            Want::Notice => !self.notices.is_empty(),
+            Want::Order => self.session.is_met(session::Want::Order) && self.pool.serves(thread),
+            Want::Notice => self.session.is_met(session::Want::Notice),
             Want::Nothing => false,
         }
     }
 
-    /// Counts a submission. If it must first ask for room, returns how many unfinished ones would be too many.
-    pub fn pace_submission(&mut self, args_bytes: usize) -> Option<u64> {
-        if self.stride.should_listen() && self.role == Role::Worker && !self.waiters.has_leader() {
-            self.read();
-        }
-        self.stride.add(args_bytes)
-    }
-
     pub fn has_room(&self) -> bool {
-        self.ledger.has_room() && self.unwritten_bytes() < BACKLOG_BYTES
+        self.session.is_met(session::Want::Room) && self.unwritten_bytes() < BACKLOG_BYTES
     }
 
     fn unwritten_bytes(&self) -> usize {
         self.connection.as_ref().map_or(0, |connection| connection.outbox.size_bytes())
     }
 
+    /// A task has come while all the threads that could take it are blocked.
+    pub fn needs_thread(&self) -> bool {
+        self.pool.needs_thread(self.session.work())
+    }
+
     /// Idle threads leave the socket to busy ones, whose answers then need no hand-off. No task comes to a worker
     /// while one of its steps is running, and a step that blocks reads for itself.
     pub fn may_lead(&self, want: Want, thread: ThreadId) -> bool {
         match want {
-            Want::Order => self.work.is_idle() && self.work.serves(thread),
+            Want::Order => self.session.work().is_idle() && self.pool.serves(thread),
             Want::Notice => false,
             _ => true,
         }
@@ -381,7 +311,7 @@ impl State {
 
     pub fn wake_satisfied(&self) {
         // A leader that wants an order is awake already, and takes the first.
-        let mut orders = usize::from(self.waiters.leader_wants(Want::Order))..self.work.queued();
+        let mut orders = usize::from(self.waiters.leader_wants(Want::Order))..self.session.work().queued();
         for waiter in self.waiters.iter().filter(|waiter| self.is_met(waiter.want, waiter.thread.id())) {
             if waiter.want != Want::Order || orders.next().is_some() {
                 self.waiters.wake(waiter);
@@ -390,7 +320,7 @@ impl State {
     }
 
     pub fn disconnect(&mut self, reason: &str) {
-        if self.role != Role::RoamingDriver {
+        if self.session.role != Role::RoamingDriver {
             return self.end(Ending::NodeGone(reason.to_owned()));
         }
         self.forsaken = self.connection.take().or(self.forsaken.take());
@@ -398,21 +328,22 @@ impl State {
         self.wake_everyone();
     }
 
-    pub fn reconnect(&mut self, mut connection: Connection) {
+    pub fn reconnect(&mut self, connection: Connection) {
         if self.ending.is_some() {
             return;
         }
-        if let Err(ending) = self.ledger.resume(connection.welcome.applied, &mut connection.outbox) {
-            return self.end(ending);
+        if let Err(fault) = self.session.handle_reconnected(self.now(), connection.welcome.applied) {
+            return self.handle_fault(fault);
         }
         self.node = connection.welcome.node;
-        (self.connection, self.forsaken) = (Some(connection), None);
+        (self.connection, self.forsaken, self.reconnections) = (Some(connection), None, self.reconnections + 1);
+        self.carry_out();
         self.read();
         self.wake_everyone();
     }
 
     pub fn warn(&mut self, text: String) {
-        self.notices.push_back(Notice::Warning(text));
+        self.session.warn(text);
         self.wake_satisfied();
     }
 
@@ -426,8 +357,4 @@ impl State {
         self.waiters.iter().for_each(|waiter| self.waiters.wake(waiter));
         self.alarm.ring_within(Duration::ZERO);
     }
-}
-
-fn outbox(connection: &mut Option<Connection>) -> Option<&mut Outbox> {
-    connection.as_mut().map(|connection| &mut connection.outbox)
 }

@@ -14,6 +14,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use upwell_protocol::session::{Branch, Op};
 use upwell_protocol::{Map, TaskId};
+use upwell_session::RecordedInputs;
 
 pub use self::recorder::{OwnTape, Recorder, Usage};
 pub use self::tape::Site;
@@ -64,54 +65,23 @@ impl StepInputs {
     }
 }
 
-impl Inputs {
-    pub fn become_actor(&mut self, is_concurrent: bool) {
+impl RecordedInputs for Inputs {
+    fn become_actor(&mut self, is_concurrent: bool) {
         (self.is_actor, self.is_concurrent) = (true, is_concurrent);
     }
 
-    pub fn handle_replay(&mut self, step: TaskId, past: &[u8], has_history: bool, yielded: u32) {
+    fn handle_replay(&mut self, step: TaskId, past: &[u8], has_history: bool, yielded: u32) {
         let inputs = self.steps.entry(step).or_default();
         inputs.tape.add_past(past);
         (inputs.has_history, inputs.yielded) = (has_history, yielded);
         inputs.outputs = (!self.is_concurrent).then_some(0);
     }
 
-    pub fn handle_caught_up(&mut self, step: TaskId, forked: bool) {
+    fn handle_caught_up(&mut self, step: TaskId, forked: bool) {
         self.advance(step, |inputs| (inputs.has_history, inputs.has_forked) = (false, forked));
     }
 
-    /// What is left on the tape of a step that has caught up is stale, unless a file was changed by it. And overlapping
-    /// calls have shown each other their inputs, with or without an output of their own.
-    fn advance(&mut self, step: TaskId, change: impl FnOnce(&mut StepInputs)) {
-        let Some(inputs) = self.steps.get_mut(&step) else { return };
-        let was_behind = inputs.is_behind();
-        change(inputs);
-        let has_forked = inputs.has_forked;
-        if has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent && !self.has_strands) {
-            let tape = &mut self.open(step).0.tape;
-            if has_forked || !tape.has_save_ahead() {
-                tape.discard_past();
-            }
-        }
-    }
-
-    /// The timeline is the actor's, if there is one.
-    fn open(&mut self, step: TaskId) -> (&mut StepInputs, Option<&mut Timeline>) {
-        let inputs = self.steps.entry(step).or_default();
-        inputs.tape.decode();
-        if !std::mem::replace(&mut inputs.is_listed, true) {
-            self.changed.push(step);
-        }
-        (inputs, self.is_actor.then_some(&mut self.timeline))
-    }
-
-    /// What must enter the log before this request does, by step.
-    pub fn take_ahead_of(
-        &mut self,
-        within: Option<TaskId>,
-        branch: impl Fn() -> Branch,
-        op: &Op,
-    ) -> Vec<(TaskId, Bytes)> {
+    fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {
         if self.steps.is_empty() || !op.is_output() {
             return Vec::new();
         }
@@ -139,9 +109,36 @@ impl Inputs {
         pieces
     }
 
-    pub fn forget(&mut self, step: TaskId) {
+    fn forget(&mut self, step: TaskId) {
         if !self.steps.is_empty() && self.steps.remove(&step).is_some_and(|inputs| inputs.is_listed) {
             self.changed.retain(|listed| *listed != step);
         }
+    }
+}
+
+impl Inputs {
+    /// What is left on the tape of a step that has caught up is stale, unless a file was changed by it. And overlapping
+    /// calls have shown each other their inputs, with or without an output of their own.
+    fn advance(&mut self, step: TaskId, change: impl FnOnce(&mut StepInputs)) {
+        let Some(inputs) = self.steps.get_mut(&step) else { return };
+        let was_behind = inputs.is_behind();
+        change(inputs);
+        let has_forked = inputs.has_forked;
+        if has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent && !self.has_strands) {
+            let tape = &mut self.open(step).0.tape;
+            if has_forked || !tape.has_save_ahead() {
+                tape.discard_past();
+            }
+        }
+    }
+
+    /// The timeline is the actor's, if there is one.
+    fn open(&mut self, step: TaskId) -> (&mut StepInputs, Option<&mut Timeline>) {
+        let inputs = self.steps.entry(step).or_default();
+        inputs.tape.decode();
+        if !std::mem::replace(&mut inputs.is_listed, true) {
+            self.changed.push(step);
+        }
+        (inputs, self.is_actor.then_some(&mut self.timeline))
     }
 }

@@ -8,15 +8,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use upwell_protocol::session::{Branch, Op};
 use upwell_protocol::{TaskId, codec};
-
+use upwell_session::{Confirmation, Context, Made};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::tape::{Key, Site, Tape};
 use super::timeline::{Clock, Timeline};
 use super::track::Track;
 use super::{StepInputs, stint};
-use crate::author::Made;
-use crate::threads::context::Context;
 use crate::{Error, Host, Session};
 
 /// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
@@ -76,10 +74,10 @@ impl Recorder<'_> {
     fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64, Option<&mut Timeline>) -> T) -> Option<T> {
         let mut state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
         if let Some(own) = OWN_TAPE.with_borrow(Clone::clone) {
-            return Some(work(&mut own.0.lock(), Branch::MAIN.id, Some(&mut state.work.inputs.timeline)));
+            return Some(work(&mut own.0.lock(), Branch::MAIN.id, Some(&mut state.session.inputs.timeline)));
         }
-        let (step, branch) = state.work.reader(self.0.author.contexts.get())?;
-        let (inputs, shared) = state.work.inputs.open(step.id);
+        let (step, branch) = state.session.work().reader(self.0.author.contexts.get())?;
+        let (inputs, shared) = state.session.inputs.open(step.id);
         Some(work(inputs, branch.id, shared))
     }
 
@@ -119,7 +117,7 @@ impl Recorder<'_> {
     /// The thread's step and branch, if its inputs are being recorded.
     pub fn reader(self) -> Option<(TaskId, Branch)> {
         let state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
-        state.work.reader(self.0.author.contexts.get()).map(|(step, branch)| (step.id, branch))
+        state.session.work().reader(self.0.author.contexts.get()).map(|(step, branch)| (step.id, branch))
     }
 
     /// Makes the calling thread a branch of a step, or of none. Returns what it was.
@@ -138,8 +136,8 @@ impl Recorder<'_> {
     /// Whether the thread's step has yet to get past all that it did in earlier attempts.
     pub fn is_replaying(self) -> bool {
         let Ok(state) = self.0.author.exchange.lock() else { return false };
-        let Some((step, _)) = state.work.reader(self.0.author.contexts.get()) else { return false };
-        let inputs = state.work.inputs.steps.get(&step.id);
+        let Some((step, _)) = state.session.work().reader(self.0.author.contexts.get()) else { return false };
+        let inputs = state.session.inputs.steps.get(&step.id);
         inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_forked))
     }
 
@@ -151,8 +149,8 @@ impl Recorder<'_> {
     /// The present on the thread's timeline, unrecorded.
     pub fn peek_clock(self, clock: Clock) -> i64 {
         let Ok(mut state) = self.0.author.exchange.lock() else { return clock.real_ns() };
-        let step = state.work.reader(self.0.author.contexts.get());
-        let inputs = &mut state.work.inputs;
+        let step = state.session.work().reader(self.0.author.contexts.get());
+        let inputs = &mut state.session.inputs;
         match step.and_then(|(step, _)| inputs.steps.get_mut(&step.id)) {
             Some(own) => {
                 let timeline = if inputs.is_actor { &mut inputs.timeline } else { &mut own.timeline };
@@ -198,8 +196,8 @@ impl Recorder<'_> {
     /// Whether the call that is ending has read any input, or it is time to ask the kernel what it has read unseen.
     pub fn is_worth_a_look(self) -> bool {
         let Ok(mut state) = self.0.author.exchange.lock() else { return false };
-        let Some((step, _)) = state.work.reader(self.0.author.contexts.get()) else { return false };
-        let (inputs, now) = (&mut state.work.inputs, Instant::now());
+        let Some((step, _)) = state.session.work().reader(self.0.author.contexts.get()) else { return false };
+        let (inputs, now) = (&mut state.session.inputs, Instant::now());
         let is_due = inputs.steps.contains_key(&step.id) || inputs.looked_at.is_none_or(|at| now - at >= LOOK_GAP);
         inputs.looked_at = if is_due { Some(now) } else { inputs.looked_at };
         is_due
@@ -209,33 +207,35 @@ impl Recorder<'_> {
     pub fn save(self, host: &impl Host) -> Result<(), Error> {
         let author = &self.0.author;
         let mut state = author.exchange.open()?;
-        let Some((step, _)) = state.work.reader(author.contexts.get()).filter(|(step, _)| !step.finished) else {
+        let Some((step, _)) = state.session.work().reader(author.contexts.get()).filter(|(step, _)| !step.finished)
+        else {
             return Ok(());
         };
-        let tape = &mut state.work.inputs.open(step.id).0.tape;
+        let tape = &mut state.session.inputs.open(step.id).0.tape;
         tape.note_save();
         let pieces = tape.take_pieces();
-        let send = |piece| state.send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
+        let send =
+            |piece| state.speak().send(Some(step.id), false, Op::Inputs { piece, is_provisional: true }, Vec::new());
         let Some(number) = pieces.into_iter().map(send).max().filter(|_| author.saves) else { return Ok(()) };
         drop(state);
-        author.await_save(host, &Made { id: step.id, step: None, number, needs_save: true })
+        author.confirm(host, Some(Confirmation::mirrored(Made { id: step.id, step: None, number, needs_save: true })))
     }
 
     pub fn usage(self) -> Option<Usage> {
         let mut state = self.0.author.exchange.lock().ok()?;
-        let tape = &mut state.work.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?.tape;
+        let tape = &mut state.session.inputs.steps.get_mut(&self.0.author.contexts.get().step?)?.tape;
         tape.decode();
         Some(Usage { unlogged_bytes: tape.fresh_bytes(), has_gap: tape.has_gap })
     }
 
     /// An actor's timeline, for its checkpoint.
     pub fn save_timeline(self) -> Option<Bytes> {
-        Some(codec::encode(&self.0.author.exchange.lock().ok()?.work.inputs.timeline.anchor()).into())
+        Some(codec::encode(&self.0.author.exchange.lock().ok()?.session.inputs.timeline.anchor()).into())
     }
 
     pub fn restore_timeline(self, saved: &[u8]) {
         if let (Ok(anchor), Ok(mut state)) = (codec::decode(saved), self.0.author.exchange.lock()) {
-            state.work.inputs.timeline.resume(anchor);
+            state.session.inputs.timeline.resume(anchor);
         }
     }
 }

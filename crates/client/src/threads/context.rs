@@ -3,22 +3,9 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use upwell_protocol::TaskId;
-use upwell_protocol::session::Branch;
+use upwell_session::Context;
 
-use crate::author::Made;
 use crate::inputs::stint;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Context {
-    /// The step that this thread took.
-    pub step: Option<TaskId>,
-    /// The step that started this thread or gave it its present work, and which of its branches that is.
-    pub branch: Option<(TaskId, Branch)>,
-    pub open_batches: u32,
-    /// The last request whose save a batch has put off waiting for.
-    pub owed: Option<Made>,
-}
 
 thread_local! {
     static CURRENT: Cell<(u64, Context)> = Cell::default();
@@ -42,5 +29,12 @@ impl Contexts {
     pub fn set(&self, context: Context) {
         CURRENT.set((self.0, context));
         stint::end();
+    }
+
+    pub fn change<T>(&self, change: impl FnOnce(&mut Context) -> T) -> T {
+        let mut context = self.get();
+        let output = change(&mut context);
+        self.set(context);
+        output
     }
 }

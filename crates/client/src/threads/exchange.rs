@@ -1,33 +1,64 @@
 //! How threads wait. Whichever comes first sleeps on the socket, so a lone thread never needs another's help.
 
+use std::ops::{Deref, DerefMut};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use upwell_protocol::session::Op;
+use upwell_session::{self as session, ChannelId, Operation, Progress, Signal};
 
 use super::alarm::Alarm;
 use super::fork::Birthplace;
 use super::waiters::Want;
-use crate::hotline::answering;
-use crate::ledger::{Answer, Ticket};
 use crate::state::State;
 use crate::{Ending, Error, Host};
 
 /// The longest that an interrupt goes unnoticed, if its signal does not end the sleep by itself.
 pub const INTERRUPT_TICK: Duration = Duration::from_millis(100);
 
-pub type Locked<'a> = MutexGuard<'a, State>;
+/// Letting go of it carries out whatever the state machine has asked for meanwhile.
+pub struct Locked<'a>(MutexGuard<'a, State>);
+
+impl Locked<'_> {
+    fn unlocked<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        self.carry_out();
+        MutexGuard::unlocked(&mut self.0, work)
+    }
+}
+
+impl Deref for Locked<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.0
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        self.carry_out();
+    }
+}
 
 pub struct Exchange {
-    pub state: Mutex<State>,
+    state: Mutex<State>,
     pub alarm: Arc<Alarm>,
     pub birthplace: Birthplace,
 }
 
 impl Exchange {
+    pub fn new(state: State, alarm: Arc<Alarm>, birthplace: Birthplace) -> Arc<Self> {
+        Arc::new(Exchange { state: Mutex::new(state), alarm, birthplace })
+    }
+
     /// Locks the state of a session that is still open.
     pub fn open(&self) -> Result<Locked<'_>, Error> {
         let state = self.lock()?;
@@ -35,7 +66,12 @@ impl Exchange {
     }
 
     pub fn lock(&self) -> Result<Locked<'_>, Error> {
-        if self.birthplace.is_here() { Ok(self.state.lock()) } else { Err(Ending::Forked.into()) }
+        if self.birthplace.is_here() { Ok(self.state()) } else { Err(Ending::Forked.into()) }
+    }
+
+    /// For a thread that is known not to be in a forked child.
+    pub fn state(&self) -> Locked<'_> {
+        Locked(self.state.lock())
     }
 
     /// Returns once `want` is met or the deadline has passed. All that is queued is written before sleeping.
@@ -44,10 +80,10 @@ impl Exchange {
         let mut is_late = false;
         loop {
             let mut state = self.lock()?;
-            if want != Want::Order && state.work.needs_thread() {
-                state.work.promise_thread();
+            if want != Want::Order && state.needs_thread() {
+                state.pool.promise_thread();
                 drop(state);
-                host.start_thread().inspect_err(|_| self.state.lock().work.break_promise())?;
+                host.start_thread().inspect_err(|_| self.state().pool.break_promise())?;
                 continue;
             }
             if state.is_met(want, me) {
@@ -68,31 +104,56 @@ impl Exchange {
         }
     }
 
-    /// `None` if the deadline passed. A question that is left unanswered, for any reason, is abandoned.
-    pub fn answer(&self, host: &impl Host, ticket: Ticket, deadline: Option<Instant>) -> Result<Option<Answer>, Error> {
-        let answer = self.wait(host, Want::Answer(ticket), deadline).map(|mut state| state.ledger.take_answer(ticket));
-        if !matches!(answer, Ok(Some(_))) {
-            let mut state = self.lock()?;
-            if let Some(number) = state.ledger.abandon(ticket) {
-                state.queue(None, Op::Abandon(number));
-                state.write();
-            }
+    /// Polls an operation until it is ready. One that is left unfinished, for any reason, is abandoned.
+    pub fn drive<'a, O: Operation>(
+        &'a self,
+        host: &impl Host,
+        mut state: Locked<'a>,
+        mut operation: O,
+    ) -> Result<O::Output, Error> {
+        loop {
+            let now = state.now();
+            let waited = match operation.poll(now, &mut state.session) {
+                Progress::Ready(output) => {
+                    if state.session.is_met(session::Want::Notice) {
+                        state.wake_satisfied();
+                    }
+                    return Ok(output);
+                }
+                Progress::Pending(session::Want::Response(channel), _) => self.await_response(host, state, channel),
+                Progress::Pending(want, until) => {
+                    let deadline = until.and_then(|until| state.instant(until));
+                    drop(state);
+                    self.wait(host, Want::Heard(want), deadline)
+                }
+            };
+            state = match waited {
+                Ok(state) => state,
+                Err(error) => {
+                    return self.lock().map(|mut state| operation.abandon(&mut state.session)).and(Err(error));
+                }
+            };
         }
-        match answer {
-            Ok(Some(Answer::Interrupted)) => Err(Error::Cancelled),
-            Ok(Some(Answer::Stuck(reason))) => Err(Error::Stuck(reason)),
-            answer => answer,
-        }
+    }
+
+    fn await_response(&self, host: &impl Host, mut state: Locked, channel: ChannelId) -> Result<Locked<'_>, Error> {
+        state.flush();
+        let end = state.channels.get(channel).cloned();
+        drop(state);
+        let signal = end.map_or(Ok(Signal::Closed), |end| end.await_response(host))?;
+        let mut state = self.open()?;
+        state.session.handle_signal(channel, signal);
+        Ok(state)
     }
 
     /// Returns when there may be something for this thread to do.
     fn sleep(&self, want: Want, until: Option<Instant>) {
         let thread = thread::current();
         let me = thread.id();
-        let mut state = self.state.lock();
-        state.write();
+        let mut state = self.state();
+        state.flush();
         state.waiters.join(thread, want);
-        let needs_host = |state: &State| state.ending.is_some() || (want != Want::Order && state.work.needs_thread());
+        let needs_host = |state: &State| state.ending.is_some() || (want != Want::Order && state.needs_thread());
         while !state.is_met(want, me) && !needs_host(&state) {
             let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
             if state.may_lead(want, me) && state.waiters.try_lead(me) {
@@ -100,7 +161,7 @@ impl Exchange {
                     break;
                 }
             } else {
-                MutexGuard::unlocked(&mut state, || timeout.map_or_else(thread::park, thread::park_timeout));
+                state.unlocked(|| timeout.map_or_else(thread::park, thread::park_timeout));
             }
             if timeout == Some(Duration::ZERO) {
                 break;
@@ -118,22 +179,26 @@ impl Exchange {
 fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
-    let asked_at = matches!(want, Want::Mirrored(_) | Want::Saved(_) | Want::Answer(_)).then(Instant::now);
-    let awake_until = state.work.expects_call_by().or_else(|| state.spinner.until(asked_at?));
-    let hotline = state.answering.as_ref().and_then(|answering| answering.end.clone());
-    let hotline = hotline.as_ref().map(|end| end.as_fd());
-    let woken = MutexGuard::unlocked(state, || bell.doze(interest, hotline, awake_until, timeout));
+    let is_reply = matches!(want, Want::Heard(want) if want != session::Want::Arrival);
+    let asked_at = is_reply.then(Instant::now);
+    let awake_until = state.pool.vigil.until().or_else(|| state.spinner.until(asked_at?));
+    let channel = state.session.listens_on().and_then(|channel| state.channels.get(channel)).cloned();
+    let hotline = channel.as_ref().map(|end| end.as_fd());
+    let woken = state.unlocked(|| bell.doze(interest, hotline, awake_until, timeout));
     if let Some(asked_at) = asked_at {
         state.spinner.handle_wait(asked_at.elapsed());
     }
     if woken.readable {
         state.read();
     }
-    if woken.by_hotline {
-        answering::read(state);
+    if let Some(end) = channel.filter(|end| woken.by_hotline && state.session.listens_on() == Some(end.id))
+        && let Some(signal) = end.receive(Signal::Call)
+    {
+        state.session.handle_signal(end.id, signal);
+        state.wake_satisfied();
     }
     if woken.writable {
-        state.write();
+        state.flush();
     }
     !woken.by_signal
 }

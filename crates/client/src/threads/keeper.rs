@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use std::{io, mem, sync::Arc, thread};
 
 use upwell_protocol::{CallerId, Outage};
+use upwell_session::Role;
 
 use super::exchange::Exchange;
 use crate::Ending;
-use crate::state::{KEEPER_TICK, Role};
+use crate::state::KEEPER_TICK;
 use crate::transport::scout::{STATUS_TIMEOUT, Scout};
-use crate::worker::children;
 use crate::worker::nudge::{ATTENTION_TICK, Attention};
 
 /// After this much silence, other nodes are asked whether the shard has moved. Only their word ends a connection.
@@ -53,7 +53,7 @@ impl Keeper {
     fn run(mut self) {
         let exchange = self.exchange.clone();
         loop {
-            let mut state = exchange.state.lock();
+            let mut state = exchange.state();
             if state.ending.is_some() {
                 return;
             } else if state.connection.is_none() {
@@ -62,34 +62,33 @@ impl Keeper {
                 continue;
             }
 
-            let is_nudged = state.role == Role::Worker && self.attention.is_called_for();
-            let may_read = (state.role != Role::Worker || is_nudged) && !state.waiters.has_leader();
+            let is_nudged = state.session.role == Role::Worker && self.attention.is_called_for();
+            let may_read = (state.session.role != Role::Worker || is_nudged) && !state.waiters.has_leader();
             if may_read {
                 state.read();
             }
             state.queue_chores();
-            if let Some(number) = state.ledger.last_unsaved() {
-                state.ask_confirmation(number);
-            }
-            let now = Instant::now();
-            state.decline_if_late(now);
-            let nursery_due_in = children::poll(&mut state, now);
+            state.session.confirm_unsaved();
+            let now = state.now();
+            state.session.handle_timeout(now);
+            state.keeper_due = state.session.deadline();
+            state.carry_out();
             state.try_write();
 
             let was_busy = mem::take(&mut state.is_busy);
             let is_watching =
-                self.roaming.is_some() && (state.ledger.awaits_anything() || !state.allocations.is_empty());
+                self.roaming.is_some() && (state.session.awaits_anything() || !state.allocations.is_empty());
             let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
             let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
-            let timeout = state.work.bundle_ends_at().map(|at| at - now).or(timeout);
-            let timeout = timeout.into_iter().chain(nursery_due_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
+            let due_in = state.keeper_due.map(|at| at - now);
+            let timeout = timeout.into_iter().chain(due_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             drop(state);
 
             if self.has_shard_moved(signs_of_life) {
-                exchange.state.lock().disconnect("its shard has moved");
+                exchange.state().disconnect("its shard has moved");
             } else if let Some(timeout) = self.overlong_silence() {
-                exchange.state.lock().end(Ending::ClusterGone(timeout));
+                exchange.state().end(Ending::ClusterGone(timeout));
             } else {
                 exchange.alarm.sleep(interest, timeout);
             }
@@ -124,26 +123,26 @@ impl Keeper {
         let Roaming { scout, caller, timeout } = self.roaming.as_mut().expect("other sessions end with their node");
         self.silence = None;
         let (lost_at, mut told) = (Instant::now(), None);
-        while self.exchange.state.lock().ending.is_none() {
+        while self.exchange.state().ending.is_none() {
             match scout.rejoin(*caller) {
                 Some(connection) if connection.welcome.caller == *caller => {
-                    return self.exchange.state.lock().reconnect(connection);
+                    return self.exchange.state().reconnect(connection);
                 }
-                Some(_) => self.exchange.state.lock().end(Ending::LeaseExpired),
+                Some(_) => self.exchange.state().end(Ending::LeaseExpired),
                 None if scout.view().is_lost(caller.shard) => {
-                    self.exchange.state.lock().end(Ending::ShardLost(caller.shard.home()));
+                    self.exchange.state().end(Ending::ShardLost(caller.shard.home()));
                 }
                 None if scout.view().is_quarantined(caller.shard) => {
                     let outage = Outage::observed(scout.view(), caller.shard).to_string();
-                    self.exchange.state.lock().end(Ending::ShardQuarantined(outage));
+                    self.exchange.state().end(Ending::ShardQuarantined(outage));
                 }
                 None if scout.answered_at().max(lost_at).elapsed() > *timeout => {
-                    self.exchange.state.lock().end(Ending::ClusterGone(*timeout));
+                    self.exchange.state().end(Ending::ClusterGone(*timeout));
                 }
                 None if lost_at.elapsed() > WARNING_DELAY => {
                     let outage = Outage::observed(scout.view(), caller.shard);
                     if told.replace(outage.clone()).as_ref() != Some(&outage) {
-                        self.exchange.state.lock().warn(format!("This driver is cut off from its shard. {outage}"));
+                        self.exchange.state().warn(format!("This driver is cut off from its shard. {outage}"));
                     }
                 }
                 None => {}

@@ -6,16 +6,10 @@ use std::thread::{self, Thread, ThreadId};
 use upwell_protocol::BlobId;
 
 use super::alarm::Bell;
-use crate::ledger::Ticket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
-    Answer(Ticket),
-    /// With `disk` durability that is the same as saved.
-    Mirrored(u64),
-    Saved(u64),
-    /// The answer to any question that nobody waits for by itself.
-    Arrival,
+    Heard(upwell_session::Want),
     Allocation(BlobId),
     /// Little enough is unwritten or unsaved that more may be sent.
     Room,

@@ -12,7 +12,7 @@ use upwell_link::frame::{self, FrameReader};
 use upwell_link::{Error, rustls::ClientConnection, tls::Tls, tray::Tray, unix, unix::Enclosure};
 use upwell_protocol::session::Reply;
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{BlobId, Body, CallerId, Map, NodeId, Value};
+use upwell_protocol::{BlobId, CallerId, Map, NodeId, Value};
 
 use super::memory::Memory;
 use super::outbox::Outbox;
@@ -35,7 +35,7 @@ pub struct Connection {
     pub signs_of_life: u64,
     pub tray: Option<Tray>,
     /// For the reply that follows it.
-    pub hotline: Option<OwnedFd>,
+    hotline: Option<OwnedFd>,
     /// Descriptors that await the frames that speak of them.
     enclosures: VecDeque<Enclosure>,
     socket: Socket<Arc<Uninherited>>,
@@ -58,8 +58,8 @@ pub struct Welcome {
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are replies, and none is stored")]
 pub enum Heard {
-    /// With one delivery for each of the reply's values.
-    Reply(Reply, Vec<Delivery>),
+    /// With one delivery for each of the reply's values, and the socket of the channel that it speaks of.
+    Reply(Reply, Vec<Delivery>, Option<OwnedFd>),
     Allocated(BlobId, Option<u64>),
 }
 
@@ -163,7 +163,8 @@ impl Connection {
             match frame {
                 NodeFrame::Reply(reply) => {
                     let deliveries = reply.values().map(|value| self.deliver(value)).collect::<Result<_, _>>()?;
-                    return Ok(Some(Heard::Reply(reply, deliveries)));
+                    let socket = self.hotline.take_if(|_| matches!(reply, Reply::Hotline { .. } | Reply::Listen));
+                    return Ok(Some(Heard::Reply(reply, deliveries, socket)));
                 }
                 NodeFrame::Allocated { blob, offset } => return Ok(Some(Heard::Allocated(blob, offset))),
                 NodeFrame::Lent { blob, offset, size_bytes } => {
@@ -196,15 +197,10 @@ impl Connection {
     }
 
     fn deliver(&mut self, value: &Value) -> Result<Delivery, Error> {
-        let body = match &value.body {
-            Body::Inline(bytes) => Ok(bytes.clone()),
-            Body::Failure(failure) => Err(failure.clone()),
-            Body::Blob(blob) => {
-                let index = self.blobs.iter().position(|(id, _)| *id == blob.id);
-                Ok(index.and_then(|index| self.blobs.remove(index)).ok_or_else(|| breach("left out a blob"))?.1)
-            }
-        };
-        Ok(Delivery { body, refs: value.refs.clone() })
+        let Some(blob) = value.blob() else { return Ok(Delivery::inline(value).expect("it is no blob")) };
+        let index = self.blobs.iter().position(|(id, _)| *id == blob.id);
+        let (_, bytes) = index.and_then(|index| self.blobs.remove(index)).ok_or_else(|| breach("left out a blob"))?;
+        Ok(Delivery::of_blob(value, bytes))
     }
 }
 

@@ -5,10 +5,10 @@ use std::{sync::Arc, thread};
 
 use upwell_link::Address;
 use upwell_protocol::wire::Hello;
+use upwell_session::Role;
 
 use super::connection::Connection;
 use super::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
-use crate::state::Role;
 use crate::threads::alarm::Alarm;
 use crate::threads::keeper::Roaming;
 use crate::worker::nudge;

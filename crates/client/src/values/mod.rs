@@ -1,7 +1,6 @@
 //! What a program hands to a session and gets back: payloads, their digests, refs, and recipes for submissions.
 
 pub mod digest;
-pub mod getting;
 pub mod lease;
 pub mod payload;
 pub mod recipe;

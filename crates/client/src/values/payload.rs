@@ -4,7 +4,7 @@
 //! of buffers and the size of each part, then the stream, and then each buffer at a multiple of [`ALIGNMENT_BYTES`].
 
 use bytes::{Buf, Bytes};
-use upwell_protocol::{Body, Digest, Failure, ObjectId, Value};
+use upwell_protocol::{Digest, Failure, ObjectId};
 
 use super::digest::{Hash, digest};
 use crate::{Error, Ref};
@@ -40,24 +40,6 @@ pub struct Incoming {
 }
 
 pub type Outcome = Result<Incoming, Failure>;
-
-/// A value with its bytes at hand, still to be opened.
-#[derive(Clone, Debug)]
-pub struct Delivery {
-    pub(crate) body: Result<Bytes, Failure>,
-    pub(crate) refs: Vec<ObjectId>,
-}
-
-impl Delivery {
-    pub(crate) fn is_error(&self) -> bool {
-        self.body.as_ref().map_or(true, |bytes| bytes.starts_with(&[FULL, ERROR_TAG]))
-    }
-
-    pub(crate) fn inline(value: &Value) -> Option<Self> {
-        let Body::Inline(bytes) = &value.body else { return None };
-        Some(Delivery { body: Ok(bytes.clone()), refs: value.refs.clone() })
-    }
-}
 
 impl<'a> Outgoing<'a> {
     pub fn plain(stream: &'a [u8]) -> Self {

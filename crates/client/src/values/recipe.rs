@@ -2,10 +2,10 @@
 
 use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
 use upwell_scheduler::Newborn;
+use upwell_session::Program;
 
 use super::digest::Hash;
 use crate::Ref;
-use crate::author::Program;
 
 /// All of a submission but its arguments. It keeps its code or its actor alive.
 #[derive(Clone, Debug)]

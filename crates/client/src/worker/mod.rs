@@ -1,24 +1,23 @@
 //! What only a worker does: take orders, and answer them.
 
 mod bearing;
-mod cancellations;
 pub mod children;
 pub mod effort;
 pub mod nudge;
 pub mod performer;
-pub mod tally;
+pub mod pool;
 mod vigil;
-pub mod work;
 
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use upwell_protocol::session::{Finish, Op, Run};
+use upwell_protocol::session::{Finish, Op};
 use upwell_protocol::{Digest, Failure, Kind, Spec, codec};
+use upwell_session::Context;
 
-use crate::hotline::answering;
-use crate::threads::context::Context;
+use self::pool::this_thread;
+use crate::state::State;
 use crate::threads::waiters::Want;
 use crate::transport::dial;
 use crate::values::digest::Hash;
@@ -46,7 +45,7 @@ impl Inputs {
     pub fn sort(spec: &mut Spec, mut values: Vec<Delivery>) -> Result<Self, Error> {
         let args = match mem::take(&mut spec.args) {
             args if args == ARGS_ELSEWHERE => values.pop().ok_or(Error::BadPayload)?,
-            args => Delivery { body: Ok(args), refs: mem::take(&mut spec.refs) },
+            args => Delivery { refs: mem::take(&mut spec.refs), ..Delivery::plain(args) },
         };
         let has_code = !matches!(spec.kind, Kind::Call(_)) && !values.is_empty();
         Ok(Inputs { code: has_code.then(|| values.remove(0)), args, values })
@@ -74,34 +73,30 @@ impl Worker<'_> {
         let author = &self.0.author;
         let me = thread::current().id();
         let mut state = author.exchange.open()?;
-        state.work.begin_idling();
+        state.pool.begin_idling();
         if !state.is_met(Want::Order, me) {
             // No other thread could take over from an actor's.
-            let timeout = timeout.filter(|_| !state.work.is_actor_thread(me));
+            let timeout = timeout.filter(|_| !state.pool.is_actor_thread(me));
             drop(state);
             let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
             let waited = author.exchange.wait(host, Want::Order, deadline);
-            state = waited.inspect_err(|_| author.exchange.state.lock().work.end_idling())?;
+            state = waited.inspect_err(|_| author.exchange.state().pool.end_idling())?;
         }
-        state.work.end_idling();
-        let order = state.work.take(me);
-        if let Some(Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. }) = &order
-            && matches!(spec.kind, Kind::Actor(..))
-        {
+        let State { session, pool, .. } = &mut *state;
+        pool.end_idling();
+        let Some(order) = session.work().next_order().filter(|_| pool.serves(me)) else {
+            return Ok(ControlFlow::Break(None));
+        };
+        pool.handle_order(me, order);
+        if let Some(spec) = order.spec().filter(|spec| matches!(spec.kind, Kind::Actor(..))) {
             self.0.lease.become_actor(spec.id.actor().object());
         }
-        if let Some(Order::Run(run, _)) = &order {
-            if state.work.is_unwanted(run) {
-                state.withdraw(run.spec.id);
-                return Ok(ControlFlow::Continue(()));
-            } else if !run.unhurried {
-                // If this step ends the process, the node must know that those before it were over.
-                state.write();
-            }
-            state.nursery.handle_run(run);
-            author.contexts.set(Context { step: Some(run.spec.id), ..Context::default() });
+        let now = state.now();
+        let Some(order) = state.session.take_order(now, this_thread()) else { return Ok(ControlFlow::Continue(())) };
+        if let Order::Run(run, _) = &order {
+            author.contexts.set(Context::of(run.spec.id));
         }
-        Ok(ControlFlow::Break(order))
+        Ok(ControlFlow::Break(Some(order)))
     }
 
     /// Ends the thread's step. An actor's step is compared, on a replay, by `digest_of` or else by its results.
@@ -114,7 +109,7 @@ impl Worker<'_> {
     ) -> Result<(), Error> {
         let author = &self.0.author;
         let own = author.contexts.get().step.ok_or(Error::NoStep)?;
-        let step = author.exchange.open()?.work.acting_for(Some(own)).ok_or(Error::NoStep)?;
+        let step = author.exchange.open()?.session.work().acting_for(Some(own)).ok_or(Error::NoStep)?;
         let digests_results = !step.is_task && digest_of.is_none();
 
         let mut hash = digest_of.filter(|_| !step.is_task).map(|it| author.digest(host, it)).unwrap_or_default().into();
@@ -137,26 +132,14 @@ impl Worker<'_> {
         let checkpoint = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
 
         let mut state = author.exchange.open()?;
-        let now = Instant::now();
-        state.decline_if_late(now);
-        let may_wait = step.unhurried && !step.is_task && checkpoint.is_none() && state.work.queued() > 0;
-        let took_us = (now - step.began).as_micros().try_into().unwrap_or(u32::MAX);
-        let work_us = if step.is_task { 0 } else { state.work.work_of_call_us(took_us) };
+        let now = state.now();
+        let (State { session, pool, .. }, took_us) = (&mut *state, step.took_us(now));
+        let work_us = if step.is_task { 0 } else { pool.work_of_call_us(session.work(), took_us) };
+        pool.bearing.handle_call(took_us, session.is_direct_call(own));
+        pool.vigil.handle_finish(pool.bearing.is_sharing());
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
-        // An error is sealed even for a kept child, since it may well not be the same another time.
         let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
-        let unkept = if is_plain { state.nursery.finish(own, finish) } else { Some(finish) };
-        let is_kept = unkept.is_none();
-        if let Some(finish) = unkept {
-            answering::finish(&mut state, own, finish, blobs);
-        }
-        state.unreported.tally.kept += u64::from(is_kept);
-        match state.work.finish(own) || is_kept {
-            // The bundle's last task writes for all, or else the keeper does.
-            true => {}
-            false if may_wait => state.write_soon(),
-            false => state.write(),
-        }
+        state.speak().finish(now, own, finish, blobs, is_plain);
         author.contexts.set(Context::default());
         Ok(())
     }
@@ -166,13 +149,10 @@ impl Worker<'_> {
         let (author, mut blobs) = (&self.0.author, Vec::new());
         let value = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
         let mut state = author.exchange.open()?;
-        let took = state.work.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
-        let took_us = state.work.work_of_call_us(took.as_micros().try_into().unwrap_or(u32::MAX));
-        if value.is_none() && !self.0.lease.refers_to_own_actor() {
-            state.queue(None, Op::Disown);
-        }
-        state.send(None, false, Op::Checkpoint { state: value, took_us }, blobs);
-        state.write();
+        let State { session, pool, .. } = &mut *state;
+        let took = pool.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
+        let took_us = pool.work_of_call_us(session.work(), took.as_micros().try_into().unwrap_or(u32::MAX));
+        state.speak().checkpoint(value, blobs, took_us, self.0.lease.refers_to_own_actor());
         Ok(())
     }
 
@@ -180,8 +160,8 @@ impl Worker<'_> {
     pub fn exit(self, host: &impl Host, reason: String) {
         let author = &self.0.author;
         let Ok(mut state) = author.exchange.open() else { return };
-        let step = author.step(&state).map(|step| step.id);
-        state.queue(step, Op::Exit { reason });
+        let step = state.session.within(author.contexts.get());
+        state.speak().queue(step, Op::Exit { reason });
         drop(state);
         drop(author.exchange.wait(host, Want::Nothing, Some(Instant::now() + EXIT_TIMEOUT)));
     }

@@ -3,14 +3,12 @@
 use upwell_protocol::session::Op;
 use upwell_protocol::watch::Remark;
 use upwell_protocol::{CallerId, Digest, TaskId, Yield};
+use upwell_session::{Context, Urgency};
 
 use super::nudge;
-use crate::threads::context::Context;
 use crate::threads::waiters::Want;
 use crate::values::digest::Hash;
 use crate::{Error, Host, Outgoing, Ref, Session};
-
-const TURNS_PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Performer<'a>(pub &'a Session);
@@ -19,7 +17,7 @@ impl Performer<'_> {
     /// `listener` is told of each cancelled step that has been taken. It is called under the session's lock.
     pub fn on_cancel(self, listener: impl Fn(TaskId) + Send + 'static) -> Result<(), Error> {
         let exchange = &self.0.author.exchange;
-        exchange.open()?.work.cancellations.listener = Some(Box::new(listener));
+        exchange.open()?.pool.on_cancel = Some(Box::new(listener));
         nudge::pass_to(exchange.alarm.clone());
         Ok(())
     }
@@ -27,23 +25,21 @@ impl Performer<'_> {
     /// By default, of the step for which the calling thread acts.
     pub fn is_cancelled(self, step: Option<TaskId>) -> Result<bool, Error> {
         let state = self.0.author.exchange.open()?;
-        let step = step.or_else(|| Some(state.work.acting_for(self.0.author.contexts.get().step)?.id));
-        Ok(step.is_some_and(|step| state.work.cancellations.contains(step)))
+        let step = step.or_else(|| Some(state.session.work().acting_for(self.0.author.contexts.get().step)?.id));
+        Ok(step.is_some_and(|step| state.session.work().is_cancelled(step)))
     }
 
     /// The thread that took this task, while it is running that and not a child of it.
     pub fn thread_of(self, task: TaskId) -> Result<Option<libc::pthread_t>, Error> {
-        Ok(self.0.author.exchange.open()?.work.thread_of(task))
+        Ok(self.0.author.exchange.open()?.session.work().thread_of(task).map(|thread| thread.0))
     }
 
     /// Has the step's open gets and waits fail with [`Error::Cancelled`]. Returns whether it had any.
     pub fn interrupt_reads(self, step: TaskId) -> Result<bool, Error> {
         let mut state = self.0.author.exchange.open()?;
-        let numbers = state.ledger.interrupt(step);
-        numbers.iter().for_each(|number| state.queue(None, Op::Abandon(*number)));
-        state.write();
+        let had_any = state.speak().interrupt_reads(step);
         state.wake_satisfied();
-        Ok(!numbers.is_empty())
+        Ok(had_any)
     }
 
     /// Makes this the calling thread's step. That is how a concurrent actor's calls get to its other threads.
@@ -53,9 +49,10 @@ impl Performer<'_> {
 
     /// Returns what threads are to act for, if they work for this actor but for none of its steps.
     pub fn begin_background(self, driver: CallerId) -> Result<TaskId, Error> {
-        let id = self.0.caller().background();
-        self.0.author.exchange.open()?.work.begin_background(id, driver);
-        Ok(id)
+        let mut state = self.0.author.exchange.open()?;
+        let now = state.now();
+        state.session.inputs.has_strands = true;
+        Ok(state.session.begin_background(now, driver))
     }
 
     /// Adds an item to the stream of the thread's step, or with `None` says that there are no more. `so_far` is the
@@ -73,8 +70,8 @@ impl Performer<'_> {
         let item = item.map(|item| author.stage(host, item, || own, &mut blobs)).transpose()?;
         let digest = Hash::from(so_far).then(own).into();
         let mut state = author.exchange.wait(host, Want::Room, None)?;
-        state.send(Some(step), false, Op::Yield(Yield { index, item, digest }), blobs);
-        state.write_soon();
+        state.speak().send(Some(step), false, Op::Yield(Yield { index, item, digest }), blobs);
+        state.session.write(Urgency::Soon);
         Ok(digest)
     }
 
@@ -83,7 +80,7 @@ impl Performer<'_> {
         let mut state = self.0.author.exchange.open()?;
         let (receipt, is_new) = self.0.lease.take(step.receipt(index));
         if is_new {
-            state.queue(None, Op::Hold(vec![receipt.id()]));
+            state.speak().queue(None, Op::Hold(vec![receipt.id()]));
         }
         Ok(receipt)
     }
@@ -92,8 +89,10 @@ impl Performer<'_> {
     pub fn withdraw(self) -> Result<(), Error> {
         let author = &self.0.author;
         let mut state = author.exchange.open()?;
-        if let Some(step) = author.contexts.get().step.filter(|step| state.work.acting_for(Some(*step)).is_some()) {
-            state.withdraw(step);
+        if let Some(step) =
+            author.contexts.get().step.filter(|step| state.session.work().acting_for(Some(*step)).is_some())
+        {
+            state.speak().withdraw(step);
         }
         author.contexts.set(Context::default());
         Ok(())
@@ -101,11 +100,8 @@ impl Performer<'_> {
 
     /// The entry goes ahead of the next request, unless it `is_urgent` or many have gathered.
     pub fn note_turn(self, entry: &[u8], is_urgent: bool) -> Result<(), Error> {
-        let mut state = self.0.author.exchange.open()?;
-        state.work.turns.extend_from_slice(entry);
-        let is_due = is_urgent || state.work.turns.len() >= TURNS_PIECE_BYTES;
-        drop(state);
-        if is_due { self.say(Op::Flush) } else { Ok(()) }
+        self.0.author.exchange.open()?.session.note_turn(entry, is_urgent);
+        Ok(())
     }
 
     pub fn report_restored(self) -> Result<(), Error> {
@@ -119,9 +115,9 @@ impl Performer<'_> {
     /// Says that the replay of the thread's step is not faithful. Does nothing if the thread acts for no step.
     pub fn report_divergence(self, reason: String) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
-        if let Some(step) = self.0.author.step(&state).or(state.work.background) {
-            state.queue(Some(step.id), Op::Diverge { reason });
-            state.write();
+        let background = state.session.work().background().map(|step| step.id);
+        if let Some(step) = state.session.within(self.0.author.contexts.get()).or(background) {
+            state.speak().tell(Some(step), Op::Diverge { reason });
         }
         Ok(())
     }
@@ -140,8 +136,8 @@ impl Performer<'_> {
 
     fn say(self, op: Op) -> Result<(), Error> {
         let mut state = self.0.author.exchange.open()?;
-        state.queue(None, op);
-        state.write_soon();
+        state.speak().queue(None, op);
+        state.session.write(Urgency::Soon);
         Ok(())
     }
 }

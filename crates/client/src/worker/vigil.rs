@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use upwell_protocol::{Spec, UNIT};
+use upwell_protocol::UNIT;
 
 use crate::Order;
 
@@ -24,11 +24,7 @@ pub struct Vigil {
 
 impl Vigil {
     pub fn handle_order(&mut self, order: &Order) {
-        let spec: &Spec = match order {
-            Order::Run(run, _) => &run.spec,
-            Order::Restore { spec, .. } => spec,
-            Order::Checkpoint | Order::Turns { .. } | Order::Farewell => return,
-        };
+        let Some(spec) = order.spec() else { return };
         self.has_core |= spec.demand().is_some_and(|demand| 2 * demand.resources.cpu > UNIT);
         if let Some(since) = self.idle_since.take() {
             self.misses = if since.elapsed() < 2 * self.length { 0 } else { self.misses.saturating_add(1) };

@@ -1,15 +1,12 @@
 //! Numbers requests, matches answers to them, and remembers all that a new connection would have to be told again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::{mem, time::Instant};
+use std::mem;
 
-use bytes::Bytes;
 use upwell_protocol::session::{NodeReport, Op, Request};
-use upwell_protocol::wire::ClientFrame;
-use upwell_protocol::{BlobId, Body, Failure, Map, TaskId};
+use upwell_protocol::{Body, Failure, Map, TaskId, Time};
 
-use crate::transport::outbox::Outbox;
-use crate::{Delivery, Ending};
+use crate::{Delivery, Fault, Output, Staged};
 
 /// A driver that is this far ahead of the log waits for it.
 const WINDOW_REQUESTS: usize = 1 << 16;
@@ -19,6 +16,7 @@ const WINDOW_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
 
+#[derive(Debug)]
 pub enum Answer {
     Values(Vec<Delivery>),
     Ready(Vec<u32>),
@@ -34,7 +32,7 @@ pub enum Answer {
 const REMEMBERED_REFUSALS: usize = 1 << 10;
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct Requests {
     /// Only a driver that can find its shard again has any use for what it has sent.
     keeps_requests: bool,
     last_number: u64,
@@ -56,9 +54,8 @@ pub struct Ledger {
 }
 
 struct Unsaved {
-    number: u64,
-    frame: ClientFrame,
-    blob: Option<(BlobId, Bytes)>,
+    request: Request,
+    blobs: Vec<Staged>,
     size_bytes: usize,
 }
 
@@ -66,7 +63,7 @@ struct Question {
     ticket: Ticket,
     /// The step whose submission awaits its identity.
     replay_of: Option<TaskId>,
-    repeat: Option<(Op, Instant)>,
+    repeat: Option<(Op, Time)>,
     /// The step that is reading.
     reader: Option<TaskId>,
     /// No thread waits for this one in particular.
@@ -79,41 +76,38 @@ impl Question {
     }
 }
 
-impl Ledger {
+impl Requests {
     pub fn new(keeps_requests: bool) -> Self {
-        Ledger { keeps_requests, ..Ledger::default() }
+        Requests { keeps_requests, ..Requests::default() }
     }
 
-    /// `blob` has the bytes of the blob that `op` names, in case they must be sent again.
     pub fn send(
         &mut self,
-        outbox: Option<&mut Outbox>,
+        outputs: &mut VecDeque<Output>,
         within: Option<TaskId>,
         confirm: bool,
         op: Op,
-        blob: Option<(BlobId, Bytes)>,
+        blobs: Vec<Staged>,
     ) -> u64 {
         self.last_number += 1;
         let number = self.last_number;
         if confirm {
             self.last_confirm = number;
         }
-        let is_kept = self.keeps_requests && op.is_logged();
-        let size_bytes = inline_bytes(&op) + blob.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        let frame = ClientFrame::Request(Request { number, within, confirm, op });
-        if let Some(outbox) = outbox {
-            outbox.push(&frame);
-        }
-        if is_kept {
+        let request = Request { number, within, confirm, op };
+        if self.keeps_requests && request.op.is_logged() {
+            let blob_bytes = blobs.iter().filter_map(|blob| blob.bytes.as_ref()).map(|bytes| bytes.len());
+            let size_bytes = inline_bytes(&request.op) + blob_bytes.sum::<usize>();
             self.unsaved_bytes += size_bytes;
-            self.unsaved.push_back(Unsaved { number, frame, blob, size_bytes });
+            self.unsaved.push_back(Unsaved { request: request.clone(), blobs: blobs.clone(), size_bytes });
         }
+        outputs.push_back(Output::Request(request, blobs));
         number
     }
 
-    pub fn ask(&mut self, outbox: Option<&mut Outbox>, within: Option<TaskId>, op: Op) -> Ticket {
-        let repeat = self.keeps_requests.then(|| (op.clone(), Instant::now()));
-        let number = self.send(outbox, within, false, op, None);
+    pub fn ask(&mut self, now: Time, outputs: &mut VecDeque<Output>, within: Option<TaskId>, op: Op) -> Ticket {
+        let repeat = self.keeps_requests.then(|| (op.clone(), now));
+        let number = self.send(outputs, within, false, op, Vec::new());
         self.questions.insert(number, Question { repeat, reader: within, ..Question::new(number) });
         Ticket(number)
     }
@@ -203,9 +197,9 @@ impl Ledger {
     pub fn handle_saved(&mut self, number: u64) {
         self.handle_mirrored(number);
         self.saved = self.saved.max(number);
-        while let Some(request) = self.unsaved.pop_front_if(|request| request.number <= number) {
-            self.saved_logged = request.number;
-            self.unsaved_bytes -= request.size_bytes;
+        while let Some(kept) = self.unsaved.pop_front_if(|kept| kept.request.number <= number) {
+            self.saved_logged = kept.request.number;
+            self.unsaved_bytes -= kept.size_bytes;
         }
     }
 
@@ -214,7 +208,7 @@ impl Ledger {
     }
 
     pub fn last_unsaved(&self) -> Option<u64> {
-        self.unsaved.back().map(|request| request.number)
+        self.unsaved.back().map(|kept| kept.request.number)
     }
 
     /// Whether a confirmation that covers this request has been asked for.
@@ -231,23 +225,19 @@ impl Ledger {
     }
 
     /// Tells a node that has `applied` this many requests all that it has missed.
-    pub fn resume(&mut self, applied: u64, outbox: &mut Outbox) -> Result<(), Ending> {
+    pub fn resume(&mut self, now: Time, applied: u64, outputs: &mut VecDeque<Output>) -> Result<(), Fault> {
         if applied < self.saved_logged {
-            return Err(Ending::LeaseExpired);
+            return Err(Fault::LeaseExpired);
         }
-        for request in self.unsaved.iter().filter(|request| request.number > applied) {
-            if let Some((blob, bytes)) = &request.blob {
-                outbox.push_blob(*blob, bytes.clone());
-            }
-            outbox.push(&request.frame);
-        }
-        self.send(Some(outbox), None, true, Op::Flush, None);
+        let missed = self.unsaved.iter().filter(|kept| kept.request.number > applied);
+        outputs.extend(missed.map(|kept| Output::Request(kept.request.clone(), kept.blobs.clone())));
+        self.send(outputs, None, true, Op::Flush, Vec::new());
         for question in mem::take(&mut self.questions).into_values() {
-            let (mut op, asked_at) = question.repeat.clone().expect("a ledger that resumes keeps its questions");
+            let (mut op, asked_at) = question.repeat.clone().expect("a session that resumes keeps its questions");
             if let Op::Wait { timeout: Some(timeout), .. } = &mut op {
-                *timeout = timeout.saturating_sub(asked_at.elapsed());
+                *timeout = timeout.saturating_sub(now - asked_at);
             }
-            let number = self.send(Some(outbox), None, false, op, None);
+            let number = self.send(outputs, None, false, op, Vec::new());
             self.questions.insert(number, question);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! What a caller's own submissions say about its pace: whether it may be far ahead of the workers, or held up by saves.
 
-use std::time::{Duration, Instant};
+use upwell_protocol::{Duration, Time};
 
 /// About what a node keeps for each unfinished submission, beyond its arguments.
 const OVERHEAD_BYTES: u64 = 1 << 10;
@@ -15,39 +15,10 @@ const LISTENING_GAP: u64 = 32;
 const HINT_AFTER_SAVES: u32 = 200;
 const HINT_AFTER_WAIT: Duration = Duration::from_millis(250);
 
-/// Submissions closer together than this are a burst.
-const BURST_GAP: Duration = Duration::from_micros(50);
-/// This many of a burst are written one by one.
-const BURST_START: u32 = 8;
-
 pub const BATCH_HINT: &str = "This program spends most of its time waiting for each remote() or put() to be saved. \
     Submit inside `with upwell.batch():`, or use remote_many(), so that they share one wait. Or let the whole program \
     run ahead of the log, with `upwell run --run-ahead` or init(run_ahead=True), if it may lose its last submissions \
     should its driver die.";
-
-/// When the last submission was made, and how many came just before it.
-pub struct Burst {
-    last: Instant,
-    count: u32,
-}
-
-impl Burst {
-    pub fn new(now: Instant) -> Self {
-        Burst { last: now, count: 0 }
-    }
-
-    /// Returns whether this submission is in the middle of a burst.
-    pub fn add(&mut self, now: Instant) -> bool {
-        self.count = if now - self.last < BURST_GAP { self.count.saturating_add(1) } else { 0 };
-        self.last = now;
-        self.count >= BURST_START
-    }
-
-    /// A write's own time is no gap, or a slow socket would keep every burst from being seen as one.
-    pub fn handle_written(&mut self, now: Instant) {
-        self.last = now;
-    }
-}
 
 /// The submissions since the caller last asked for room.
 #[derive(Default)]
@@ -80,7 +51,7 @@ impl Stride {
 /// The saves that have been awaited one by one, with no read between them.
 #[derive(Default)]
 pub struct LoneSaves {
-    began: Option<Instant>,
+    began: Option<Time>,
     saves: u32,
     waited: Duration,
     was_reported: bool,
@@ -92,7 +63,7 @@ impl LoneSaves {
     }
 
     /// Returns true the first time that the waits have taken up most of a long run of them.
-    pub fn add(&mut self, from: Instant, until: Instant) -> bool {
+    pub fn add(&mut self, from: Time, until: Time) -> bool {
         let length = until - *self.began.get_or_insert(from);
         (self.saves, self.waited) = (self.saves.saturating_add(1), self.waited + (until - from));
         let is_bound = self.saves >= HINT_AFTER_SAVES && self.waited >= HINT_AFTER_WAIT.max(length / 2);
@@ -106,7 +77,7 @@ mod tests {
 
     /// How many hints a thousand saves of a millisecond each bring.
     fn hints(every_ms: u32, saves_per_read: u32) -> usize {
-        let (mut saves, start, ms) = (LoneSaves::default(), Instant::now(), Duration::from_millis(1));
+        let (mut saves, start, ms) = (LoneSaves::default(), Time(0), Duration::from_millis(1));
         let save = |number: &u32| {
             if number.is_multiple_of(saves_per_read) {
                 saves.end();

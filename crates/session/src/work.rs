@@ -1,20 +1,17 @@
-//! A worker's orders, the threads that wait for them, and the steps that are under way.
+//! A worker's orders, and the steps that are under way.
 
-use std::collections::VecDeque;
-use std::{sync::Arc, thread::ThreadId, time::Instant};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Branch, Op, Run};
-use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId};
+use upwell_protocol::session::{BUNDLE_LIFE, Branch, Run};
+use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
 
-use super::bearing::Bearing;
-use super::cancellations::Cancellations;
-use super::effort::EffortMeter;
-use super::vigil::Vigil;
-use crate::Delivery;
-use crate::author::Program;
-use crate::inputs::Inputs;
-use crate::threads::context::Context;
+use crate::{Context, Delivery};
+
+/// Whatever the session's driver knows a thread by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ThreadToken(pub u64);
 
 #[derive(Debug)]
 pub enum Order {
@@ -33,6 +30,20 @@ pub enum Order {
     Farewell,
 }
 
+impl Order {
+    /// Any other order is for an actor.
+    pub fn is_task(&self) -> bool {
+        matches!(self, Order::Run(run, _) if matches!(run.spec.kind, Kind::Task(_)))
+    }
+
+    pub fn spec(&self) -> Option<&Spec> {
+        match self {
+            Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => Some(spec),
+            Order::Checkpoint | Order::Turns { .. } | Order::Farewell => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Step {
     pub id: TaskId,
@@ -45,11 +56,17 @@ pub struct Step {
     pub finished: bool,
     pub implied: bool,
     pub unhurried: bool,
-    pub began: Instant,
+    pub began: Time,
     /// The one that the node takes its next request to come from.
     branch: Branch,
     /// The thread that took it.
-    pub thread: libc::pthread_t,
+    thread: ThreadToken,
+}
+
+impl Step {
+    pub fn took_us(&self, now: Time) -> u32 {
+        (now - self.began).as_micros().try_into().unwrap_or(u32::MAX)
+    }
 }
 
 /// Tasks that wait for their turn on this worker.
@@ -58,66 +75,56 @@ struct Bundle {
     current: TaskId,
     /// Never empty.
     followers: VecDeque<(Run, Vec<Delivery>)>,
-    ends_at: Instant,
+    ends_at: Time,
 }
 
 #[derive(Default)]
 pub struct Work {
     /// The driver of this whole process's program, if that runs ahead. Tasks come and go, so each has its own say.
-    pub program_ahead: Option<CallerId>,
+    pub(crate) program_ahead: Option<CallerId>,
     orders: VecDeque<Order>,
     bundle: Option<Bundle>,
     steps: Map<TaskId, Step>,
     actor_step: Option<TaskId>,
     /// For an actor's threads that act for none of its steps.
-    pub background: Option<Step>,
-    /// The thread that took an actor's first order takes them all, which keeps them in order and one at a time.
-    actor_thread: Option<ThreadId>,
+    background: Option<Step>,
     /// The actor's thread hands its calls to others, and comes back for more at once.
     is_concurrent: bool,
     /// The actor is never replayed, so its lease holds all that it makes and reads.
     keeps_no_history: bool,
-    pub checkpoint_began: Option<Instant>,
-    pub cancellations: Cancellations,
+    cancelled: BTreeSet<TaskId>,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
-    pub turns: Vec<u8>,
-    pub inputs: Inputs,
-    vigil: Vigil,
-    pub bearing: Bearing,
-    effort: EffortMeter,
-    idle_threads: usize,
-    /// At least this many threads have been started, and have yet to ask for an order.
-    promised_threads: usize,
+    pub(crate) turns: Vec<u8>,
 }
 
 impl Work {
-    pub fn push(&mut self, order: Order) {
+    pub(crate) fn push(&mut self, order: Order) {
         self.orders.push_back(order);
     }
 
     /// `deliveries` has the values of all the runs, in order.
-    pub fn push_bundle(&mut self, runs: Vec<Run>, deliveries: Vec<Delivery>) {
+    pub(crate) fn push_bundle(&mut self, now: Time, runs: Vec<Run>, deliveries: Vec<Delivery>) {
         let (code, mut deliveries) = (deliveries.first().cloned(), deliveries.into_iter());
         let complete = |run: Run| {
             let code = code.as_ref().filter(|_| run.values.len() < run.spec.needs.len()).cloned();
             let values = code.into_iter().chain(deliveries.by_ref().take(run.values.len())).collect();
             (run, values)
         };
-        self.begin_next(runs.into_iter().map(complete).collect(), Instant::now() + BUNDLE_LIFE);
+        self.begin_next(runs.into_iter().map(complete).collect(), now + BUNDLE_LIFE);
     }
 
-    fn begin_next(&mut self, mut followers: VecDeque<(Run, Vec<Delivery>)>, ends_at: Instant) {
+    fn begin_next(&mut self, mut followers: VecDeque<(Run, Vec<Delivery>)>, ends_at: Time) {
         let Some((run, values)) = followers.pop_front() else { return };
         self.bundle = (!followers.is_empty()).then_some(Bundle { current: run.spec.id, followers, ends_at });
         self.orders.push_back(Order::Run(run, values));
     }
 
-    pub fn bundle_ends_at(&self) -> Option<Instant> {
+    pub(crate) fn bundle_ends_at(&self) -> Option<Time> {
         self.bundle.as_ref().map(|bundle| bundle.ends_at)
     }
 
     /// Drops the tasks that wait for their turn, if there are any, and returns the one that they were to follow.
-    pub fn decline(&mut self) -> Option<TaskId> {
+    pub(crate) fn decline(&mut self) -> Option<TaskId> {
         self.bundle.take().map(|bundle| bundle.current)
     }
 
@@ -125,102 +132,72 @@ impl Work {
         self.orders.len()
     }
 
-    pub fn serves(&self, thread: ThreadId) -> bool {
-        self.actor_thread.is_none_or(|actor_thread| actor_thread == thread)
+    pub fn next_order(&self) -> Option<&Order> {
+        self.orders.front()
     }
 
-    pub fn is_actor_thread(&self, thread: ThreadId) -> bool {
-        self.actor_thread == Some(thread)
+    pub fn is_concurrent(&self) -> bool {
+        self.is_concurrent
     }
 
-    /// Until when an idle actor should stay awake for its next call.
-    pub fn expects_call_by(&self) -> Option<Instant> {
-        self.vigil.until()
+    pub fn is_cancelled(&self, step: TaskId) -> bool {
+        self.cancelled.contains(&step)
+    }
+
+    pub fn background(&self) -> Option<Step> {
+        self.background
     }
 
     pub fn is_idle(&self) -> bool {
         (self.steps.is_empty() || self.is_concurrent) && self.orders.is_empty()
     }
 
-    /// Does nothing to a step that is over. Returns whether it was a call in the queue, and has been taken out.
-    pub fn cancel(&mut self, step: TaskId) -> bool {
-        let queued = self.orders.iter().position(|order| matches!(order, Order::Run(run, _) if run.spec.id == step));
-        if let Some(place) = queued.filter(|_| self.actor_step.is_some()) {
-            return self.orders.remove(place).is_some();
-        }
-        let has_begun = self.steps.contains_key(&step);
-        if has_begun || queued.is_some() {
-            self.cancellations.add(step, has_begun);
-        }
-        false
+    fn place_of(&self, step: TaskId) -> Option<usize> {
+        self.orders.iter().position(|order| matches!(order, Order::Run(run, _) if run.spec.id == step))
     }
 
-    pub fn thread_of(&self, task: TaskId) -> Option<libc::pthread_t> {
+    /// Returns whether this was a call in the queue, and has been taken out.
+    pub(crate) fn dequeue_call(&mut self, step: TaskId) -> bool {
+        self.place_of(step).filter(|_| self.actor_step.is_some()).and_then(|place| self.orders.remove(place)).is_some()
+    }
+
+    /// Does nothing to a step that is over. Returns whether one that has begun is to be interrupted.
+    pub(crate) fn cancel(&mut self, step: TaskId) -> bool {
+        let has_begun = self.steps.contains_key(&step);
+        let is_new = (has_begun || self.place_of(step).is_some()) && self.cancelled.insert(step);
+        is_new && has_begun
+    }
+
+    /// The thread that took this task, while it is running that and not a child of it.
+    pub fn thread_of(&self, task: TaskId) -> Option<ThreadToken> {
         let step = self.steps.get(&task).filter(|step| step.is_task)?;
         let has_child = self.steps.values().any(|other| other.thread == step.thread && other.began > step.began);
         (!has_child).then_some(step.thread)
     }
 
     /// Whether a run that has just been taken is not to begin. A concurrent actor may have to replay part of one.
-    pub fn is_unwanted(&self, run: &Run) -> bool {
-        run.spec.is_void() || (!self.is_concurrent && self.cancellations.contains(run.spec.id))
+    pub(crate) fn is_unwanted(&self, run: &Run) -> bool {
+        run.spec.is_void() || (!self.is_concurrent && self.is_cancelled(run.spec.id))
     }
 
-    pub fn needs_thread(&self) -> bool {
-        self.actor_thread.is_none() && self.orders.len() > self.idle_threads + self.promised_threads
-    }
-
-    pub fn promise_thread(&mut self) {
-        self.promised_threads += 1;
-    }
-
-    pub fn break_promise(&mut self) {
-        self.promised_threads = self.promised_threads.saturating_sub(1);
-    }
-
-    pub fn begin_idling(&mut self) {
-        self.idle_threads += 1;
-        self.promised_threads = self.promised_threads.saturating_sub(1);
-    }
-
-    pub fn end_idling(&mut self) {
-        self.idle_threads -= 1;
-    }
-
-    pub fn take(&mut self, thread: ThreadId) -> Option<Order> {
-        let order = self.serves(thread).then(|| self.orders.pop_front())??;
-        let is_task = matches!(&order, Order::Run(run, _) if matches!(run.spec.kind, Kind::Task(_)));
-        if !is_task {
-            self.actor_thread = Some(thread);
-            self.vigil.handle_order(&order);
+    pub(crate) fn take(&mut self, now: Time, thread: ThreadToken) -> Option<Order> {
+        let order = self.orders.pop_front()?;
+        if !order.is_task() {
             self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());
-            self.is_concurrent |= match &order {
-                Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => {
-                    spec.demand().is_some() && spec.is_concurrent()
-                }
-                _ => false,
-            };
-            if let Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } = &order
-                && spec.demand().is_some()
-            {
-                self.program_ahead = spec.program_ahead();
+            if let Some(actor) = order.spec().filter(|spec| spec.demand().is_some()) {
+                (self.is_concurrent, self.program_ahead) = (actor.is_concurrent(), actor.program_ahead());
             }
-            self.inputs.become_actor(self.is_concurrent);
         }
-        match &order {
-            Order::Run(run, _) => self.begin(run, Instant::now()),
-            Order::Checkpoint => self.checkpoint_began = Some(Instant::now()),
-            _ => {}
+        if let Order::Run(run, _) = &order {
+            self.begin(now, run, thread);
         }
         Some(order)
     }
 
-    pub fn begin(&mut self, run: &Run, began: Instant) {
+    pub(crate) fn begin(&mut self, began: Time, run: &Run, thread: ThreadToken) {
         let &Run { ref spec, replaying, finished, implied, unhurried, .. } = run;
         let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
         let is_task = matches!(spec.kind, Kind::Task(_));
-        // SAFETY: it has no preconditions.
-        let thread = unsafe { libc::pthread_self() };
         let (branch, runs_ahead) = (Branch::MAIN, is_task && spec.runs_ahead);
         let step = Step {
             id,
@@ -240,19 +217,14 @@ impl Work {
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
     }
 
-    /// How much of a step that has just ended a replay would have to spend again. Call it from the step's thread.
-    pub fn work_of_call_us(&mut self, took_us: u32) -> u32 {
-        if self.is_concurrent { took_us } else { self.effort.work_us(took_us) }
-    }
-
     /// A kept child makes way for another like it.
-    pub fn succeed(&mut self, child: TaskId, id: TaskId, began: Instant) {
+    pub(crate) fn succeed(&mut self, began: Time, child: TaskId, id: TaskId) {
         let step = self.steps.remove(&child).expect("it is running");
         self.steps.insert(id, Step { id, began, ..step });
     }
 
     /// Then so are the threads that these steps have started.
-    pub fn is_all_declared(&self) -> bool {
+    pub(crate) fn is_all_declared(&self) -> bool {
         self.steps.values().all(|step| step.deterministic)
     }
 
@@ -262,20 +234,10 @@ impl Work {
         self.steps.get(&id).copied().or(self.background.filter(|background| background.id == id))
     }
 
-    /// The program that a step's submissions are part of, or with `None` those of this process, `own`.
-    pub fn program_of(&self, step: Option<Step>, own: CallerId) -> Program {
-        match (self.program_ahead, step) {
-            (Some(driver), _) => Program { driver, runs_ahead: true },
-            (None, Some(Step { driver, runs_ahead, .. })) => Program { driver, runs_ahead },
-            (None, None) => Program { driver: own, runs_ahead: false },
-        }
-    }
-
     /// Until the node says otherwise, an earlier worker may have left it a history.
-    pub fn begin_background(&mut self, id: TaskId, driver: CallerId) {
-        self.inputs.has_strands = true;
+    pub(crate) fn begin_background(&mut self, began: Time, id: TaskId, driver: CallerId) {
         let (is_task, deterministic, runs_ahead, finished, implied, unhurried) = Default::default();
-        let (began, thread, replaying) = (Instant::now(), 0, true);
+        let (thread, replaying) = (ThreadToken::default(), true);
         self.background = Some(Step {
             id,
             driver,
@@ -298,7 +260,7 @@ impl Work {
     }
 
     /// The same, but a thread also speaks for the undeclared step that started it, as a branch of that.
-    pub fn speaker(&self, context: Context) -> Option<(Step, Branch)> {
+    pub(crate) fn speaker(&self, context: Context) -> Option<(Step, Branch)> {
         self.reader(context).or_else(|| {
             let step = self.recorded_step(context.step)?;
             // A thread that an earlier call started still races with the running one.
@@ -314,33 +276,30 @@ impl Work {
         Some((*self.steps.get(&step).filter(|step| !step.deterministic && !self.keeps_no_history)?, branch))
     }
 
-    /// What must enter the log before this request does, by step.
-    pub fn inputs_ahead_of(&mut self, within: Option<TaskId>, op: &Op) -> Vec<(TaskId, Bytes)> {
-        let branch = || within.and_then(|step| self.steps.get(&step)).map_or(Branch::MAIN, |step| step.branch);
-        self.inputs.take_ahead_of(within, branch, op)
+    /// The one that the node takes the step's next request to come from.
+    pub(crate) fn branch_of(&self, step: Option<TaskId>) -> Branch {
+        step.and_then(|step| self.steps.get(&step)).map_or(Branch::MAIN, |step| step.branch)
     }
 
     /// Returns whether the last request of the step came from another.
-    pub fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
+    pub(crate) fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
         self.steps.get_mut(&step).is_some_and(|step| std::mem::replace(&mut step.branch, branch) != branch)
     }
 
-    pub fn end_replay(&mut self, step: TaskId) {
+    pub(crate) fn end_replay(&mut self, step: TaskId) {
         self.steps.entry(step).and_modify(|step| step.replaying = false);
         self.background.iter_mut().filter(|it| it.id == step).for_each(|it| it.replaying = false);
     }
 
     /// One of the step's requests is saved, and with it all that the step rests on.
-    pub fn confirm(&mut self, step: TaskId) {
+    pub(crate) fn confirm(&mut self, step: TaskId) {
         self.steps.entry(step).and_modify(|step| step.implied |= step.deterministic);
     }
 
     /// Returns whether the next task of a bundle has taken its place.
-    pub fn finish(&mut self, step: TaskId) -> bool {
-        self.vigil.handle_finish(self.bearing.is_sharing());
+    pub(crate) fn finish(&mut self, step: TaskId) -> bool {
         self.steps.remove(&step);
-        self.inputs.forget(step);
-        self.cancellations.remove(step);
+        self.cancelled.remove(&step);
         let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };
         self.begin_next(bundle.followers, bundle.ends_at);
         true

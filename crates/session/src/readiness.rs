@@ -2,9 +2,7 @@
 //!
 //! A loop that waits for one of thousands of refs at a time would otherwise send its whole list for each of them.
 
-use std::time::{Duration, Instant};
-
-use upwell_protocol::{Map, ObjectId, Set, Value};
+use upwell_protocol::{Duration, Map, ObjectId, Set, Time, Value};
 
 use crate::Delivery;
 
@@ -17,12 +15,12 @@ const LEAST_OBJECTS: usize = 64;
 pub struct Readiness {
     ready: Set<ObjectId>,
     /// `None` once the driver may have learnt of something else that is ready.
-    heard_at: Option<Instant>,
+    heard_at: Option<Time>,
     previews: Map<ObjectId, Value>,
 }
 
 impl Readiness {
-    pub fn learn(&mut self, now: Instant, objects: &[ObjectId], ready: &[u32]) {
+    pub fn learn(&mut self, now: Time, objects: &[ObjectId], ready: &[u32]) {
         let ready = if objects.len() < LEAST_OBJECTS { &[] } else { ready };
         (self.ready, self.heard_at) = (ready.iter().map(|index| objects[*index as usize]).collect(), Some(now));
     }
@@ -40,7 +38,7 @@ impl Readiness {
     }
 
     /// The answer to a wait, if the node is not needed for it.
-    pub fn answer(&self, now: Instant, objects: &[ObjectId], count: usize) -> Option<Vec<u32>> {
+    pub fn answer(&self, now: Time, objects: &[ObjectId], count: usize) -> Option<Vec<u32>> {
         if self.ready.len() < count {
             return None;
         }
@@ -58,7 +56,7 @@ mod tests {
     #[test]
     fn an_object_is_passed_over_only_while_it_is_freshly_known_to_be_pending() {
         let objects: Vec<_> = (0..100).map(|byte| ObjectId::from_bytes([byte; ObjectId::BYTES])).collect();
-        let (mut known, now) = (Readiness::default(), Instant::now());
+        let (mut known, now) = (Readiness::default(), Time(0));
         known.learn(now, &objects, &[0, 2, 3]);
         assert_eq!(known.answer(now, &objects, 2), Some(vec![0, 2]));
         assert_eq!(known.answer(now, &objects, 4), None);

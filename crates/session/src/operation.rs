@@ -1,0 +1,104 @@
+//! What a thread asks of a session and may have to wait for. It is polled, so a real thread can sleep between polls and
+//! a simulated one can give way.
+
+use upwell_protocol::session::Op;
+use upwell_protocol::{TaskId, Time};
+
+use crate::{Answer, ChannelId, RecordedInputs, Session, Ticket};
+
+pub trait Operation {
+    type Output;
+
+    /// Not to be called again once it is ready.
+    fn poll(&mut self, now: Time, session: &mut Session<impl RecordedInputs>) -> Progress<Self::Output>;
+
+    /// Its thread has stopped waiting.
+    fn abandon(&mut self, _: &mut Session<impl RecordedInputs>) {}
+}
+
+#[derive(Debug)]
+pub enum Progress<T> {
+    Ready(T),
+    /// Poll again when this is met, or at that time.
+    Pending(Want, Option<Time>),
+}
+
+/// The output of a [`Progress`], or else returns that it is pending.
+macro_rules! ready {
+    ($progress:expr) => {
+        match $progress {
+            $crate::Progress::Ready(output) => output,
+            $crate::Progress::Pending(want, until) => return $crate::Progress::Pending(want, until),
+        }
+    };
+}
+pub(crate) use ready;
+
+/// Something that a session may have to hear first. See [`Session::is_met`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    Answer(Ticket),
+    /// With `disk` durability that is the same as saved.
+    Mirrored(u64),
+    Saved(u64),
+    /// The response to the latest call on this channel, or else its end. The node has no part in that.
+    Response(ChannelId),
+    /// The answer to any question that nobody waits for by itself.
+    Arrival,
+    /// Little enough is unsaved that more may be sent.
+    Room,
+    Order,
+    Notice,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadError {
+    /// The step that asked has been cancelled.
+    Cancelled,
+    /// It depends on a quarantined shard, as this says.
+    Stuck(String),
+    /// The node has broken the protocol in this way.
+    Breach(&'static str),
+}
+
+/// A request that has an answer. Its output is `None` if the deadline passes first.
+#[derive(Debug)]
+pub struct Question {
+    pub(crate) ticket: Ticket,
+    pub(crate) deadline: Option<Time>,
+}
+
+impl Question {
+    pub fn new(now: Time, session: &mut Session<impl RecordedInputs>, within: Option<TaskId>, op: Op) -> Self {
+        Question { ticket: session.ask(now, within, op), deadline: None }
+    }
+
+    /// No thread waits for it. The answer comes from [`Session::take_arrivals`].
+    pub fn detach(self, session: &mut Session<impl RecordedInputs>) -> Ticket {
+        session.requests.detach(self.ticket);
+        self.ticket
+    }
+}
+
+impl Operation for Question {
+    type Output = Result<Option<Answer>, ReadError>;
+
+    fn poll(&mut self, now: Time, session: &mut Session<impl RecordedInputs>) -> Progress<Self::Output> {
+        Progress::Ready(match session.requests.take_answer(self.ticket) {
+            Some(Answer::Interrupted) => Err(ReadError::Cancelled),
+            Some(Answer::Stuck(reason)) => Err(ReadError::Stuck(reason)),
+            Some(answer) => Ok(Some(answer)),
+            None if self.deadline.is_some_and(|deadline| deadline <= now) => {
+                self.abandon(session);
+                Ok(None)
+            }
+            None => return Progress::Pending(Want::Answer(self.ticket), self.deadline),
+        })
+    }
+
+    fn abandon(&mut self, session: &mut Session<impl RecordedInputs>) {
+        if let Some(number) = session.requests.abandon(self.ticket) {
+            session.tell(None, Op::Abandon(number));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Passes each thing that the node says to the part of the session that it concerns.
+
+use upwell_protocol::Time;
+use upwell_protocol::session::Reply;
+
+use crate::{Answer, ChannelId, Delivery, Fault, Order, Output, RecordedInputs, Session};
+
+impl<I: RecordedInputs> Session<I> {
+    /// `deliveries` has one for each of [`Reply::values`]. `channel` is the one that came with the reply, if any did.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        reply: Reply,
+        mut deliveries: Vec<Delivery>,
+        channel: Option<ChannelId>,
+    ) -> Result<(), Fault> {
+        // A later step must read through the node, which then holds what it has read for its replays.
+        if matches!(reply, Reply::Run(_) | Reply::Bundle(_)) {
+            self.readiness.handle_previews(Vec::new());
+        }
+        match reply {
+            Reply::Welcome { .. } | Reply::Redirect(_) => return Err(Fault::Displaced),
+            Reply::Terminated(reason) => return Err(Fault::Terminated(reason)),
+            Reply::Refused { id, failure } => self.requests.handle_refused(id, failure),
+            Reply::Mirrored(number) => self.requests.handle_mirrored(number),
+            Reply::Saved(number) => self.requests.handle_saved(number),
+            Reply::Identity { number, id, replaying } => {
+                if !replaying && let Some(step) = self.requests.end_replay(number) {
+                    self.work.end_replay(step);
+                }
+                self.requests.answer(number, Answer::Identity(Some(id)));
+            }
+            Reply::Values { number, .. } => self.requests.answer(number, Answer::Values(deliveries)),
+            Reply::Ready { number, indices } => self.requests.answer(number, Answer::Ready(indices)),
+            Reply::Stuck { number, reason } => self.requests.answer(number, Answer::Stuck(reason)),
+            Reply::Cluster { number, nodes } => self.requests.answer(number, Answer::Cluster(nodes)),
+            Reply::Notice(notice) => self.outputs.extend(self.notices.push(notice).then_some(Output::Warned)),
+            Reply::SlowDown { after } => self.stride.slow_down(after),
+            Reply::Previews(previews) => self.readiness.handle_previews(previews),
+            Reply::Brief { code, value, takes, allowance } => self.nursery.handle_brief(code, value, takes, allowance),
+            Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),
+            Reply::Replay { task, inputs, has_history, yielded } => {
+                self.inputs.handle_replay(task, &inputs, has_history, yielded)
+            }
+            Reply::CaughtUp { task, forked } => self.inputs.handle_caught_up(task, forked),
+            Reply::Bundle(runs) => self.work.push_bundle(now, runs, deliveries),
+            Reply::Restore { spec, gpus, .. } => {
+                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
+            }
+            Reply::Checkpoint => self.work.push(Order::Checkpoint),
+            Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
+            Reply::Farewell => self.work.push(Order::Farewell),
+            Reply::Cancel(step) => self.handle_cancel(step),
+            Reply::Hotline { number, task, actor } => self.handle_offer(now, channel, number, task, actor),
+            Reply::Listen => self.listen(channel),
+            Reply::HangUp => self.stop_listening(),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,234 @@
+//! The state of a session, and the one way by which every request leaves it.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use upwell_protocol::session::{Notice, Op};
+use upwell_protocol::{CallerId, Digest, Failure, ObjectId, TaskId, Time, earliest};
+use upwell_scheduler::{News, Nursery};
+
+use crate::direct::Direct;
+use crate::notices::{Notices, Unreported};
+use crate::pacing::{LoneSaves, Stride};
+use crate::readiness::Readiness;
+use crate::requests::Requests;
+use crate::{Answer, Fault, NoInputs, Output, RecordedInputs, Staged, Ticket, Urgency, Want, Work};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Worker,
+    /// A driver that ends with its node.
+    BoundDriver,
+    /// A driver that follows its shard from node to node.
+    RoamingDriver,
+}
+
+pub struct Session<I = NoInputs> {
+    pub caller: CallerId,
+    pub role: Role,
+    /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
+    pub saves: bool,
+    pub inputs: I,
+    pub(crate) requests: Requests,
+    pub(crate) work: Work,
+    pub(crate) nursery: Nursery,
+    pub(crate) direct: Direct,
+    pub(crate) readiness: Readiness,
+    pub(crate) notices: Notices,
+    pub(crate) unreported: Unreported,
+    pub(crate) stride: Stride,
+    pub(crate) lone_saves: LoneSaves,
+    pub(crate) outputs: VecDeque<Output>,
+    /// Results that were held back to share a write are written by this time.
+    pub(crate) write_by: Option<Time>,
+    last_position: u64,
+}
+
+impl<I: RecordedInputs> Session<I> {
+    /// `digest_of` gives the digest of a kept child, from its seed and its arguments.
+    pub fn new(caller: CallerId, role: Role, saves: bool, digest_of: fn(Digest, &[u8]) -> Digest) -> Self {
+        Session {
+            caller,
+            role,
+            saves,
+            inputs: I::default(),
+            requests: Requests::new(role == Role::RoamingDriver),
+            work: Work::default(),
+            nursery: Nursery::new(digest_of),
+            direct: Direct::default(),
+            readiness: Readiness::default(),
+            notices: Notices::default(),
+            unreported: Unreported::default(),
+            stride: Stride::default(),
+            lone_saves: LoneSaves::default(),
+            outputs: VecDeque::new(),
+            write_by: None,
+            last_position: 0,
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.work.bundle_ends_at(), self.write_by, self.nursery.deadline()])
+    }
+
+    /// It may be called early too.
+    pub fn handle_timeout(&mut self, now: Time) {
+        if self.deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.decline_if_late(now);
+        let news = self.nursery.poll(now);
+        self.reveal(news);
+        self.write(Urgency::Now);
+    }
+
+    /// A roaming driver has found its shard again, at a node that has `applied` this many of its requests.
+    pub fn handle_reconnected(&mut self, now: Time, applied: u64) -> Result<(), Fault> {
+        self.outputs.retain(|output| !matches!(output, Output::Request(..)));
+        self.requests.resume(now, applied, &mut self.outputs)
+    }
+
+    pub fn is_met(&self, want: Want) -> bool {
+        match want {
+            Want::Answer(ticket) => self.requests.is_answered(ticket),
+            Want::Mirrored(number) => self.requests.is_mirrored(number),
+            Want::Saved(number) => self.requests.is_saved(number),
+            Want::Response(channel) => !self.direct.awaits_response(channel),
+            Want::Arrival => self.requests.has_arrivals(),
+            Want::Room => self.requests.has_room(),
+            Want::Order => self.work.queued() > 0,
+            Want::Notice => !self.notices.is_empty(),
+        }
+    }
+
+    /// Whether the node owes it a word, so that silence is suspicious.
+    pub fn awaits_anything(&self) -> bool {
+        self.requests.awaits_anything()
+    }
+
+    pub fn work(&self) -> &Work {
+        &self.work
+    }
+
+    pub fn next_id(&mut self) -> TaskId {
+        self.last_position += 1;
+        TaskId { caller: self.caller, position: self.last_position }
+    }
+
+    /// Queues a request that has no blobs and needs no confirmation.
+    pub fn queue(&mut self, within: Option<TaskId>, op: Op) {
+        self.send(within, false, op, Vec::new());
+    }
+
+    /// The same, and has it written now.
+    pub fn tell(&mut self, within: Option<TaskId>, op: Op) {
+        self.queue(within, op);
+        self.write(Urgency::Now);
+    }
+
+    pub fn write(&mut self, urgency: Urgency) {
+        if urgency != Urgency::Soon {
+            self.write_by = None;
+        }
+        self.outputs.push_back(Output::Write(urgency));
+    }
+
+    /// Has all that was queued before this confirmed, and returns the number that will be.
+    pub fn ask_for_save(&mut self) -> u64 {
+        self.send(None, true, Op::Flush, Vec::new())
+    }
+
+    /// Sees to it that a confirmation will come of all that a roaming driver is keeping, and returns its number.
+    pub fn confirm_unsaved(&mut self) -> Option<u64> {
+        self.requests.last_unsaved().inspect(|number| self.ask_confirmation(*number))
+    }
+
+    pub(crate) fn ask_confirmation(&mut self, number: u64) {
+        if !self.requests.will_be_confirmed(number) {
+            self.ask_for_save();
+        }
+    }
+
+    /// Queues a request, after the blobs that it names, and returns its number.
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
+        self.send_inputs(within, &op);
+        if !self.work.turns.is_empty() {
+            // Whatever is sent may show what these have done.
+            let turns = Op::Turns(mem::take(&mut self.work.turns).into());
+            self.queue(None, turns);
+        }
+        let has_blobs = !blobs.is_empty();
+        self.precede(within, &mut op, has_blobs);
+        let number = self.requests.send(&mut self.outputs, within, confirm, op, blobs);
+        if has_blobs {
+            self.direct.note_blobs(number);
+        }
+        number
+    }
+
+    /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
+    pub(crate) fn ask(&mut self, now: Time, within: Option<TaskId>, mut op: Op) -> Ticket {
+        self.decline();
+        self.lone_saves.end();
+        self.send_inputs(within, &op);
+        self.precede(within, &mut op, false);
+        self.requests.ask(now, &mut self.outputs, within, op)
+    }
+
+    /// Lets go of what the lease holds. That shows nothing, so only kept children need go ahead of it.
+    pub fn release(&mut self, objects: Vec<ObjectId>) {
+        if !objects.is_empty() {
+            let mut op = Op::Release(objects);
+            self.precede(None, &mut op, false);
+            self.requests.send(&mut self.outputs, None, false, op, Vec::new());
+        }
+    }
+
+    /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
+    fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
+        for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {
+            let inputs = Op::Inputs { piece, is_provisional: false };
+            self.requests.send(&mut self.outputs, Some(step), false, inputs, Vec::new());
+        }
+    }
+
+    /// Tells the node of the kept children that it must know of first, and closes a channel that the request ends.
+    fn precede(&mut self, within: Option<TaskId>, op: &mut Op, has_blobs: bool) {
+        let news = self.nursery.precede(within, op);
+        self.reveal(news);
+        self.direct.handle_request(within, op, has_blobs, &mut self.outputs);
+    }
+
+    pub(crate) fn reveal(&mut self, news: News) {
+        for (within, op) in news {
+            self.requests.send(&mut self.outputs, Some(within), false, op, Vec::new());
+        }
+    }
+
+    /// The answers to detached questions.
+    pub fn take_arrivals(&mut self) -> Vec<(Ticket, Answer)> {
+        self.requests.take_arrivals()
+    }
+
+    /// Ask once the put or the submission is confirmed.
+    pub fn refusal_of(&self, id: TaskId) -> Option<Failure> {
+        self.requests.refusal_of(id)
+    }
+
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        self.notices.take()
+    }
+
+    /// Adds a notice that no node has sent.
+    pub fn warn(&mut self, text: String) {
+        self.notices.push(Notice::Warning(text));
+    }
+}

@@ -1,0 +1,118 @@
+//! What only a worker does: take orders, and say how they went.
+
+use upwell_protocol::session::{Finish, Op};
+use upwell_protocol::{CallerId, TaskId, Time, Value};
+
+use crate::{Order, Output, RecordedInputs, Session, Staged, ThreadToken, Urgency};
+
+const TURNS_PIECE_BYTES: usize = 256 << 10;
+
+impl<I: RecordedInputs> Session<I> {
+    /// Takes [`crate::Work::next_order`]. A run becomes a step, unless it is not to begin, and then this gives `None`.
+    pub fn take_order(&mut self, now: Time, thread: ThreadToken) -> Option<Order> {
+        let order = self.work.take(now, thread)?;
+        if !order.is_task() {
+            self.inputs.become_actor(self.work.is_concurrent());
+        }
+        if let Order::Run(run, _) = &order {
+            if self.work.is_unwanted(run) {
+                self.withdraw(run.spec.id);
+                return None;
+            } else if !run.unhurried {
+                // If this step ends the process, the node must know that those before it were over.
+                self.write(Urgency::Now);
+            }
+            self.nursery.handle_run(run);
+        }
+        Some(order)
+    }
+
+    /// Ends a step. Its results are `plain` if none is an error: an error is sealed even for a kept child, since it may
+    /// well not be the same another time.
+    pub fn finish(&mut self, now: Time, id: TaskId, finish: Finish, blobs: Vec<Staged>, is_plain: bool) {
+        self.decline_if_late(now);
+        let is_unhurried_call = self.work.acting_for(Some(id)).is_some_and(|step| step.unhurried && !step.is_task);
+        let may_wait = is_unhurried_call && finish.checkpoint.is_none() && self.work.queued() > 0;
+        let unkept = if is_plain { self.nursery.finish(id, finish) } else { Some(finish) };
+        let is_kept = unkept.is_none();
+        match unkept {
+            Some(finish) if self.is_direct_call(id) => self.respond(id, finish, blobs),
+            Some(finish) => _ = self.send(Some(id), false, Op::Finish(finish), blobs),
+            None => self.unreported.tally.kept += 1,
+        }
+        let bundle_ends_at = self.work.bundle_ends_at();
+        if self.end_step(id) {
+            // The bundle's last task writes for all, unless it takes too long.
+            self.write_by = bundle_ends_at;
+        } else if !is_kept {
+            self.write(if may_wait { Urgency::Soon } else { Urgency::Now });
+        }
+    }
+
+    /// Ends a step that has been taken, and has not begun.
+    pub fn withdraw(&mut self, step: TaskId) {
+        self.decline();
+        self.tell(Some(step), Op::Withdraw);
+        self.end_step(step);
+    }
+
+    /// Returns whether the next task of a bundle has taken its place.
+    fn end_step(&mut self, step: TaskId) -> bool {
+        self.inputs.forget(step);
+        self.work.finish(step)
+    }
+
+    /// Answers [`Order::Checkpoint`]. `has_own_handle` says whether the process has a handle to the actor that it is.
+    pub fn checkpoint(&mut self, state: Option<Value>, blobs: Vec<Staged>, took_us: u32, has_own_handle: bool) {
+        if state.is_none() && !has_own_handle {
+            self.queue(None, Op::Disown);
+        }
+        self.send(None, false, Op::Checkpoint { state, took_us }, blobs);
+        self.write(Urgency::Now);
+    }
+
+    /// The entry goes ahead of the next request, unless it `is_urgent` or many have gathered.
+    pub fn note_turn(&mut self, entry: &[u8], is_urgent: bool) {
+        self.work.turns.extend_from_slice(entry);
+        if is_urgent || self.work.turns.len() >= TURNS_PIECE_BYTES {
+            self.queue(None, Op::Flush);
+            self.write(Urgency::Soon);
+        }
+    }
+
+    /// Returns what threads are to act for, if they work for this actor but for none of its steps.
+    pub fn begin_background(&mut self, now: Time, driver: CallerId) -> TaskId {
+        self.work.begin_background(now, self.caller.background(), driver);
+        self.caller.background()
+    }
+
+    /// Has the step's open gets and waits fail with [`crate::ReadError::Cancelled`]. Returns whether it had any.
+    pub fn interrupt_reads(&mut self, step: TaskId) -> bool {
+        let numbers = self.requests.interrupt(step);
+        numbers.iter().for_each(|number| self.queue(None, Op::Abandon(*number)));
+        self.write(Urgency::Now);
+        !numbers.is_empty()
+    }
+
+    pub(crate) fn handle_cancel(&mut self, step: TaskId) {
+        self.close_channels_of(step);
+        if self.work.dequeue_call(step) {
+            self.tell(Some(step), Op::Withdraw);
+        } else if self.work.cancel(step) {
+            self.outputs.push_back(Output::Interrupt(step));
+        }
+    }
+
+    /// Gives the node back the rest of the bundle, if there is one.
+    pub(crate) fn decline(&mut self) {
+        if let Some(current) = self.work.decline() {
+            self.queue(Some(current), Op::Decline);
+        }
+    }
+
+    pub(crate) fn decline_if_late(&mut self, now: Time) {
+        if self.work.bundle_ends_at().is_some_and(|at| at <= now) {
+            self.decline();
+        }
+    }
+}
