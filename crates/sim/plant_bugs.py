@@ -190,7 +190,28 @@ MEMORY_BUGS = {
     ),
     "mirror-in-the-process": ("store/src/copies/disk/wal.rs", "(DiskOp::Write {", "(DiskOp::Append {"),
 }
-BUGS |= MEMORY_BUGS
+# These can show only in programs that run ahead of the log.
+AHEAD_BUGS = {
+    "show-a-driver-what-ran-ahead": (
+        "node/src/shard/log/sight.rs",
+        "        match self {\n            Sight::Ahead(own)",
+        "match self { Sight::Driver if marks.program.is_some_and(|it| it != task.caller) => Lsn(0), Sight::Ahead(own)",
+    ),
+    "show-another-program-what-ran-ahead": (
+        "node/src/shard/log/sight.rs",
+        "marks.program == Some(own)",
+        "marks.program.is_some()",
+    ),
+    "call-another-program-unsaved": ("node/src/shard/execution/actor.rs", "(is_from_ahead && ", "(false && "),
+    "drop-what-a-driver-sends-again": (
+        "node/src/shard/sessions/requests.rs",
+        "let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);",
+        "let is_repeat = driver && (is_repeat(self.ledger.tables(), caller, &request) || caller.epoch != "
+        "self.ledger.snapshots.epoch && matches!(&request.op, Op::Submit { spec, .. } if spec.runs_ahead));",
+    ),
+}
+FLAGS = {name: ["--memory"] for name in MEMORY_BUGS} | {name: ["--run-ahead"] for name in AHEAD_BUGS}
+BUGS |= MEMORY_BUGS | AHEAD_BUGS
 
 
 def copy_workspace(to: Path) -> None:
@@ -238,7 +259,7 @@ def main() -> int:
             if text.count(good) != 1:
                 sys.exit(f"{name}: {file} has changed, and no longer says {good!r} exactly once")
             path.write_text(text.replace(good, bad))
-            failure = first_failure(workspace, seeds, options.threads, *["--memory"] * (name in MEMORY_BUGS))
+            failure = first_failure(workspace, seeds, options.threads, *FLAGS.get(name, []))
             path.write_text(text)
             missed += failure is None
             print(f"{name}: {failure or 'MISSED'}", flush=True)

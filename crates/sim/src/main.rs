@@ -3,7 +3,9 @@
 use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 
 use clap::{Parser, ValueEnum};
-use upwell_sim::{Detail, Report, run_broken_links, run_dense, run_in_memory, run_panics, run_seed, run_seeds};
+use upwell_sim::{
+    Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_panics, run_seed, run_seeds,
+};
 
 /// Runs simulated clusters through random faults, and checks every promise.
 #[derive(Parser)]
@@ -29,6 +31,9 @@ struct Options {
     /// Always use `memory` durability, and often kill many nodes at once, or cut their power.
     #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics"])]
     memory: bool,
+    /// Let most programs run ahead of the log.
+    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory"])]
+    run_ahead: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -64,13 +69,15 @@ fn tell(seed: u64, level: Level, run: fn(u64, Detail) -> Report) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, trace, threads, broken_links, dense, panics, memory } = Options::parse();
+    let Options { seeds, trace, threads, broken_links, dense, panics, memory, run_ahead: is_ahead } = Options::parse();
     let run = if broken_links {
         run_broken_links
     } else if panics {
         run_panics
     } else if memory {
         run_in_memory
+    } else if is_ahead {
+        run_ahead
     } else if dense {
         run_dense
     } else {

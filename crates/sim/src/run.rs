@@ -43,6 +43,21 @@ pub fn run_in_memory(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against(Nemesis::draw_blackouts, setup, trace.into())
 }
 
+/// The same, and most programs run ahead of the log. Each kind of run above has its turn.
+pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
+    let mut setup = Setup { ahead_percent: 80, ..Setup::draw(seed) };
+    let draw_nemesis = match seed % 8 {
+        0 | 1 => Nemesis::draw_dense,
+        2 => Nemesis::draw_panics,
+        3 => {
+            setup.charter.durability = Durability::Memory;
+            Nemesis::draw_blackouts
+        }
+        _ => Nemesis::draw,
+    };
+    run_against(draw_nemesis, setup, trace.into())
+}
+
 fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) -> Report {
     let seed = setup.seed;
     let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));

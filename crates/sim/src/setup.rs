@@ -18,6 +18,8 @@ pub struct Setup {
     /// How many of the last nodes stay off until they are told to join.
     pub latecomers: usize,
     pub cpus_per_node: u32,
+    /// How many drivers in a hundred choose to run ahead of the log.
+    pub ahead_percent: usize,
     pub limits: Limits,
     pub costs: Costs,
     /// A run that needs more events than this has a storm in it.
@@ -50,6 +52,7 @@ impl Setup {
             machines: (0..machines).collect(),
             latecomers: 0,
             cpus_per_node: 2,
+            ahead_percent: 0,
             max_events: MAX_EVENTS_PER_MACHINE * machines as u64,
             limits: Limits::default(),
             costs: Costs {

@@ -125,7 +125,8 @@ impl Simulation {
     }
 
     pub fn start_driver(&mut self, script: FunctionId, host: HostId) -> DriverId {
-        self.drivers.push(Driver::start(self.drivers.len(), script, host, self.hosts.len(), &mut self.cx));
+        let runs_ahead = self.setup.ahead_percent > 0 && self.cx.rng.percent(self.setup.ahead_percent);
+        self.drivers.push(Driver::start(self.drivers.len(), script, runs_ahead, host, self.hosts.len(), &mut self.cx));
         self.drivers.len() - 1
     }
 

@@ -3,7 +3,9 @@
 use std::thread;
 
 use upwell_protocol::Failure;
-use upwell_sim::{Detail, Report, run_broken_links, run_catastrophe, run_in_memory, run_panics, run_seed, run_seeds};
+use upwell_sim::{
+    Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_panics, run_seed, run_seeds,
+};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -58,6 +60,12 @@ fn with_memory_durability_only_a_power_cut_to_every_copy_loses_anything_and_the_
         runs_with_lost_tails += usize::from(simulation.oracle().tails_lost() > 0);
     }
     assert!(runs_with_lost_tails > 20, "only {runs_with_lost_tails} runs had a power cut between the marks");
+}
+
+#[test]
+fn what_runs_ahead_of_the_log_shows_nothing_unsaved_beyond_its_own_program_and_node() {
+    let failures = run_seeds(0..500, thread::available_parallelism().map_or(1, usize::from), run_ahead);
+    assert_eq!(failures, []);
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub enum DriverEvent {
 pub struct Driver {
     id: DriverId,
     script: FunctionId,
+    runs_ahead: bool,
     nodes: usize,
     /// The node to try next, if there is any reason to prefer one.
     hint: Option<HostId>,
@@ -46,12 +47,21 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn start(id: DriverId, script: FunctionId, first: HostId, nodes: usize, cx: &mut Context) -> Self {
-        cx.tell(Detail::Faults, format_args!("d{id} starts {script:?} at n{first}"));
+    pub fn start(
+        id: DriverId,
+        script: FunctionId,
+        runs_ahead: bool,
+        first: HostId,
+        nodes: usize,
+        cx: &mut Context,
+    ) -> Self {
+        let mode = if runs_ahead { ", running ahead" } else { "" };
+        cx.tell(Detail::Faults, format_args!("d{id} starts {script:?} at n{first}{mode}"));
         cx.after(Duration::ZERO, Event::Driver(id, DriverEvent::Redial));
         Driver {
             id,
             script,
+            runs_ahead,
             nodes,
             hint: Some(first),
             greeting: None,
@@ -126,7 +136,7 @@ impl Driver {
             }
             (Reply::Welcome { caller: id, .. }, None) => {
                 cx.oracle.admitted(*id);
-                let thread = Thread::script(self.script, Memory::new(cx.rng.word(), &[]), *id);
+                let thread = Thread::script(self.script, Memory::new(cx.rng.word(), &[]), *id, self.runs_ahead);
                 self.running = Some((Caller::new(*id, pipe, cx), thread));
                 self.advance(cx);
             }

@@ -9,7 +9,7 @@ use super::caller::Caller;
 use super::memory::Memory;
 use super::pipe::Delivery;
 use crate::context::Context;
-use crate::oracle::{Audience, Reading};
+use crate::oracle::{Audience, Cohort, Reading};
 use crate::workload::Outcome;
 
 #[derive(Default)]
@@ -17,7 +17,8 @@ pub struct Reader {
     /// The step, and the shard of the node that runs it.
     step: Option<(TaskId, ShardId)>,
     declared: bool,
-    /// What a declared step has read. The engine may show it values that are not yet saved.
+    cohort: Option<Cohort>,
+    /// What a step has read, if the engine may show it values that are not yet saved.
     pub readings: Vec<Reading>,
     /// What its open get asks for, with the values that were kept.
     pub getting: Vec<(ObjectId, Option<Value>)>,
@@ -26,8 +27,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn of(spec: &Spec, shard: ShardId) -> Self {
-        Reader { step: Some((spec.id, shard)), declared: spec.deterministic, ..Reader::default() }
+    pub fn of(spec: &Spec, shard: ShardId, cohort: Option<Cohort>) -> Self {
+        Reader { step: Some((spec.id, shard)), declared: spec.deterministic, cohort, ..Reader::default() }
     }
 
     /// The wait that decides what the open get raises, if this answers its request `asked` and shows that it will
@@ -85,11 +86,12 @@ impl Reader {
             let reading = Reading { object: *object, outcome: delivery.outcome(*object, value, &mut cx.oracle) };
             let audience = match self.step {
                 None => Audience::Driver,
+                Some(_) if let Some(cohort) = self.cohort => Audience::Ahead(cohort),
                 Some((step, shard)) if self.declared => Audience::Declared { shard, step, nth: self.readings.len() },
                 Some((_, shard)) => Audience::Undeclared { shard },
             };
             cx.oracle.read(audience, reading.clone());
-            self.readings.extend(self.declared.then(|| reading.clone()));
+            self.readings.extend((self.declared || self.cohort.is_some()).then(|| reading.clone()));
             reading.outcome
         };
         objects.iter().zip(values).map(read_one).collect()

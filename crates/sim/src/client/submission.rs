@@ -12,6 +12,7 @@ use crate::workload::{Arguments, Invocation, digest_of};
 /// A thread, at one instruction.
 pub struct Submitter {
     pub driver: CallerId,
+    pub runs_ahead: bool,
     pub step: Option<TaskId>,
     pub instruction: usize,
     /// Follows from all that the thread has learnt so far.
@@ -36,7 +37,7 @@ impl Submitter {
         caller: &mut Caller,
         cx: &mut Context,
     ) -> Option<Submission> {
-        let Submitter { driver, step, instruction, token } = self;
+        let Submitter { driver, runs_ahead, step, instruction, token } = self;
         let function = call.function;
         let extras = cx.library[function].extras.clone();
         let refs = memory.all_objects(&call.refs)?;
@@ -59,14 +60,13 @@ impl Submitter {
         let extras = (extras != Extras::default()).then(|| extras.into());
         let origin =
             Origin { step, instruction, digest: submission_digest(seed, &args), token, function: Some(function) };
-        let spec =
-            Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead: false, extras };
+        let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead, extras };
         Some(Submission { spec, origin, seed })
     }
 
     /// Something that the engine carries out by itself.
     pub fn order(self, kind: Kind, id: TaskId) -> (Spec, Origin) {
-        let Submitter { driver, step, instruction, token } = self;
+        let Submitter { driver, runs_ahead, step, instruction, token } = self;
         let origin = Origin { step, instruction, digest: digest_of(&(&kind, token)), token, function: None };
         let spec = Spec {
             id,
@@ -78,7 +78,7 @@ impl Submitter {
             needs: Vec::new(),
             refs: Vec::new(),
             deterministic: false,
-            runs_ahead: false,
+            runs_ahead,
             extras: None,
         };
         (spec, origin)

@@ -19,7 +19,7 @@ use super::reader::{Reader, answers};
 use super::submission::{Submission, Submitter};
 use crate::context::Context;
 use crate::hotline::Outlook;
-use crate::oracle::{Origin, Promise};
+use crate::oracle::{Cohort, Origin, Promise};
 use crate::rng::mix;
 use crate::workload::groups::Wish;
 use crate::workload::{Datum, FunctionId, Instruction, Invocation, digest_of};
@@ -36,6 +36,7 @@ pub struct Thread {
     /// Stands for its refs to kept children.
     kept: Vec<Arc<Spec>>,
     driver: CallerId,
+    runs_ahead: bool,
     declared: bool,
     implied: bool,
     replaying: bool,
@@ -46,7 +47,7 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn script(function: FunctionId, memory: Memory, driver: CallerId) -> Self {
+    pub fn script(function: FunctionId, memory: Memory, driver: CallerId, runs_ahead: bool) -> Self {
         Thread {
             function,
             step: None,
@@ -55,6 +56,7 @@ impl Thread {
             yielded: Vec::new(),
             kept: Vec::new(),
             driver,
+            runs_ahead,
             declared: false,
             implied: false,
             replaying: false,
@@ -65,11 +67,13 @@ impl Thread {
         }
     }
 
-    pub fn step(function: FunctionId, memory: Memory, run: &Run, shard: ShardId) -> Self {
+    /// It has a cohort if it is part of a program that runs ahead.
+    pub fn step(function: FunctionId, memory: Memory, run: &Run, shard: ShardId, cohort: Option<Cohort>) -> Self {
         let Run { spec, implied, replaying, .. } = run;
         let (step, declared) = (Some(spec.id), spec.deterministic);
-        let script = Thread::script(function, memory, spec.driver);
-        Thread { step, declared, reader: Reader::of(spec, shard), implied: *implied, replaying: *replaying, ..script }
+        let script = Thread::script(function, memory, cohort.map_or(spec.driver, |it| it.program), cohort.is_some());
+        let reader = Reader::of(spec, shard, cohort);
+        Thread { step, declared, reader, implied: *implied, replaying: *replaying, ..script }
     }
 
     pub fn describe(&self) -> String {
@@ -79,7 +83,12 @@ impl Thread {
     pub fn run(&mut self, caller: &mut Caller, cx: &mut Context) -> Pause {
         let library = cx.library.clone();
         while self.awaited.is_none() {
-            let Some(instruction) = library[self.function].body.get(self.next) else { return Pause::Done };
+            let body = &library[self.function].body;
+            // A driver that ends waits for its provisional submissions.
+            let ending = (self.runs_ahead && self.step.is_none()).then_some(&Instruction::Flush);
+            let Some(instruction) = body.get(self.next).or(ending.filter(|_| self.next == body.len())) else {
+                return Pause::Done;
+            };
             self.next += 1;
             if let Some(pause) = self.execute(instruction, caller, cx) {
                 return pause;
@@ -221,11 +230,17 @@ impl Thread {
     }
 
     fn submitter(&self) -> Submitter {
-        Submitter { driver: self.driver, step: self.step, instruction: self.next - 1, token: self.token() }
+        Submitter {
+            driver: self.driver,
+            runs_ahead: self.runs_ahead,
+            step: self.step,
+            instruction: self.next - 1,
+            token: self.token(),
+        }
     }
 
     fn must_confirm(&self) -> bool {
-        !self.implied && self.batch_depth == 0
+        !self.implied && !self.runs_ahead && self.batch_depth == 0
     }
 
     fn put(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
@@ -363,7 +378,7 @@ impl Thread {
                 if *id != proposed {
                     caller.withdraw(awaited);
                 }
-                cx.oracle.identified(proposed, *id, self.declared);
+                cx.oracle.identified(proposed, *id, self.declared || self.runs_ahead);
             }
             // A receipt says nothing, whether it is sealed or has gone.
             (

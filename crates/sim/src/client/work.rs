@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use upwell_protocol::hotline::Response;
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Op, Reply, Run};
-use upwell_protocol::{Failure, Kind, NodeId, TaskId, Time, Value, codec};
+use upwell_protocol::{CallerId, Failure, Kind, NodeId, TaskId, Time, Value, codec};
 
 use super::caller::Caller;
 use super::hotline::End;
@@ -14,7 +14,7 @@ use super::thread::Thread;
 use super::turns::Turns;
 use crate::context::{Context, Life};
 use crate::hotline::{Answering, Calling, Heard, Signal};
-use crate::oracle::{Applied, Product, Promise};
+use crate::oracle::{Applied, Cohort, Product, Promise};
 use crate::rng::mix;
 use crate::workload::{Arguments, Checkpoints, Datum, digest_of};
 
@@ -32,6 +32,8 @@ pub struct Work {
     pub signals: Vec<(u64, Signal)>,
     pub turns: Turns,
     cancelled: Vec<TaskId>,
+    /// The driver of its latest job's program, if that runs ahead.
+    program_ahead: Option<CallerId>,
 }
 
 /// Tasks that wait for their turn.
@@ -57,7 +59,19 @@ pub struct Step {
 impl Work {
     pub fn new(caller: Caller) -> Self {
         let (steps, actor, orders, bundle, write_by, answering, signals, turns, cancelled) = Default::default();
-        Work { caller, steps, actor, orders, bundle, write_by, answering, signals, turns, cancelled }
+        Work {
+            caller,
+            steps,
+            actor,
+            orders,
+            bundle,
+            write_by,
+            answering,
+            signals,
+            turns,
+            cancelled,
+            program_ahead: None,
+        }
     }
 
     pub fn hear(&mut self, delivery: Delivery, life: Life, cx: &mut Context) {
@@ -194,6 +208,7 @@ impl Work {
             }
             Reply::Run(run) => self.begin(run, None, order, life, cx),
             Reply::Restore { spec, checkpoint, .. } => {
+                self.program_ahead = spec.program_ahead();
                 let bytes = order.payload(checkpoint, &mut cx.oracle);
                 self.actor = bytes.ok().and_then(|bytes| Some(codec::decode_first(&bytes).ok()?.0));
                 if self.actor.is_none() {
@@ -220,6 +235,11 @@ impl Work {
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
         cx.oracle.started(run, life.host);
+        if spec.callee().is_none() {
+            self.program_ahead = spec.program_ahead();
+        }
+        cx.oracle.begun_in(spec, self.caller.id, self.program_ahead);
+        let cohort = self.program_ahead.map(|program| Cohort::of(program, self.caller.id));
         if cx.library[function].retires {
             self.caller.send(None, Op::Retire, cx);
         }
@@ -238,7 +258,7 @@ impl Work {
             (Kind::Task(_) | Kind::Actor(..), None) => Memory::new(token, &spec.refs),
             _ => return cx.oracle.flag(Promise::Contract, format!("{spec:?} was sent to the wrong kind of worker")),
         };
-        let mut thread = Thread::step(function, memory, run, NodeId(life.host as u32).shard());
+        let mut thread = Thread::step(function, memory, run, NodeId(life.host as u32).shard(), cohort);
         let outcomes = thread.reader.read(&spec.needs, &run.values, delivery, cx);
         outcomes.iter().for_each(|outcome| thread.memory.learn_outcome(outcome));
         let doom = outcomes.into_iter().find_map(Result::err);

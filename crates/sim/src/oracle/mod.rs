@@ -5,10 +5,13 @@
 //! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is. Even so, every read
 //! of one object must agree, since a step has side effects.
 //!
+//! A program that runs [`ahead`] only glimpses its own values, and is shown all others as strictly as anyone.
+//!
 //! With `memory` durability the judge is as strict, until [`power_cuts`] finds that a shard may have lost its tail. It
 //! then forgets what only that shard's steps have read, and its submissions that were only mirrored.
 
 mod actors;
+mod ahead;
 mod glimpses;
 mod ledger;
 mod notebook;
@@ -32,6 +35,7 @@ use upwell_protocol::{
 };
 
 pub use actors::Applied;
+pub use ahead::Cohort;
 pub use ledger::{Origin, Product, Reading};
 pub use power_cuts::Audience;
 pub use violation::{Promise, Violation};
@@ -39,6 +43,7 @@ pub use violation::{Promise, Violation};
 use crate::context::{HostId, Life};
 use crate::workload::{BLOB_BYTES, Checkpoints, Datum, Function, FunctionId, Library};
 use actors::Actors;
+use ahead::Ahead;
 use glimpses::Glimpses;
 use ledger::{Entry, Ledger};
 use notebook::Notebook;
@@ -53,6 +58,7 @@ pub struct Oracle {
     library: Rc<Library>,
     ledger: Ledger,
     actors: Actors,
+    ahead: Ahead,
     reruns: Reruns,
     seats: Seats,
     streams: Streams,
@@ -87,6 +93,7 @@ impl Oracle {
             library,
             ledger: Ledger::default(),
             actors: Actors::default(),
+            ahead: Ahead::default(),
             reruns: Reruns::default(),
             seats: Seats::default(),
             streams: Streams::default(),
@@ -167,6 +174,9 @@ impl Oracle {
         self.proposed(&origin);
         self.actors.submitted(&spec, &origin);
         self.reruns.submitted(&spec, &origin);
+        if spec.runs_ahead && origin.step.is_none() {
+            self.ahead.submitted_by_driver(spec.id);
+        }
         if spec.extras.as_ref().is_some_and(|extras| extras.max_restarts.is_some()) {
             self.actors.doom(spec.id.actor());
         }
@@ -226,11 +236,11 @@ impl Oracle {
     }
 
     /// A replaying step proposed one ID, and was told to use `given`.
-    pub(crate) fn identified(&mut self, proposed: TaskId, given: TaskId, by_declared_step: bool) {
+    pub(crate) fn identified(&mut self, proposed: TaskId, given: TaskId, may_be_unsaved: bool) {
         let question = |id| self.ledger.get(id).map(|entry| (entry.origin.step, entry.origin.digest));
         if question(proposed) != question(given) {
             self.flag(Promise::OneValue, format!("{proposed:?} was given the ID of another question, {given:?}"));
-        } else if !by_declared_step {
+        } else if !may_be_unsaved {
             self.mirrored(given);
         }
     }
@@ -252,6 +262,19 @@ impl Oracle {
             self.flag(Promise::Contract, format!("{:?} is undeclared, but was run as implied", spec.id));
         }
         self.count_start(run, NodeId(host as u32).shard());
+    }
+
+    /// A worker begins a step as part of a program that runs ahead, or with `None` of one that does not.
+    pub(crate) fn begun_in(&mut self, spec: &Spec, worker: CallerId, program: Option<CallerId>) {
+        if let Some(program) = program {
+            self.ahead.begun(spec.id, worker, program);
+        }
+        // What is provisional may reach neither another node nor another program.
+        if spec.runs_ahead && spec.id.owner() != worker.shard {
+            self.saved(spec.id);
+        } else if spec.runs_ahead && spec.program_ahead() != program {
+            self.mirrored(spec.id);
+        }
     }
 
     fn count_start(&mut self, Run { spec, replaying, .. }: &Run, shard: ShardId) {
@@ -393,13 +416,30 @@ impl Oracle {
         matches!(self.ledger.kind(object.task), Some(Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_)))
     }
 
-    /// Whatever is read must be what that very submission made, or an error that it has earned.
     fn glimpsed(&mut self, reading: &Reading) {
-        let Reading { object, outcome } = reading;
         if !self.library.has_liar() && !self.has_loss {
             let verdict = self.glimpses.add(reading);
             self.judge(verdict);
         }
+        self.judge_origin(reading);
+    }
+
+    fn glimpsed_ahead(&mut self, cohort: Cohort, reading: &Reading) {
+        if !self.library.has_liar() && !self.has_loss {
+            let verdict = self.ahead.glimpsed(cohort, reading);
+            self.judge(verdict);
+        }
+        match (self.stream_part(reading.object), &reading.outcome) {
+            (Some(StreamPart::Item(index)), Ok(item)) => {
+                self.judge(self.streams.was_yielded(reading.object.task, index, item))
+            }
+            _ => self.judge_origin(reading),
+        }
+    }
+
+    /// Whatever is read must be what that very submission made, or an error that it has earned.
+    fn judge_origin(&mut self, reading: &Reading) {
+        let Reading { object, outcome } = reading;
         match outcome {
             _ if self.ledger.product(reading).is_some() => {}
             Ok(datum) if let Some(part) = self.stream_part(*object) => {
@@ -465,8 +505,17 @@ impl Oracle {
     }
 
     pub(crate) fn read(&mut self, audience: Audience, reading: Reading) {
+        let maker = reading.object.task;
         match audience {
-            Audience::Driver | Audience::Undeclared { .. } => self.shown(&reading),
+            Audience::Driver => {
+                let vouched = if reading.outcome.is_ok() { self.ahead.vouch_for(maker) } else { Vec::new() };
+                vouched.into_iter().for_each(|id| self.saved(id));
+                self.shown(&reading)
+            }
+            Audience::Ahead(cohort) if self.ahead.is_own(cohort, maker, self.ledger.kind(maker).is_none()) => {
+                self.glimpsed_ahead(cohort, &reading)
+            }
+            Audience::Ahead(_) | Audience::Undeclared { .. } => self.shown(&reading),
             Audience::Declared { step, nth, .. } => {
                 self.glimpsed(&reading);
                 self.reread(step, nth, &reading);

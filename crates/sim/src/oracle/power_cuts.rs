@@ -7,17 +7,28 @@ use std::collections::BTreeSet;
 
 use upwell_protocol::{Durability, Epoch, Incarnation, Set, ShardId, TaskId, View};
 
+use super::Cohort;
+
 /// Who has read a value. A step may read what its own node's shard has only mirrored, and nothing else that is unsaved.
 #[derive(Clone, Copy, Debug)]
 pub enum Audience {
     Driver,
-    Undeclared { shard: ShardId },
-    Declared { shard: ShardId, step: TaskId, nth: usize },
+    Undeclared {
+        shard: ShardId,
+    },
+    Declared {
+        shard: ShardId,
+        step: TaskId,
+        nth: usize,
+    },
+    /// It may also read what is not even mirrored, if that is its cohort's own.
+    Ahead(Cohort),
 }
 
 impl Audience {
     pub fn may_see_tail_of(self, cut: ShardId) -> bool {
         matches!(self, Audience::Undeclared { shard } | Audience::Declared { shard, .. } if shard == cut)
+            || matches!(self, Audience::Ahead(cohort) if cohort.shard == cut)
     }
 }
 

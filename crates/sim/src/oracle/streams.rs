@@ -26,6 +26,14 @@ impl Streams {
         self.0.values_mut().for_each(|stream| stream.read.clear());
     }
 
+    pub fn was_yielded(&self, task: TaskId, index: u32, item: &Datum) -> Result<(), Violation> {
+        let mut runs = self.0.get(&task).into_iter().flat_map(|stream| &stream.runs);
+        match runs.any(|run| run.get(index as usize) == Some(item)) {
+            true => Ok(()),
+            false => Promise::OneValue.broken(format!("no run of {task:?} yielded {item:?} as item {index}")),
+        }
+    }
+
     /// All that is read of a stream must have come from one run.
     pub fn read(&mut self, task: TaskId, index: u32, item: &Datum) -> Result<(), Violation> {
         let Stream { runs, read } = self.0.entry(task).or_default();
