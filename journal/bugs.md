@@ -485,3 +485,10 @@ re-run, and one node. Its records were not kept, so that is an inference.
 
 **Why the simulator missed it.** It could not have found it: it runs no Python, and its tasks have no files. The commit was an hour old, and
 its own test tried only the case that it cured.
+
+## A helper's window went below zero, and its shard panicked
+
+Two of the first fourteen `make chaos` runs on real four-core machines failed with `attempt to multiply with overflow` in the local scheduler.
+A task that is answered late, or passed on, narrows its helper's window, and more can be away than the window holds. The helper is forgotten in
+the next turn, but credit that came in the same turn met the negative sum, cast to four billion. The shard started again and no answer was wrong.
+A window now stops at zero. `a_helper_that_passes_on_more_than_its_window_in_one_turn_is_left_with_none` gives the same panic without that.

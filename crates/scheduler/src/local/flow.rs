@@ -107,7 +107,7 @@ impl Local {
     /// For a queue of brief tasks that flows: how many of them its helpers can be left to deal with.
     pub(super) fn left_to_helpers(&self, key: &(Shape, Mobility), queue: &Queue) -> Option<u32> {
         let parcel = queue.flow_parcel(self.move_time).filter(|_| self.flows(key, queue))?;
-        Some(FLOOD_ROUND_TRIPS * self.helpers.windows() * parcel.jobs)
+        Some((FLOOD_ROUND_TRIPS * self.helpers.windows()).saturating_mul(parcel.jobs))
     }
 
     /// When to ask a global scheduler about a queue that `overflows_at`. Were that done whenever the helpers were held up

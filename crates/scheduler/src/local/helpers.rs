@@ -52,6 +52,11 @@ impl Helper {
     fn has_room_for(&self, shape: &Shape) -> bool {
         self.in_use < self.window && self.shapes.contains(shape)
     }
+
+    /// More may be away than the window holds, since a global scheduler's credit is spent whatever its size.
+    fn narrow(&mut self, share: i64) {
+        self.window = (self.window - share).max(0);
+    }
 }
 
 impl Helpers {
@@ -103,7 +108,7 @@ impl Helpers {
         helper.delay = (helper.delay * (DELAY_MEMORY - 1) + (now - visit.left_at)) / DELAY_MEMORY;
         if visit.late_at.is_some_and(|at| at < now) {
             // Only half, since it may be this node that was held up.
-            helper.window -= visit.share / 2;
+            helper.narrow(visit.share / 2);
         } else if helper.in_use + visit.share >= helper.window && helper.window > 0 {
             // As in TCP, a window that is full grows by one for each round trip.
             helper.window = (helper.window + (visit.share.pow(2) / helper.window).max(1)).min(helper.limit);
@@ -112,7 +117,7 @@ impl Helpers {
 
     pub fn handle_passed_on(&mut self, task: TaskId) {
         if let Some((visit, helper)) = self.end_visit(task) {
-            helper.window -= visit.share;
+            helper.narrow(visit.share);
         }
     }
 

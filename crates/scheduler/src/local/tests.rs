@@ -146,6 +146,16 @@ impl Hot {
 }
 
 #[test]
+fn a_helper_that_passes_on_more_than_its_window_in_one_turn_is_left_with_none() {
+    let (mut hot, want) = (Hot::flowing(), want(&one_cpu(Class::Task), true));
+    let tasks = [1_000, 1_001, 1_002].map(job);
+    tasks.into_iter().for_each(|task| hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want));
+    hot.make(24);
+    tasks.into_iter().for_each(|task| hot.local.handle_passed_on(task));
+    assert_eq!(hot.local.surplus(hot.now + RELUCTANCE).next().unwrap().count, 24);
+}
+
+#[test]
 fn credit_stands_only_while_overflow_lasts() {
     assert_eq!(Hot::after_overflowing_for(Duration::from_millis(150)).overflow(), []);
     let mut hot = Hot::flowing();
