@@ -250,3 +250,38 @@ def test_each_actor_has_a_process_and_an_identity():
     pids, ids, names = zip(*get([actor.__ray_call__.remote(identify) for actor in actors]), strict=True)
     assert len(set(pids)) == len(set(ids)) == 2
     assert names == ("identified", "")
+
+
+def test_a_field_does_not_hide_the_method_of_the_same_name():
+    @remote
+    class Robot:
+        def __init__(self):
+            self.position, self.unit, self.step = 3, "field", self.position
+
+        def position(self):
+            return self.position
+
+        def step(self):
+            return "step"
+
+        @staticmethod
+        def unit():
+            return "metre"
+
+    robot = Robot.remote()
+    assert get([robot.position.remote(), robot.step.remote(), robot.unit.remote()]) == [3, "step", "metre"]
+    assert {"position", "unit", "remote", "options"} <= set(dir(Robot))
+
+
+def test_a_handle_that_a_driver_looked_up_does_not_keep_its_actor_alive():
+    original = Counter.options(name="weakly held").remote()
+    found = get_actor("weakly held")
+    pid = get(found.pid.remote())
+    assert get(remote(lambda it: get(it.add.remote())).remote(found)) == 1
+    last = found.add.remote()
+    del original
+    assert get(last) == 2
+    until(lambda: not is_running(pid))
+    with pytest.raises(ActorDiedError):
+        get(found.add.remote())
+    until(lambda: "weakly held" not in upwell.util.list_named_actors())

@@ -222,3 +222,33 @@ def test_auto_finds_the_cluster_in_the_usual_folder(monkeypatch, tmp_path):
             assert connection["address"] == cluster.address
     finally:
         cluster.down()
+
+
+def test_an_actor_prints_under_its_own_repr_even_after_a_recovery():
+    done = run_script("""
+        import upwell
+
+        @upwell.remote(checkpoint="every_call")
+        class Arm:
+            def __repr__(self):
+                return "left arm"
+
+            def say(self, text):
+                print(text)
+
+        arm = Arm.remote()
+        upwell.get(arm.say.remote("before"))
+        upwell.kill(arm, no_restart=False)
+        upwell.get(arm.say.remote("after"))
+    """)
+    assert [line.partition(" pid=")[0] for line in done.stdout.splitlines()] == ["(left arm"] * 2
+
+
+def test_workers_import_from_the_code_search_path(tmp_path):
+    (tmp_path / "elsewhere.py").write_text("ANSWER = 42")
+    run_script(f"""
+        import upwell
+
+        upwell.init(job_config=upwell.job_config.JobConfig(code_search_path=[{str(tmp_path)!r}]))
+        assert upwell.get(upwell.remote(lambda: __import__("elsewhere").ANSWER).remote()) == 42
+    """)

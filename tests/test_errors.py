@@ -259,3 +259,28 @@ def test_an_argument_that_cannot_be_unpickled_is_told_from_an_error_of_the_tasks
 def test_errors_made_by_hand_keep_their_fields_in_transit(error):
     back = get(echo.remote(error))
     assert (type(back), str(back), vars(back)) == (type(error), "why", vars(error))
+
+
+def test_an_error_names_its_function_in_full_and_its_actor_by_its_own_repr():
+    def divide():
+        return 1 / 0
+
+    @remote
+    class Arm:
+        def __init__(self):
+            self.joint = 0
+
+        def __repr__(self):
+            return f"Arm(joint={self.joint})"
+
+        def move(self):
+            self.joint += 1
+            raise ValueError
+
+    for ref, heading in [
+        (remote(divide).remote(), r"test_errors\.divide\(\) raised \(pid=\d+\)"),
+        (remote(divide).options(name="halve").remote(), r"halve\(\) raised"),
+        (Arm.remote().move.remote(), r"Arm\.move\(\) raised \(pid=\d+, repr=Arm\(joint=1\)\)"),
+    ]:
+        with pytest.raises(RayTaskError, match=f"^{heading}"):
+            get(ref)

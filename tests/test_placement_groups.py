@@ -89,10 +89,36 @@ def test_a_group_that_does_not_fit_holds_nothing_and_gets_room_when_another_is_r
     second = placement_group([TWO, TWO])
     assert not second.wait(0.2)
     assert placement_group_table(second)["state"] == "PENDING"
+    assert placement_group_table(second)["stats"]["scheduling_state"] == "NO_RESOURCES"
     assert upwell.get(echo.options(num_cpus=2).remote(1)) == 1
     remove_placement_group(first)
     assert second.wait()
     assert sorted(row["state"] for row in placement_group_table().values()) == ["CREATED", "REMOVED"]
+
+
+@pytest.mark.parametrize(
+    ("bundles", "options"),
+    [
+        ([ONE, {"CPU": 3}], {}),
+        ([TWO, ONE], {"strategy": "STRICT_PACK"}),
+        ([ONE] * 4, {"strategy": "STRICT_SPREAD"}),
+        ([{"GPU": 1}], {"bundle_label_selector": [{"zone": "b"}]}),
+    ],
+)
+def test_a_group_that_no_free_cluster_could_hold_is_infeasible(bundles, options):
+    assert placement_group_table(placement_group(bundles, **options))["stats"]["scheduling_state"] == "INFEASIBLE"
+
+
+def test_a_bundle_index_alone_means_the_group_that_captures_the_caller():
+    @upwell.remote(num_cpus=0)
+    def visit_bundles():
+        return upwell.get([upwell.remote(here).options(placement_group_bundle_index=i).remote() for i in (0, 1)])
+
+    group = placement_group([ONE, ONE], "STRICT_SPREAD")
+    nodes = upwell.get(visit_bundles.options(placement_group=group, placement_group_capture_child_tasks=True).remote())
+    assert nodes == list(placement_group_table(group)["bundles_to_node_id"].values())
+    with pytest.raises(ValueError, match="bundle index must be -1"):
+        upwell.get(visit_bundles.options(placement_group=group).remote())
 
 
 def test_groups_that_each_need_the_whole_cluster_take_turns():

@@ -9,7 +9,7 @@ import os
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from upwell import _environments, _options
@@ -138,6 +138,8 @@ def current_address() -> str:
 
 started_here: list[str] = []
 """The addresses of this process's `cluster_utils.Cluster`s, the last of which "auto" can stand for."""
+after_init: list[Callable[[], None]] = []
+"""Called as each `init()` ends. Tune sends what it was given before there was a cluster."""
 _lock = threading.RLock()
 _driver: Driver | None = None
 
@@ -190,6 +192,8 @@ def init(
         )
     if job_config:
         namespace, runtime_env = namespace or job_config.ray_namespace, runtime_env or job_config.runtime_env
+        # Workers are given their driver's path.
+        sys.path[:] = dict.fromkeys([*map(os.path.abspath, job_config.code_search_path), *sys.path])
     runtime_env = {} if runtime_env is None else runtime_env
     on_divergence = on_divergence or os.environ.get("UPWELL_ON_DIVERGENCE") or None
     _options.ACTOR.merge({}, {"namespace": namespace, "runtime_env": runtime_env, "on_divergence": on_divergence})
@@ -215,6 +219,8 @@ def init(
             raise
         program = program.changed(environment=environment, on_divergence=on_divergence)
         _driver, process.attachment = driver, Attachment(session, program)
+        for hook in after_init:
+            hook()
         return _driver
 
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell import exceptions
 from upwell._native import Failure
+from upwell._process import process, thread
 from upwell._serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads
 from upwell.exceptions import RayError, RayTaskError
 
@@ -48,12 +49,12 @@ def exception_of(payload: Incoming) -> RayError:
     """What a reader of this error should raise."""
     if isinstance(payload, Failure):
         return _exception_of_failure(payload)
-    function_name, traceback_str, pid, pickled_cause = loads(payload)
+    function_name, actor_repr, traceback_str, pid, pickled_cause = loads(payload)
     try:
         cause = loads((ERROR_TAG, pickled_cause, payload[2]))
     except Exception:
         cause = exceptions.UnserializableException(traceback_str)
-    return RayTaskError(function_name, traceback_str, cause, pid=pid).as_instanceof_cause()
+    return RayTaskError(function_name, traceback_str, cause, pid=pid, actor_repr=actor_repr).as_instanceof_cause()
 
 
 def _exception_of_failure(failure: Failure) -> RayError:
@@ -83,8 +84,17 @@ def payload_of(function_name: str, error: BaseException) -> Outgoing:
     except Exception as problem:
         stand_in = RayError(f"The exception could not be pickled ({problem}); its traceback is all that is left.")
         _, pieces, buffers, refs = Pickler().payload(stand_in)
-    _, report, _, _ = Pickler().payload((function_name, user_traceback(error), os.getpid(), b"".join(pieces)))
+    where = _full_name(function_name), process.actor.describe() if process.actor else None
+    _, report, _, _ = Pickler().payload((*where, user_traceback(error), os.getpid(), b"".join(pieces)))
     return ERROR_TAG, report, buffers, refs
+
+
+def _full_name(label: str) -> str:
+    """With its class or its module, unless the task was given a `name`."""
+    if process.actor:
+        return f"{process.actor.cls.__name__}.{label}"
+    function = thread.function
+    return f"{function.__module__}.{label}" if getattr(function, "__name__", None) == label else label
 
 
 def cancellation_of(function_name: str, interruption: BaseException | None) -> Outgoing:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import inspect
 import pickle
+import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -15,6 +16,7 @@ from upwell._signature import Parameters, Signature, parameters_of
 METHOD_OPTIONS = "__upwell_method_options__"
 
 _CACHED_INTERFACES = 1024
+_DESCRIPTION_LIMIT = 200
 _OPTIONS_OF_CALLS = "allow_out_of_order_execution", "max_pending_calls", "max_task_retries"
 
 
@@ -33,6 +35,30 @@ BUILT_IN_METHODS: dict[str, Callable[..., Any]] = {
     "__ray_call__": lambda instance, function, /, *args, **kwargs: function(instance, *args, **kwargs),
     "__ray_terminate__": _terminate,
 }
+
+
+def method_of(instance: Any, cls: type, name: str) -> Any:
+    """The class's method, even if the instance has a field of the same name."""
+    found = getattr(cls, name, None)
+    if found is None and name in BUILT_IN_METHODS:
+        return functools.partial(BUILT_IN_METHODS[name], instance)
+    bound: Any = getattr(instance, name)
+    if type(bound) is types.MethodType and bound.__func__ is found and bound.__self__ is instance:
+        return bound
+    member = inspect.getattr_static(type(instance), name, bound)
+    return member.__get__(instance, type(instance)) if member is not bound and hasattr(member, "__get__") else member
+
+
+def description_of(instance: Any) -> str | None:
+    """Its `repr`, if its class has one of its own that works."""
+    cls: Any = type(instance)
+    if cls.__repr__ is object.__repr__ or instance is None:
+        return None
+    try:
+        text = " ".join(repr(instance).split())
+    except Exception:
+        return None
+    return text if len(text) <= _DESCRIPTION_LIMIT else f"{text[:_DESCRIPTION_LIMIT]}..."
 
 
 class Method(NamedTuple):
@@ -107,3 +133,5 @@ class ActorSettings(NamedTuple):
     """It was given `max_restarts`, so `sys.exit()` counts as a crash."""
     keeps_no_history: bool = False
     """It is never replayed or checkpointed: a restart runs its constructor again."""
+    description: str | None = None
+    """Its `repr` as its constructor left it, which goes before what it prints."""

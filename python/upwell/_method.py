@@ -14,6 +14,7 @@ from upwell._interface import Method
 from upwell._native import ObjectRef, Recipe
 from upwell._process import attached, process
 from upwell._submission import Remote, pack, submit_many
+from upwell._weak import WeakRef, strong
 from upwell.exceptions import PendingCallsLimitExceeded
 
 
@@ -23,7 +24,12 @@ class ActorMethod(Remote):
     __module__ = "upwell.actor"
 
     def __init__(
-        self, actor: ObjectRef[Any], name: str, method: Method, actor_options: _options.Options, deterministic: bool
+        self,
+        actor: ObjectRef[Any] | WeakRef,
+        name: str,
+        method: Method,
+        actor_options: _options.Options,
+        deterministic: bool,
     ) -> None:
         self._actor = actor
         self._name = name
@@ -32,10 +38,14 @@ class ActorMethod(Remote):
         self._deterministic = deterministic
 
     @functools.cached_property
-    def _recipe(self) -> Recipe:
+    def _recipe(self) -> Recipe | None:
+        """A recipe holds its actor, so none is kept for a handle that must not."""
+        return None if isinstance(self._actor, WeakRef) else self._make_recipe()
+
+    def _make_recipe(self) -> Recipe:
         _, options, is_generator = self._method
         recipe = process.engine.Recipe.call(
-            self._name, self._actor, self._deterministic, _extras.returns_of(options, is_generator)
+            self._name, strong(self._actor), self._deterministic, _extras.returns_of(options, is_generator)
         )
         is_plain = not (options or is_generator or self._actor_options)
         return recipe if is_plain else _extras.for_call(recipe, options, self._actor_options, is_generator)
@@ -44,7 +54,7 @@ class ActorMethod(Remote):
         """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
         self._method.signature.check(args, kwargs)
         payload, needs = pack(self._name, args, kwargs)
-        return attached().session.submit(self._recipe, payload, needs)
+        return attached().session.submit(self._recipe or self._make_recipe(), payload, needs)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""

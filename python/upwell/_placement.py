@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import types
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from upwell import _environments, _labels
+from upwell._code import name_of
 from upwell._labels import Constraint
 from upwell._process import Attachment, Membership
 from upwell.util.placement_group import PlacementGroup
@@ -74,7 +77,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     if _OPTIONS.isdisjoint(options) and not program.group and not program.environment.key and cores == program.cores:
         return Placed(attachment, resources, None)
 
-    strategy = _strategy(options)
+    strategy = _strategy(options, program.group)
     group, bundle = _seat(strategy, program.group)
     if group:
         _check_fit(label, resources, group, bundle)
@@ -99,7 +102,20 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     return Placed(Attachment(attachment.session, program), resources, wishes)
 
 
-def _strategy(options: dict[str, Any]) -> Any:
+def tell_launch_hook(hook: Callable[..., None], target: Any, placed: Placed) -> None:
+    """Tune sets one in each trial, which raises if the trial asks for more than it has reserved."""
+    group = placed.attachment.program.group
+    if group:
+        name, is_class = name_of(target), isinstance(target, type)
+        described = types.SimpleNamespace(
+            module_name=getattr(target, "__module__", ""),
+            class_name=name if is_class else "",
+            function_name="__init__" if is_class else name,
+        )
+        hook(described, placed.resources, PlacementGroupSchedulingStrategy(PlacementGroup._of(group)))
+
+
+def _strategy(options: dict[str, Any], current: Membership | None) -> Any:
     """The three options that came before `PlacementGroupSchedulingStrategy` mean the same."""
     group, index = options.get("placement_group", "default"), options.get("placement_group_bundle_index", -1)
     if group == "default" and index == -1:
@@ -112,7 +128,9 @@ def _strategy(options: dict[str, Any]) -> Any:
             "The placement_group option is deprecated."
         )
     captures = options.get("placement_group_capture_child_tasks")
-    return PlacementGroupSchedulingStrategy(None if group == "default" else group, index, captures)
+    if group == "default":
+        group = PlacementGroup._of(current) if current and current.captures else None
+    return PlacementGroupSchedulingStrategy(group, index, captures)
 
 
 def _seat(strategy: Any, current: Membership | None) -> tuple[Membership | None, int | None]:

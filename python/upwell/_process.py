@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 
     from upwell._native import ObjectRef, Run, Session
     from upwell._worker.actors import HostedActor
+    from upwell.util._feasibility import Bundle
 
 
 class Package(NamedTuple):
@@ -47,7 +48,7 @@ class Membership(NamedTuple):
     """The placement group that a job runs in. The job holds it, so this need not."""
 
     id: bytes
-    listing: tuple[list[dict[str, float]], str, str]
+    listing: tuple[list[dict[str, float]], str, str, list[Bundle]]
     captures: bool
 
 

@@ -26,8 +26,9 @@ from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interfac
 from upwell._method import ActorMethod as ActorMethod
 from upwell._method import LimitedMethod, PendingCalls
 from upwell._native import ObjectRef
-from upwell._process import attached, process
+from upwell._process import Engine, attached, process
 from upwell._submission import Remote, pack
+from upwell._weak import WeakRef, strong
 from upwell.exceptions import ActorAlreadyExistsError
 
 if TYPE_CHECKING:
@@ -39,6 +40,8 @@ else:
 
 _P = ParamSpec("_P")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+
+_actor_launch_hook: Callable[..., None] | None = None
 
 
 class ActorClassInheritanceException(TypeError):
@@ -81,8 +84,11 @@ class ActorClass(Remote, Generic[_Instance]):
         name, deterministic = options.get("name"), options.get("deterministic", False)
         concurrency = _extras.concurrency_of(options, decode(self._interface).is_async)
         interface = decode(self._interface).encode_for(options, concurrency)
-        listing = pickle.dumps((interface, deterministic))
+        is_detached = options.get("lifetime") == "detached"
+        listing = pickle.dumps((interface, deterministic, is_detached))
         placed = _placement.place_actor(self.__name__, options, attachment)
+        if _actor_launch_hook:
+            _placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
         recipe = process.engine.Recipe.actor(
             self.__name__,
             self._code.ref(placed.attachment),
@@ -94,7 +100,7 @@ class ActorClass(Remote, Generic[_Instance]):
             deterministic,
             options.get("get_if_exists", False),
             (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
-            options.get("lifetime") == "detached",
+            is_detached,
         )
         recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
         every_call = options.get("checkpoint") == "every_call"
@@ -131,6 +137,9 @@ class ActorClass(Remote, Generic[_Instance]):
         # its `super()` and its globals would be those of another copy of the class.
         return _copy_of(found) if inspect.isfunction(found) else found
 
+    def __dir__(self) -> Iterable[str]:
+        return {*super().__dir__(), *(name for name in dir(self._code.target) if not name.startswith("__"))}
+
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__
         raise TypeError(f"Actors cannot be instantiated directly. Instead of '{name}()', use '{name}.remote()'.")
@@ -157,7 +166,7 @@ class ActorHandle(Generic[_Instance]):
     """Calls an actor, as in `handle.method.remote()`, and keeps it alive. It can be passed around like any value."""
 
     # These names are unlike any that a user's method might have.
-    def __init__(self, actor: ObjectRef[Any], interface: bytes, deterministic: bool) -> None:
+    def __init__(self, actor: ObjectRef[Any] | WeakRef, interface: bytes, deterministic: bool) -> None:
         self._upwell_actor = actor
         self._upwell_interface = decode(interface)
         self._upwell_deterministic = deterministic
@@ -187,10 +196,10 @@ class ActorHandle(Generic[_Instance]):
         return ActorHandle, (self._upwell_actor, self._upwell_interface.encoded, self._upwell_deterministic)
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, ActorHandle) and self._upwell_actor == other._upwell_actor
+        return isinstance(other, ActorHandle) and self._upwell_actor._id == other._upwell_actor._id
 
     def __hash__(self) -> int:
-        return hash(self._upwell_actor)
+        return hash(self._upwell_actor._id)
 
     def __repr__(self) -> str:
         return f"Actor({self._upwell_interface.class_name}, {self._actor_id.hex()})"
@@ -224,7 +233,10 @@ def method(*functions: Any, **options: Any) -> Any:
 
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
-    """A handle to the living actor that was created with this name, by default in the caller's own namespace."""
+    """A handle to the living actor that was created with this name, by default in the caller's own namespace.
+
+    In a driver this handle does not keep the actor alive. A task or an actor that has it does.
+    """
     if not name:
         raise ValueError("Please supply a non-empty value to get_actor.")
     _options.ACTOR.merge({}, {"name": name, "namespace": namespace})
@@ -243,7 +255,7 @@ def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
     if not isinstance(actor, ActorHandle):
         raise ValueError(f"kill() only supported for actors. For tasks, try cancel(). Got: {type(actor)}.")
     session = attached().session
-    session.get([session.kill(actor._upwell_actor, not no_restart)], None)
+    session.get([session.kill(strong(actor._upwell_actor), not no_restart)], None)
 
 
 def exit_actor() -> NoReturn:
@@ -260,4 +272,9 @@ def exit_actor() -> NoReturn:
 
 def _look_up(name: str, namespace: str | None, will_claim: bool = False) -> ActorHandle | None:
     found = _names.look_up(_names.key(_names.ACTOR, name, namespace), will_claim)
-    return ActorHandle(found[0], *found[1]) if found else None
+    if not found:
+        return None
+    actor, (interface, deterministic, is_detached) = found
+    # Whoever might have made the actor owns it as much as its maker does, and a worker's replay may need it.
+    holds = will_claim or is_detached or process.is_worker or process.engine is not Engine
+    return ActorHandle(actor if holds else WeakRef(actor._id), interface, deterministic)

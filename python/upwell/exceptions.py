@@ -28,7 +28,7 @@ class RayTaskError(RayError):
         actor_repr: str | None = None,
         actor_id: str | None = None,
     ) -> None:
-        super().__init__(function_name, traceback_str, cause, proctitle, pid)
+        super().__init__(function_name, traceback_str, cause, proctitle, pid, ip, actor_repr)
         self.proctitle, self.ip, self.actor_repr, self._actor_id = proctitle, ip, actor_repr, actor_id
         self.function_name = function_name
         self.traceback_str = traceback_str
@@ -36,7 +36,8 @@ class RayTaskError(RayError):
         self.pid = pid
 
     def __str__(self) -> str:
-        where = f" (pid={self.pid})" if self.pid else ""
+        details = [f"{name}={value}" for name, value in (("pid", self.pid), ("repr", self.actor_repr)) if value]
+        where = f" ({', '.join(details)})" if details else ""
         return f"{self.function_name}() raised{where}:\n{self.traceback_str.rstrip()}"
 
     def as_instanceof_cause(self) -> RayTaskError:
@@ -60,7 +61,8 @@ class _Blended(RayTaskError):
         return True
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, pid=self.pid),)
+        where: dict[str, Any] = {"pid": self.pid, "actor_repr": self.actor_repr}
+        return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, **where),)
 
 
 def _blend(error: RayTaskError) -> RayTaskError:

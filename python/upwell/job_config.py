@@ -9,10 +9,15 @@ class JobConfig:
     def __init__(
         self,
         *,
+        code_search_path: list[str] | None = None,
         runtime_env: dict[str, Any] | None = None,
         ray_namespace: str | None = None,
         metadata: dict[str, str] | None = None,
     ) -> None:
+        if not isinstance(code_search_path, list | tuple | None):
+            raise TypeError(f"The type of code_search_path must be list, but received type {type(code_search_path)}.")
+        self.code_search_path = list(code_search_path or [])
+        """Folders from which the driver and its workers import. They are not sent: each node must have them."""
         self.runtime_env = runtime_env or {}
         self.ray_namespace = ray_namespace
         self.metadata = metadata or {}

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
 from upwell import _extras, _options, _placement
@@ -11,6 +11,8 @@ from upwell._native import Recipe
 from upwell._process import Attachment, attached, process
 from upwell._signature import Signature, parameters_of
 from upwell._submission import Remote, pack, submit_many
+
+_task_launch_hook: Callable[..., None] | None = None
 
 
 class RemoteFunction(Remote):
@@ -67,6 +69,8 @@ class RemoteFunction(Remote):
     def _recipe(self, attachment: Attachment) -> Recipe:
         options = self._options
         placed = _placement.place_task(self.__name__, options, attachment)
+        if _task_launch_hook:
+            _placement.tell_launch_hook(_task_launch_hook, self._code.target, placed)
         recipe = process.engine.Recipe.task(
             options.get("name") or self.__name__,
             self._code.ref(placed.attachment),

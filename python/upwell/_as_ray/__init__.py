@@ -1,16 +1,28 @@
-"""Lets `import ray` find Upwell.
+"""Lets `import ray` find Upwell, and Ray's own libraries run on it. See docs/ray-libraries.md.
 
 It takes only a folder on the path. So it reaches the workers, which are given their driver's path, and by PYTHONPATH
-any Python that the program starts.
+any Python that the program starts. `modules` decides where each `ray.NAME` comes from.
 """
 
 import os
 
 _WITHIN_PACKAGE = os.path.join("_as_ray", "path")
+_WITH_OWN_RECOVERY = frozenset({"air", "rllib", "train", "tune"})
 
 FOLDER = os.path.join(os.path.dirname(os.path.dirname(__file__)), _WITHIN_PACKAGE)
 
 
+def is_folder(entry: str) -> bool:
+    """Whether this entry of a path is `FOLDER`, as any machine has it."""
+    return entry.endswith(_WITHIN_PACKAGE)
+
+
 def localised(path: list[str]) -> list[str]:
     """Another machine's path, with our folder in place of its own, since Upwell may be installed elsewhere here."""
-    return [FOLDER if entry.endswith(_WITHIN_PACKAGE) else entry for entry in path]
+    return [FOLDER if is_folder(entry) else entry for entry in path]
+
+
+def has_own_recovery(cls: type) -> bool:
+    """Whether a class is, or inherits from, one of a library that restores its actors itself."""
+    packages = (str(base.__module__).split(".")[:2] for base in cls.__mro__)
+    return any(package[0] == "ray" and package[-1] in _WITH_OWN_RECOVERY for package in packages)

@@ -13,7 +13,7 @@ from typing import Any
 
 from upwell import _errors
 from upwell._extras import DEFAULT_GROUP, Concurrency, Manner, is_async
-from upwell._interface import BUILT_IN_METHODS, ActorExit, ActorSettings
+from upwell._interface import ActorExit, ActorSettings, description_of, method_of
 from upwell._local.running import enter, perform
 from upwell._local.steps import Step, once_done
 from upwell._process import Attachment
@@ -80,6 +80,9 @@ class LocalActor:
     def note_functions(self, _arguments: object) -> None:
         """It has no checkpoints."""
 
+    def describe(self) -> str | None:
+        return description_of(self._instance)
+
     def begin_exit(self) -> None:
         self.die(ActorExit.REASON)
 
@@ -144,10 +147,7 @@ class LocalActor:
         call.turn_over.set()
 
     def _method(self, name: str) -> Callable[..., Any]:
-        if name in BUILT_IN_METHODS and not hasattr(self.cls, name):
-            return functools.partial(BUILT_IN_METHODS[name], self._instance)
-        method: Callable[..., Any] = getattr(self._instance, name)
-        return method
+        return method_of(self._instance, self.cls, name)  # type: ignore[no-any-return]
 
 
 def _group_of(call: Step) -> str:

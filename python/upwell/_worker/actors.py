@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import atexit
 import contextlib
-import functools
 import signal
 import threading
 import traceback
@@ -12,8 +11,9 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any
 
+from upwell._as_ray import has_own_recovery
 from upwell._extras import is_async
-from upwell._interface import BUILT_IN_METHODS, ActorSettings
+from upwell._interface import ActorSettings, decode, description_of, method_of
 from upwell._native import Restore, Run
 from upwell._process import process, thread
 from upwell._serialization import forwarded
@@ -21,6 +21,7 @@ from upwell._worker import checkpoints, randomness
 from upwell._worker.inputs import queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
+from upwell.exceptions import ActorUnavailableError
 
 if TYPE_CHECKING:
     from upwell._likeness import Likeness
@@ -49,6 +50,7 @@ class HostedActor:
         self.watch: Watch | None = None
         """Says whether a call needs a checkpoint with its reply."""
         self.is_exiting = False
+        self._must_report_restart = False
         self.id = order.actor_id
         self.cls = loaded.target
         self.resources = order.resources
@@ -77,6 +79,10 @@ class HostedActor:
             self.overlap.run_alone(thread.run, lambda: self._instance.__init__(*args, **kwargs))
         else:
             self._instance = self.overlap.run_alone(thread.run, lambda: cls(*args, **kwargs))
+        self.settings = settings._replace(description=self.describe())
+        if self.recovered and settings.keeps_no_history and has_own_recovery(cls):
+            # RLlib gives a runner its weights back only once a call has failed, and none may have been in flight.
+            self._must_report_restart = not decode(settings.interface).options.get("max_task_retries")
 
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
@@ -125,10 +131,13 @@ class HostedActor:
         atexit._run_exitfuncs()
 
     def method(self, name: str) -> Callable[..., Any]:
-        if name in BUILT_IN_METHODS and not hasattr(self.cls, name):
-            return functools.partial(BUILT_IN_METHODS[name], self._instance)
-        method: Callable[..., Any] = getattr(self._instance, name)
-        return method
+        if self._must_report_restart and name != "__ray_terminate__":
+            self._must_report_restart = False
+            raise ActorUnavailableError(f"The actor {self.cls.__name__} has started again from its constructor.")
+        return method_of(self._instance, self.cls, name)  # type: ignore[no-any-return]
+
+    def describe(self) -> str | None:
+        return description_of(self._instance)
 
     def note_functions(self, arguments: Iterable[Any]) -> None:
         self.checkpointer.note_functions(arguments)

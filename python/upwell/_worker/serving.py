@@ -245,6 +245,7 @@ class Worker:
             actor.note_replay(of_constructor=True)
         positional, keywords = unpack(args, needed)
         actor.construct(*positional, **keywords)
+        self._output.owner = actor.settings.description or self._output.owner
 
     def _restore(self, order: Restore) -> None:
         gpus.use(order.gpus)
@@ -254,7 +255,9 @@ class Worker:
                 raise _errors.exception_of(checkpoint)
             code = checkpoints.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
-            self._become_actor(order, code, payload).restore(checkpoint)
+            actor = self._become_actor(order, code, payload)
+            actor.restore(checkpoint)
+            self._output.owner = actor.settings.description or self._output.owner
         except Exception as error:
             self._session.exit(f"its checkpoint could not be restored:\n{_errors.user_traceback(error)}")
         self._performer.report_restored()

@@ -14,13 +14,16 @@ from upwell._ids import PlacementGroupID
 from upwell._native import Failure, ObjectRef, Recipe, adopt
 from upwell._objects import get, wait
 from upwell._process import Membership, attached, process
+from upwell._recording import replayed, site_of
 from upwell._submission import pack
 from upwell.exceptions import RaySystemError
+from upwell.util._feasibility import Bundle, can_never_fit
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
 VALID_PLACEMENT_GROUP_STRATEGIES = {"PACK", "SPREAD", "STRICT_PACK", "STRICT_SPREAD"}
 
 _REBUILD_POLL_S = 0.05
+_INFEASIBLE = site_of("infeasible")
 
 
 class PlacementGroup:
@@ -30,6 +33,7 @@ class PlacementGroup:
         self.id = id
         self.bundle_cache = bundle_cache
         self._strategy, self._name = "PACK", ""
+        self._parts: list[Bundle] = []
         self._ref: ObjectRef[Any] | None = None
         if not id.is_nil():
             known = _made_here().get(id)
@@ -76,8 +80,12 @@ class PlacementGroup:
             raise exception_of(layout)
         return None if isinstance(layout, Failure) else layout
 
+    @staticmethod
+    def _of(membership: Membership) -> PlacementGroup:
+        return _handle(adopt(membership.id), membership.listing)
+
     def _membership(self, captures: bool) -> Membership:
-        return Membership(self.id.binary(), (self.bundle_specs, self._strategy, self._name), captures)
+        return Membership(self.id.binary(), (self.bundle_specs, self._strategy, self._name, self._parts), captures)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, PlacementGroup) and self.id == other.id
@@ -126,7 +134,7 @@ def placement_group(
     for bundle, selector in zip(amounts, selectors, strict=True):
         resources, constraints = _labels.split_off_nodes(bundle)
         parts.append((resources, constraints + _labels.parse("bundle_label_selector", selector)))
-    listing = amounts, strategy, name or ""
+    listing = amounts, strategy, name or "", parts
     claimed = (_names.key(_names.GROUP, name), pickle.dumps(listing)) if name else None
     recipe = Recipe.group(strategy, parts, claimed, lifetime == "detached")
     # The arguments serve only to tell this group from another on a replay.
@@ -160,7 +168,7 @@ def get_placement_group(placement_group_name: str) -> PlacementGroup:
 def get_current_placement_group() -> PlacementGroup | None:
     """The group in which the calling task or actor runs."""
     membership = attached().program.group
-    return _handle(adopt(membership.id), membership.listing) if membership else None
+    return PlacementGroup._of(membership) if membership else None
 
 
 def placement_group_table(placement_group: PlacementGroup | None = None) -> dict[str, Any]:
@@ -179,7 +187,10 @@ def _describe(group: PlacementGroup) -> dict[str, Any]:
     elif all(layout):
         state, progress = "CREATED", "FINISHED"
     else:
-        state, progress = "RESCHEDULING" if any(layout) else "PENDING", "NO_RESOURCES"
+        state = "RESCHEDULING" if any(layout) else "PENDING"
+        nodes = [node for node in attached().session.describe() if node["alive"]]
+        is_infeasible = replayed(_INFEASIBLE, lambda: can_never_fit(group._parts, group._strategy, nodes))
+        progress = "INFEASIBLE" if is_infeasible else "NO_RESOURCES"
     return {
         "placement_group_id": group.id.hex(),
         "name": group._name,
@@ -214,7 +225,7 @@ def _check_bundles(bundles: Any) -> None:
 def _handle(ref: ObjectRef[Any], listing: Any) -> PlacementGroup:
     group = PlacementGroup.empty()
     group.id, group._ref = PlacementGroupID(ref._id), ref
-    group.bundle_cache, group._strategy, group._name = listing
+    group.bundle_cache, group._strategy, group._name, group._parts = listing
     return group
 
 
