@@ -13,13 +13,13 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: endurance build test lint test-rust test-python chaos ordinary demo bench scale rust-tools system-tools
-.PHONY: advisories formats fuzz wheel site test-deployment test-wheel
+.PHONY: test-libraries bench-libraries advisories formats fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
 
-test: lint test-rust test-python test-deployment test-wheel site chaos
+test: lint test-rust test-python test-libraries test-deployment test-wheel site chaos
 
 lint: .venv/dev-tools rust-tools
 	cargo fmt --all --check
@@ -38,6 +38,16 @@ TEST_PROCESSES ?= 4
 test-python: build .venv/dev-tools system-tools
 	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile $(addprefix --ignore=,$(HEAVY_TESTS))
 	$(BIN)/python -m pytest -ra $(HEAVY_TESTS)
+
+# Ray's own libraries on Upwell. Ray stays out of .venv, so that no other test can find it.
+OLDEST_RAY := 2.53.0
+NEWEST_RAY := 2.61.0
+test-libraries: build .venv/dev-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) tests/ray_libraries
+
+# The same programs at length, on Upwell and on Ray, at both ends of the range. It needs root, and about half an hour.
+bench-libraries: build .venv/dev-tools $(patsubst %,build/ray/%/.done,common $(OLDEST_RAY) $(NEWEST_RAY))
+	$(BIN)/python -m benchmarks.ray_libraries $(OLDEST_RAY) $(NEWEST_RAY)
 
 # Slurm, and Kubernetes' manifests. It needs root, and installs Slurm if that is missing.
 test-deployment: build .venv/dev-tools
@@ -148,4 +158,14 @@ system-tools:
 .venv/dev-tools: .venv/build-tools pyproject.toml
 	$(BIN)/pip install --quiet "pip>=25.1"
 	$(BIN)/pip install --quiet --group test
+	touch $@
+
+build/ray/common/.done: benchmarks/ray_libraries/requirements.txt | .venv/build-tools
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --no-deps --target $(@D) --requirement $<
+	touch $@
+
+build/ray/%/.done: | .venv/build-tools
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --no-deps --target $(@D) ray==$*
 	touch $@

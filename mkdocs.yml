@@ -16,6 +16,7 @@ nav:
       - docs/from-ray.md
       - Placement: docs/placement.md
       - Libraries and tools: docs/libraries.md
+      - docs/ray-libraries.md
       - docs/compatibility.md
       - docs/api.md
   - Running it:

@@ -45,7 +45,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
 [what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md)
 
-**What users meet.** [`import ray`](ray-under-its-own-name.md) · [streams and cancellation](streams-and-cancellation.md) ·
+**What users meet.** [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md) ·
 [a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md)

@@ -1,5 +1,6 @@
 """`upwell run`: programs that say `import ray`, and what they are told about the parts that we lack."""
 
+import os
 import textwrap
 
 import pytest
@@ -63,7 +64,18 @@ def test_a_python_that_the_program_starts_has_the_alias_too():
     [("import ray.tune", "ray.tune"), ("from ray import serve", "serve"), ("import ray; ray.data.range", "ray.data")],
 )
 def test_a_library_of_rays_that_we_lack_is_named(statement, name):
-    assert name in run_upwell("run", "-c", statement).stderr.splitlines()[-1]
+    error = run_upwell("run", "-c", statement).stderr.splitlines()[-1]
+    assert name in error and "Upwell" in error
+
+
+def test_a_release_of_ray_that_is_not_tested_is_refused_unless_the_user_insists(tmp_path):
+    (tmp_path / "ray" / "_private").mkdir(parents=True)
+    files = {"__init__": "raise SystemExit", "_version": 'version = "3.0.0"', "tune": "print('tuned')"}
+    for name, source in (files | {"_private/log": "generate_logging_config = int"}).items():
+        (tmp_path / "ray" / f"{name}.py").write_text(source)
+    variables = os.environ | {"PYTHONPATH": str(tmp_path)}
+    assert "is Ray 3.0.0" in run_upwell("run", "-c", "import ray.tune", env=variables).stderr
+    assert run_upwell("run", "-c", "import ray.tune", env=variables | {"UPWELL_UNTESTED_RAY": "1"}).stdout == "tuned\n"
 
 
 def test_a_function_of_rays_that_we_lack_is_named():

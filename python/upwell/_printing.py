@@ -8,6 +8,8 @@ import os
 import sys
 import threading
 
+from upwell._as_ray import bars
+
 _WINDOW_S = 5.0
 _REPEATS_SHOWN = 5
 """How often one line is shown in a window. The rest are counted, and the count is shown at its end."""
@@ -25,6 +27,7 @@ class Printer:
         if stream == "warning":
             _write(stream, "upwell: warning: ", text.splitlines())
         elif self._shows_output:
+            text = bars.draw(text)
             with self._lock:
                 _write(stream, f"({source}) ", [line for line in text.splitlines() if self._admits(stream, line)])
 

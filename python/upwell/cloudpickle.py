@@ -18,6 +18,7 @@ __all__ = [
     "PicklingError",
     "dump",
     "dumps",
+    "dumps_debug",
     "list_registry_pickle_by_value",
     "load",
     "loads",
@@ -45,3 +46,6 @@ def dumps(obj: Any, protocol: int | None = None, buffer_callback: Any = None) ->
     with io.BytesIO() as file:
         dump(obj, file, protocol, buffer_callback)
         return file.getvalue()
+
+
+dumps_debug = dumps

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import importlib
+import sys
 from typing import TYPE_CHECKING, Any
 
 from upwell import _cluster, _driver, _locations
@@ -116,6 +118,13 @@ class RuntimeContext:
     def current_placement_group_id(self) -> PlacementGroupID:
         group = attached().program.group
         return PlacementGroupID(group.id) if group else PlacementGroupID.nil()
+
+    @property
+    def worker(self) -> Any:
+        """Private, in Ray too. Its libraries reach it under `upwell run`."""
+        if not hasattr(sys.modules.get("ray"), "__upwell_version__"):
+            raise AttributeError("Upwell has RuntimeContext.worker only under `upwell run`.")
+        return importlib.import_module("ray._private.worker").global_worker
 
     @property
     def job_id(self) -> JobID:

@@ -1,0 +1,1 @@
+"""Tune, RLlib and Train, on Upwell and on Ray. See docs/ray-libraries.md."""

@@ -1,0 +1,69 @@
+"""Stands in for Ray's record of what this process is."""
+
+import os
+import tempfile
+from collections.abc import Callable
+from typing import Any
+
+import upwell
+from upwell import _driver
+from upwell._as_ray import absent
+from upwell._process import process
+from upwell._serialization import custom_reducers
+
+SCRIPT_MODE, WORKER_MODE, LOCAL_MODE, SPILL_WORKER_MODE, RESTORE_WORKER_MODE = range(5)
+
+_post_init_hooks = _driver.after_init
+
+__getattr__ = absent.names_of(__name__)
+
+
+class SerializationContext(absent.Partial):
+    def _register_cloudpickle_reducer(self, cls: type, reducer: Callable[[Any], tuple[Any, ...]]) -> None:
+        custom_reducers[cls] = reducer
+
+    def _unregister_cloudpickle_reducer(self, cls: type) -> None:
+        custom_reducers.pop(cls, None)
+
+
+class Node(absent.Partial):
+    def get_session_dir_path(self) -> str:
+        """Where a program's trials keep their files on each machine, until they are copied to its storage."""
+        parent = os.path.join(os.environ.get("RAY_TMPDIR") or tempfile.gettempdir(), f"upwell-ray-{os.getuid()}")
+        os.makedirs(parent, mode=0o700, exist_ok=True)
+        folder = os.path.join(parent, upwell.get_runtime_context().get_session_name())
+        os.makedirs(os.path.join(folder, "logs"), exist_ok=True)
+        return folder
+
+
+class Worker(absent.Partial):
+    node = Node()
+
+    @property
+    def connected(self) -> bool:
+        return upwell.is_initialized()
+
+    @property
+    def mode(self) -> int | None:
+        if not self.connected:
+            return None
+        return WORKER_MODE if process.is_worker and not process.is_script else SCRIPT_MODE
+
+    @property
+    def actor_id(self) -> upwell.ActorID:
+        return upwell.ActorID(process.actor.id) if process.actor and not process.is_script else upwell.ActorID.nil()
+
+    @property
+    def should_capture_child_tasks_in_placement_group(self) -> bool:
+        return upwell.get_runtime_context().should_capture_child_tasks_in_placement_group
+
+    def get_serialization_context(self) -> SerializationContext:
+        return SerializationContext()
+
+
+global_worker = Worker()
+_global_node = global_worker.node
+
+
+def _mode() -> int | None:
+    return global_worker.mode

@@ -1,0 +1,134 @@
+"""Libraries that reach a little way into Ray, and the parts of Ray that are refused although they are installed."""
+
+import textwrap
+
+from benchmarks.ray_libraries.running import variables
+from support import run_upwell
+from upwell._as_ray.installed import NEWEST
+
+
+def run(source, folder):
+    """From a file, since Hamilton reads its functions' source."""
+    (folder / "program.py").write_text(textwrap.dedent(source))
+    done = run_upwell("run", folder / "program.py", env=variables("{}.{}.0".format(*NEWEST)) | {"RAY_TMPDIR": folder})
+    assert done.returncode == 0, done.stderr
+    return done
+
+
+def test_modin_hamilton_and_dask_compute_on_workers(tmp_path):
+    source = """
+        import os
+        import sys
+
+        import dask.array
+        import modin.pandas
+        import ray
+        from hamilton import driver
+        from hamilton.plugins.h_ray import RayGraphAdapter
+        from hamilton.base import DictResult
+        from ray.util.dask import ray_dask_get
+
+        ray.init(num_cpus=2)
+        table = modin.pandas.DataFrame({"key": [n % 3 for n in range(300)], "value": range(300)})
+        assert table.groupby("key")["value"].sum().tolist() == [14850, 14950, 15050]
+        assert isinstance(table._query_compiler._modin_frame._partitions[0][0].list_of_blocks[0], ray.ObjectRef)
+
+        def doubled(n: int) -> int:
+            return 2 * n
+
+        def signed(doubled: int) -> tuple:
+            return doubled + 1, os.getpid()
+
+        flow = driver.Driver({}, sys.modules[__name__], adapter=RayGraphAdapter(DictResult()))
+        answer, pid = flow.execute(["signed"], inputs={"n": 20})["signed"]
+        assert answer == 41 and pid != os.getpid()
+
+        assert dask.array.arange(1000, chunks=100).sum().compute(scheduler=ray_dask_get) == 499500
+        assert dask.delayed(os.getpid)().compute(scheduler=ray_dask_get) != os.getpid()
+        assert "_raylet" not in open("/proc/self/maps").read()
+    """
+    run(source, tmp_path)
+
+
+def test_a_workers_bar_is_drawn_by_its_driver(tmp_path):
+    source = """
+        import ray
+        from ray.experimental import tqdm_ray
+
+        @ray.remote
+        def sample():
+            bar = tqdm_ray.tqdm(total=5, desc="sampling")
+            bar.update(5)
+            bar.close()
+
+        ray.get(sample.remote())
+    """
+    done = run(source, tmp_path)
+    assert "sampling: 100%" in done.stderr and "magic" not in done.stdout + done.stderr
+
+
+def test_only_the_libraries_own_actors_forget_their_state_and_they_say_so(tmp_path):
+    source = """
+        import pytest
+        import ray
+        from ray.tune import Stopper
+
+        class Plain:
+            def __init__(self):
+                self.count = 0
+
+            def add(self):
+                self.count += 1
+                return self.count
+
+        class Inherited(Plain, Stopper):
+            pass
+
+        plain, inherited = (ray.remote(max_restarts=1)(cls).remote() for cls in (Plain, Inherited))
+        for actor in plain, inherited:
+            assert ray.get(actor.add.remote()) == 1
+            ray.kill(actor, no_restart=False)
+        with pytest.raises(ray.exceptions.ActorUnavailableError):
+            ray.get(inherited.add.remote())
+        assert ray.get([plain.add.remote(), inherited.add.remote()]) == [2, 1]
+    """
+    run(source, tmp_path)
+
+
+def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
+    source = f"""
+        import ray
+        from ray import tune
+
+        def greedy(config):
+            ray.get(ray.remote(lambda: None).remote())
+
+        (result,) = tune.Tuner(greedy, run_config=tune.RunConfig(storage_path={str(tmp_path)!r})).fit()
+        assert "No trial resources are available" in str(result.error)
+    """
+    run(source, tmp_path)
+
+
+def test_whatever_is_missing_names_upwell(tmp_path):
+    source = """
+        import pytest
+        import ray
+
+        for statement in [
+            "ray.data.range(10).count()",
+            "ray.data.from_items([1])",
+            "from ray import serve",
+            "import ray.dag",
+            "import ray.util.collective",
+            "from ray.job_submission import JobSubmissionClient",
+            "from ray.util.state import list_actors; list_actors()",
+            "from ray.experimental.locations import get_object_locations; get_object_locations([])",
+            "ray._private.worker.global_worker.core_worker",
+            "ray._raylet.GcsClient()",
+            "ray.LoggingConfig()",
+        ]:
+            with pytest.raises((ImportError, AttributeError, NotImplementedError), match="Upwell does not support"):
+                print(statement)
+                exec(statement)
+    """
+    run(source, tmp_path)
