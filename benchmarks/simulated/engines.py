@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
 WORKSHOP = ROOT / "target" / "undefended"
-CRATES = ["protocol", "store", "coordinator", "scheduler", "node", "sim", "scale"]
+CRATES = ["protocol", "store", "coordinator", "scheduler", "session", "node", "sim", "scale"]
 DEFENDED = "defended"
 
 

@@ -174,6 +174,29 @@ BUGS = {
     ),
     "remember-a-freed-name": ("store/src/tables/names.rs", "listing.told.insert(shard);", ""),
     "never-give-holds-back": ("node/src/shard/log/sweeper.rs", "if tables.objects().owes() {", "if false {"),
+    "end-a-batch-before-its-save": ("session/src/submission.rs", "self.owed = Some(made);", ""),
+    "ignore-the-id-in-the-history": (
+        "session/src/submission.rs",
+        "Made { id, needs_save: false,",
+        "Made { needs_save: false,",
+    ),
+    "repeat-all-but-one-request": (
+        "session/src/requests.rs",
+        "kept.request.number > applied",
+        "kept.request.number > applied + 1",
+    ),
+    "forget-open-reads-on-reconnecting": ("session/src/requests.rs", "self.questions.insert(number, question);", ""),
+    "leave-the-first-error-unrecorded": ("session/src/read.rs", "Ok(Some(all)) if !must_record(&all)", "Ok(Some(all))"),
+    "preview-for-a-later-step": ("session/src/replies.rs", "self.readiness.handle_previews(Vec::new());", ""),
+    "finish-before-the-turns": ("session/src/session.rs", "if !self.work.turns.is_empty() {", "if false {"),
+    "drop-the-rest-of-a-bundle": ("session/src/worker.rs", "self.queue(Some(current), Op::Decline);", ""),
+    "speculate-past-the-window": (
+        "session/src/direct/caller.rs",
+        "if !self.requests.is_mirrored(leash.rests_on()) {",
+        "if false {",
+    ),
+    "keep-a-channel-past-its-streak": ("session/src/direct/caller.rs", " || ends_streak", ""),
+    "respond-past-a-blob": ("session/src/direct/callee.rs", "response.results = None;", ""),
 }
 # These can show only with `memory` durability, so they are looked for with `--memory`.
 MEMORY_BUGS = {
@@ -187,6 +210,11 @@ MEMORY_BUGS = {
         "node/src/shard/sessions/requests.rs",
         "lsn, confirmation(Mark::Mirrored))",
         "lsn, confirmation(Mark::Saved))",
+    ),
+    "forget-what-is-only-mirrored": (
+        "session/src/replies.rs",
+        "self.requests.handle_mirrored(number)",
+        "self.requests.handle_saved(number)",
     ),
     "mirror-in-the-process": ("store/src/copies/disk/wal.rs", "(DiskOp::Write {", "(DiskOp::Append {"),
 }

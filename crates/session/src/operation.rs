@@ -23,6 +23,15 @@ pub enum Progress<T> {
     Pending(Want, Option<Time>),
 }
 
+impl<T> Progress<T> {
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Progress<U> {
+        Progress::Ready(change(match self {
+            Progress::Ready(output) => output,
+            Progress::Pending(want, until) => return Progress::Pending(want, until),
+        }))
+    }
+}
+
 /// The output of a [`Progress`], or else returns that it is pending.
 macro_rules! ready {
     ($progress:expr) => {

@@ -119,7 +119,7 @@ impl Work {
         self.orders.push_back(Order::Run(run, values));
     }
 
-    pub(crate) fn bundle_ends_at(&self) -> Option<Time> {
+    pub fn bundle_ends_at(&self) -> Option<Time> {
         self.bundle.as_ref().map(|bundle| bundle.ends_at)
     }
 

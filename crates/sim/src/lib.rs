@@ -4,7 +4,6 @@
 //! - `client` has the drivers and workers, which interpret the programs of [`workload`].
 //! - `nemesis` chooses faults. `oracle` judges each thing that a client sees, and [`audit()`] what is left at the end.
 
-pub mod hotline;
 pub mod workload;
 
 mod agenda;

@@ -1,12 +1,11 @@
-//! What the threads of one process share: its names, its request numbers, its clock, its kept children and its socket.
+//! What the threads of one process share: its session, its clock and its sockets.
 
-use upwell_protocol::session::{Op, Request};
+use upwell_protocol::session::Op;
 use upwell_protocol::{
     ActorOptions, Blob, Body, CallerId, Demand, Digest, Duration, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId,
-    Resources, SessionId, Spec, TaskId, Time, Value, codec,
+    Resources, SessionId, Spec, Time, Value, codec,
 };
-use upwell_scheduler::Nursery;
-use upwell_sim::hotline::{Calling, Signal};
+use upwell_session::{self as session, Output, Program, Purpose, Session, Signal, Staged, Urgency};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Content, Datum, End, Order, Upload};
@@ -21,20 +20,15 @@ const ARGUMENT_BYTES: usize = 48;
 
 pub struct Caller {
     /// From the welcome on.
-    pub id: CallerId,
-    pub session: SessionId,
+    pub session: Session,
+    pub socket: SessionId,
     /// How far the process has got. It runs ahead of the machine's clock while it has no need to wait.
     pub clock: Time,
-    pub calling: Option<Calling<End>>,
-    pub nursery: Nursery,
-    /// The last request that is known to be saved.
-    pub saved: u64,
-    /// The last request that had a blob, until an actor has allowed for it.
-    pub last_with_blob: Option<u64>,
+    pub ends: Vec<End>,
     core: usize,
-    position: u64,
-    number: u64,
     code: Map<&'static str, ObjectId>,
+    /// Blobs that the next request names.
+    attachments: Vec<Staged>,
     unsent: Vec<Upload>,
 }
 
@@ -43,11 +37,11 @@ pub fn digest_of(bytes: &[u8]) -> Digest {
 }
 
 impl Caller {
-    pub fn new(session: SessionId) -> Self {
+    pub fn new(socket: SessionId, role: session::Role) -> Self {
         let id = CallerId { shard: Default::default(), epoch: Default::default(), serial: 0 };
-        let (clock, calling, saved, last_with_blob, core, position, number, code, unsent) = Default::default();
-        let nursery = Nursery::new(|_, args| digest_of(args));
-        Caller { id, session, clock, calling, nursery, saved, last_with_blob, core, position, number, code, unsent }
+        let (clock, ends, core, code, attachments, unsent) = Default::default();
+        let session = Session::new(id, role, true, |_, args| digest_of(args));
+        Caller { session, socket, clock, ends, core, code, attachments, unsent }
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
@@ -67,59 +61,51 @@ impl Caller {
         cx.host.cores.run(&mut self.core, self.clock, length)
     }
 
-    pub fn name(&mut self) -> TaskId {
-        self.position += 1;
-        TaskId { caller: self.id, position: self.position - 1 }
-    }
-
-    /// Returns the request's number.
-    pub fn send(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
-        self.request(within, false, op, cx)
-    }
-
-    /// The same, and the node will say when it is saved.
-    pub fn confirm(&mut self, within: Option<TaskId>, op: Op, cx: &mut Context) -> u64 {
-        self.request(within, true, op, cx)
-    }
-
-    pub fn request(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, cx: &mut Context) -> u64 {
-        self.spend(cx.shape.costs.python_us, cx);
-        let has_blob = self.last_with_blob == Some(self.number + 1);
-        for (step, news) in self.nursery.precede(within, &mut op) {
-            self.queue(Some(step), false, news, cx);
+    /// Each request costs the process some time, so its clock is right only after this.
+    pub fn carry_out(&mut self, cx: &mut Context) {
+        while let Some(output) = self.session.poll_output() {
+            match output {
+                Output::Request(request, blobs) => {
+                    self.spend(cx.shape.costs.python_us, cx);
+                    cx.meter
+                        .add(Count::Submissions, matches!(request.op, Op::Submit { .. } | Op::Direct { .. }).into());
+                    let upload = |blob: Staged| Upload::Blob(blob.id, Content::of(&blob.bytes.unwrap_or_default()));
+                    self.unsent.extend(blobs.into_iter().map(upload).chain([Upload::Request(request)]));
+                }
+                Output::Write(Urgency::Now) => self.write(cx),
+                Output::Write(Urgency::Unread) => {
+                    let last = Vec::from_iter(self.unsent.pop());
+                    self.write(cx);
+                    cx.agenda.add(self.clock, Event::InTray(self.socket, last));
+                }
+                Output::Signal(channel, signal) => {
+                    let Some(place) = self.ends.iter().position(|end| end.channel == channel) else { continue };
+                    let end = if matches!(signal, Signal::Closed) { self.ends.remove(place) } else { self.ends[place] };
+                    end.send(self.clock, signal, cx);
+                }
+                // What may wait is written when the process next stops.
+                Output::Write(Urgency::Soon) => {}
+                Output::Knock | Output::Read | Output::Interrupt(_) | Output::Warned => {}
+            }
         }
-        if has_blob {
-            self.last_with_blob = Some(self.number + 1);
-        }
-        self.queue(within, confirm, op, cx)
     }
 
-    fn queue(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
-        cx.meter.add(Count::Submissions, matches!(op, Op::Submit { .. } | Op::Direct { .. }).into());
-        self.number += 1;
-        let has_blob = self.last_with_blob == Some(self.number);
-        if let Some(calling) = self.calling.take_if(|calling| has_blob || !calling.outlasts(within, &op)) {
-            calling.end.send(self.clock, Signal::HungUp, cx);
-        }
-        self.unsent.push(Upload::Request(Request { number: self.number, within, confirm, op }));
-        self.number
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.session.write(Urgency::Now);
+        self.carry_out(cx);
     }
 
-    /// As [`Caller::request`], but the node is not woken for it.
-    pub fn leave(&mut self, within: Option<TaskId>, confirm: bool, op: Op, cx: &mut Context) -> u64 {
-        self.write(cx);
-        let number = self.request(within, confirm, op, cx);
-        cx.agenda.add(self.clock, Event::InTray(self.session, std::mem::take(&mut self.unsent)));
-        number
-    }
-
-    pub fn write(&mut self, cx: &mut Context) {
+    fn write(&mut self, cx: &mut Context) {
         if !self.unsent.is_empty() {
-            cx.agenda.add(self.clock, Event::FromClient(self.session, std::mem::take(&mut self.unsent)));
+            cx.agenda.add(self.clock, Event::FromClient(self.socket, std::mem::take(&mut self.unsent)));
         }
     }
 
-    /// The value must be named by the next request.
+    pub fn take_blobs(&mut self) -> Vec<Staged> {
+        std::mem::take(&mut self.attachments)
+    }
+
+    /// The value must be named by a request that is given [`Caller::take_blobs`].
     pub fn pack(&mut self, Datum { word, size_bytes, refs }: Datum, cx: &mut Context) -> Value {
         let mut bytes = word.to_le_bytes().to_vec();
         if size_bytes <= INLINE_LIMIT_BYTES as u64 {
@@ -127,9 +113,12 @@ impl Caller {
             return Value { body: Body::Inline(bytes.into()), refs, is_error: false };
         }
         self.spend(cx.shape.costs.handling_us(size_bytes), cx);
-        let blob = Blob { id: self.name().blob(), size_bytes, digest: digest_of(&bytes), rebuild_us: 0 };
-        self.last_with_blob = Some(self.number + 1);
-        self.unsent.push(Upload::Blob(blob.id, Content { word, size_bytes }));
+        let blob = Blob { id: self.session.next_id().blob(), size_bytes, digest: digest_of(&bytes), rebuild_us: 0 };
+        self.attachments.push(Staged {
+            id: blob.id,
+            placed_in: None,
+            bytes: Some(Content { word, size_bytes }.stand_in()),
+        });
         Value { body: Body::Blob(blob), refs, is_error: false }
     }
 
@@ -138,18 +127,20 @@ impl Caller {
         if let Some(object) = self.code.get(function.label()) {
             return *object;
         }
-        let (id, value) = (self.name(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
-        self.send(None, Op::Put { id, value, digest: Digest::default(), is_code: true }, cx);
+        let (id, value) =
+            (self.session.next_id(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
+        let (put, blobs) = (Op::Put { id, value, digest: Digest::default(), is_code: true }, self.take_blobs());
+        self.session.propose(self.clock, Default::default(), Purpose::Code, put, blobs);
         self.code.insert(function.label(), id.result(0));
         id.result(0)
     }
 
-    pub fn spec(&mut self, order: Order, driver: CallerId, cx: &mut Context) -> Spec {
+    pub fn spec(&mut self, order: Order, Program { driver, runs_ahead }: Program, cx: &mut Context) -> Spec {
         let Order { function, callee, placement, mut needs, refs } = order;
         if callee.is_none() {
             needs.insert(0, self.code(&function, cx));
         }
-        let id = self.name();
+        let id = self.session.next_id();
         let demand = |cores| Demand {
             resources: Resources::cpus(cores),
             placement,
@@ -182,15 +173,15 @@ impl Caller {
             refs,
             returns,
             deterministic,
-            runs_ahead: false,
+            runs_ahead,
             extras: None,
         }
     }
 
-    pub fn lookup(&mut self, name: String, driver: CallerId) -> Spec {
+    pub fn lookup(&mut self, name: String, Program { driver, runs_ahead }: Program) -> Spec {
         let (label, args, needs, refs, deterministic) = Default::default();
         Spec {
-            id: self.name(),
+            id: self.session.next_id(),
             driver,
             kind: Kind::Lookup(name),
             label,
@@ -199,7 +190,7 @@ impl Caller {
             refs,
             returns: 1,
             deterministic,
-            runs_ahead: false,
+            runs_ahead,
             extras: None,
         }
     }

@@ -1,13 +1,15 @@
 //! The children that one run keeps to itself, as its worker's [`upwell_scheduler::Nursery`] decides.
 //!
 //! Only those that just compute are offered, and programs watch each at once. They run as soon as their parent has
-//! nothing more to submit, so none waits long enough to need an alarm. A child holds the interpreter's lock while it runs, so running it moves its whole process's clock on.
+//! nothing more to submit. A child holds the interpreter's lock while it runs, so running it moves its whole
+//! process's clock on.
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{Finish, Run};
+use upwell_protocol::session::Finish;
 use upwell_protocol::{Digest, ObjectId, Spec, codec};
 use upwell_scheduler::Newborn;
+use upwell_session::{self as session, Get, Got, Operation, Order, Progress, ThreadToken};
 
 use super::caller::Caller;
 use crate::machine::Context;
@@ -20,12 +22,12 @@ pub struct Children(Vec<Arc<Spec>>);
 
 impl Children {
     /// Returns whether the child need not be submitted.
-    pub fn keep(&mut self, parent: &Run, spec: &Spec, caller: &mut Caller, cx: &mut Context) -> bool {
-        let Some(code) = spec.code().filter(|_| parent.implied && !parent.replaying) else { return false };
-        let (parent, seed) = (parent.spec.id, Digest::default());
+    pub fn keep(&mut self, context: session::Context, spec: &Spec, caller: &mut Caller, cx: &mut Context) -> bool {
+        let (Some(code), Some(parent)) = (spec.code(), caller.session.parent_for(context)) else { return false };
+        let (parent, seed) = (parent.id, Digest::default());
         let child = Newborn { id: spec.id, parent, seed, code, kind: &spec.kind, args: &spec.args };
         let bare = || Spec { args: Default::default(), ..spec.clone() };
-        let Some(litter) = caller.nursery.keep(caller.clock, child, bare) else { return false };
+        let Some(litter) = caller.session.keep(caller.clock, child, bare) else { return false };
         caller.spend(cx.shape.costs.python_us, cx);
         if !self.0.last().is_some_and(|last| Arc::ptr_eq(last, &litter)) {
             self.0.push(litter);
@@ -36,14 +38,19 @@ impl Children {
 
 /// If the object is a kept child's, runs that on a thread that was asleep, and returns its result.
 pub fn run(object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Option<u64> {
-    let Run { spec, .. } = caller.nursery.start(caller.clock, None, object.task)?;
-    let (function, _): (Function, _) = codec::decode_first(&spec.args).expect("arguments are intact");
+    let context = session::Context::default();
+    let order = caller.session.start_child(caller.clock, context, ThreadToken::default(), &mut [object].into_iter());
+    let Order::Run(run, _) = order? else { unreachable!("a child is a task") };
+    let (function, _): (Function, _) = codec::decode_first(&run.spec.args).expect("arguments are intact");
     let (length_us, result) = function.computation(&cx.shape.work).expect("nothing else is kept");
-    caller.write(cx);
+    caller.flush(cx);
     caller.spend(cx.shape.costs.wake_us + cx.shape.costs.python_us + f64::from(length_us), cx);
     cx.meter.add(Count::TasksKept, 1);
     let results = vec![caller.pack(result.into(), cx)];
     let finish = Finish { results, digest: Digest::default(), checkpoint: None, took_us: length_us, work_us: 0 };
-    assert!(caller.nursery.finish(spec.id, finish).is_none(), "a word is small enough to keep");
-    caller.nursery.value(None, object).map(super::word_of)
+    caller.session.finish(caller.clock, run.spec.id, finish, Vec::new(), true);
+    match Get::new(context, [object], None).poll(caller.clock, &mut caller.session) {
+        Progress::Ready(Ok(Got::All(values))) => values[0].body.as_deref().ok().map(super::word_of),
+        outcome => unreachable!("a word is small enough to keep, but gave {outcome:?}"),
+    }
 }

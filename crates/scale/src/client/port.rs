@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
 
-use upwell_protocol::session::{Op, VALUES_PER_REPLY};
+use upwell_protocol::session::Op;
 use upwell_protocol::{ActorId, Duration, ObjectId, Placement, TaskId, Time};
 
 use super::Datum;
@@ -142,12 +142,8 @@ impl Port {
     }
 
     pub async fn get_all(&self, objects: Vec<ObjectId>) -> Vec<Datum> {
-        let mut values = Vec::with_capacity(objects.len());
-        for part in objects.chunks(VALUES_PER_REPLY) {
-            self.ask(Want::Get(part.to_vec())).await;
-            values.append(&mut self.exchange().values);
-        }
-        values
+        self.ask(Want::Get(objects)).await;
+        std::mem::take(&mut self.exchange().values)
     }
 
     pub async fn get(&self, object: ObjectId) -> Datum {

@@ -1,31 +1,33 @@
-//! One run of one program: turns what it wants into requests, and replies into what it was waiting for.
+//! One run of one program: turns what it wants into operations of its session.
 
 use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 
-use upwell_protocol::session::{Op, Reply, Run};
-use upwell_protocol::{CallerId, Duration, Map, ObjectId, Spec, TaskId, Time};
-use upwell_sim::hotline::Outlook;
+use upwell_protocol::session::{Op, Run};
+use upwell_protocol::{Duration, Map, ObjectId, Spec, TaskId, Time};
+use upwell_session::{
+    self as session, Confirmation, Get, Got, Operation, Progress, Proposal, Purpose, Question, Session, Ticket, Wait,
+};
 
 use super::caller::{Caller, digest_of};
 use super::children::{self, Children};
 use super::port::{Made, Order, Port, Want, Watch};
-use super::{Datum, Delivery, unpack};
+use super::{Datum, unpack};
 use crate::machine::{Context, Event};
 use crate::programs::Program;
 
 /// A pause this short only moves the process's clock on. Tasks that are brief enough to be bundled never take longer.
 const MOMENT: Duration = Duration::from_micros(200);
 
-#[derive(PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "a thread has one, and a box would cost each get an allocation")]
 enum Awaited {
     Nothing,
     Alarm,
-    Saved(u64),
-    Identity(u64),
-    Answer(u64),
-    Hotline(ObjectId),
     Watches,
+    Identity(Proposal, TaskId),
+    Confirmation(Confirmation),
+    Get(Get<Vec<ObjectId>>),
+    Wait(Wait),
 }
 
 pub struct Thread {
@@ -33,27 +35,27 @@ pub struct Thread {
     /// `None` for a driver's script.
     pub run: Option<Run>,
     pub began: Time,
-    driver: CallerId,
+    context: session::Context,
     program: Program,
     port: Port,
     awaited: Awaited,
-    /// By the number of each one's request.
-    watches: Map<u64, Watch>,
+    /// What the session must hear before that can go on.
+    want: Option<session::Want>,
+    watches: Map<Ticket, Watch>,
     children: Children,
     /// Those of kept children that have yet to run.
     unstarted: Vec<Watch>,
     /// What is left of a computation that is waiting for its next time slice.
     to_compute: Duration,
-    is_batching: bool,
 }
 
 impl Thread {
-    pub fn new(number: u32, program: impl FnOnce(Port) -> Program, run: Option<Run>, caller: &Caller) -> Self {
+    pub fn new(number: u32, program: impl FnOnce(Port) -> Program, run: Option<Run>, began: Time) -> Self {
         let port = Port::default();
         Thread {
             number,
-            began: caller.clock,
-            driver: run.as_ref().map_or(caller.id, |run| run.spec.driver),
+            began,
+            context: run.as_ref().map(|run| session::Context::of(run.spec.id)).unwrap_or_default(),
             run,
             program: program(port.clone()),
             port,
@@ -62,21 +64,17 @@ impl Thread {
             children: Children::default(),
             unstarted: Vec::new(),
             to_compute: Duration::ZERO,
-            is_batching: false,
+            want: None,
         }
     }
 
-    pub fn step(&self) -> Option<TaskId> {
-        self.run.as_ref().map(|run| run.spec.id)
-    }
-
-    pub fn can_run(&self) -> bool {
-        self.awaited == Awaited::Nothing
+    pub fn can_run(&self, session: &Session) -> bool {
+        self.want.map_or(matches!(self.awaited, Awaited::Nothing), |want| session.is_met(want))
     }
 
     /// Runs until the program must wait, or returns its result.
     pub fn advance(&mut self, caller: &mut Caller, cx: &mut Context) -> Option<Datum> {
-        while self.can_run() {
+        while self.poll(caller, cx) {
             if !self.to_compute.is_zero() {
                 self.awaited = self.compute(caller, cx);
                 continue;
@@ -91,8 +89,43 @@ impl Thread {
         None
     }
 
+    /// Returns whether the thread is waiting for nothing any more.
+    fn poll(&mut self, caller: &mut Caller, cx: &mut Context) -> bool {
+        loop {
+            caller.carry_out(cx);
+            let (now, session) = (caller.clock, &mut caller.session);
+            let progress = match &mut self.awaited {
+                Awaited::Nothing => return true,
+                Awaited::Alarm | Awaited::Watches => return false,
+                Awaited::Identity(proposal, proposed) => proposal.poll(now, session).map(|made| {
+                    self.port.exchange().made = Made { id: Some(made.id), is_new: made.id == *proposed };
+                    self.context.settle(made)
+                }),
+                Awaited::Confirmation(confirmation) => confirmation.poll(now, session).map(|_| None),
+                Awaited::Get(get) => get.poll(now, session).map(|got| {
+                    let Ok(Got::All(values)) = got else { panic!("no scenario has a fault that excuses {got:?}") };
+                    self.port.exchange().values =
+                        values.into_iter().map(|it| unpack(it, &mut cx.meter.wrong)).collect();
+                    None
+                }),
+                Awaited::Wait(wait) => wait.poll(now, session).map(|ready| {
+                    self.port.exchange().was_ready = ready.is_ok_and(|indices| !indices.is_empty());
+                    None
+                }),
+            };
+            match progress {
+                Progress::Ready(owed) => {
+                    (self.awaited, self.want) = (owed.map_or(Awaited::Nothing, Awaited::Confirmation), None)
+                }
+                Progress::Pending(want, _) => {
+                    self.want = Some(want);
+                    return false;
+                }
+            }
+        }
+    }
+
     fn serve(&mut self, want: Want, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let step = self.step();
         let is_catching_up = matches!(want, Want::SleepUntil(time) if time <= caller.clock);
         if !is_catching_up && !matches!(want, Want::Submit(_) | Want::Watch(_)) {
             for watch in std::mem::take(&mut self.unstarted) {
@@ -101,33 +134,36 @@ impl Thread {
         }
         match want {
             Want::Submit(order) => return self.order(order, caller, cx),
-            Want::Lookup(name) => return self.submit(caller.lookup(name, self.driver), caller, cx),
+            Want::Lookup(name) => {
+                return self.submit(caller.lookup(name, caller.session.program_for(self.context)), caller);
+            }
             Want::Put(datum) => {
-                let (id, digest) = (caller.name(), digest_of(&datum.word.to_le_bytes()));
+                let (id, digest) = (caller.session.next_id(), digest_of(&datum.word.to_le_bytes()));
                 let value = caller.pack(datum, cx);
-                return self.propose(id, Op::Put { id, value, digest, is_code: false }, caller, cx);
+                return self.propose(id, Op::Put { id, value, digest, is_code: false }, caller);
             }
-            Want::Get(objects) if objects.len() == 1 => return self.get(objects[0], caller, cx),
-            Want::Get(objects) => return Awaited::Answer(caller.send(step, Op::Get(objects), cx)),
+            Want::Get(objects) => return Awaited::Get(Get::new(self.context, objects, None)),
             Want::Wait(object, timeout) => {
-                let wait = Op::Wait { objects: vec![object], count: 1, timeout, until_error: false };
-                return Awaited::Answer(caller.send(step, wait, cx));
+                return Awaited::Wait(Wait::new(
+                    caller.clock,
+                    &mut caller.session,
+                    self.context,
+                    &[object],
+                    1,
+                    timeout,
+                    false,
+                ));
             }
-            Want::Watch(watch) if caller.nursery.is_waiting(watch.object.task) => self.unstarted.push(watch),
+            Want::Watch(watch) if caller.session.is_waiting_child(watch.object.task) => self.unstarted.push(watch),
             Want::Watch(watch) => self.watch(watch, caller, cx),
             Want::Join if self.watches.is_empty() => {}
             Want::Join => return Awaited::Watches,
-            Want::Tell(op) => _ = caller.send(step, op, cx),
-            Want::BeginBatch => self.is_batching = true,
-            Want::EndBatch => {
-                self.is_batching = false;
-                if self.must_confirm() {
-                    return Awaited::Saved(caller.confirm(step, Op::Flush, cx));
-                }
-            }
+            Want::Tell(op) => caller.session.queue(self.context.step, op),
+            Want::BeginBatch => self.context.begin_batch(),
+            Want::EndBatch => return self.context.end_batch().map_or(Awaited::Nothing, Awaited::Confirmation),
             Want::SleepUntil(time) if time <= caller.clock + MOMENT => caller.clock = caller.clock.max(time),
             Want::SleepUntil(time) => {
-                cx.agenda.add(time, Event::Wake(caller.session, self.number));
+                cx.agenda.add(time, Event::Wake(caller.socket, self.number));
                 return Awaited::Alarm;
             }
             Want::Compute(length) => self.to_compute = length,
@@ -139,7 +175,20 @@ impl Thread {
     fn watch(&mut self, watch: Watch, caller: &mut Caller, cx: &mut Context) {
         match children::run(watch.object, caller, cx) {
             Some(found) => watch.end(caller.clock, found, cx.meter),
-            None => _ = self.watches.insert(caller.send(None, Op::Get(vec![watch.object]), cx), watch),
+            None => {
+                let get = Question::new(caller.clock, &mut caller.session, None, Op::Get(vec![watch.object]));
+                self.watches.insert(get.detach(&mut caller.session), watch);
+                caller.carry_out(cx);
+            }
+        }
+    }
+
+    /// Does nothing unless the watch is this thread's.
+    pub fn end_watch(&mut self, now: Time, ticket: Ticket, found: u64, cx: &mut Context) {
+        let Some(watch) = self.watches.remove(&ticket) else { return };
+        watch.end(now, found, cx.meter);
+        if matches!(self.awaited, Awaited::Watches) && self.watches.is_empty() {
+            self.wake();
         }
     }
 
@@ -151,112 +200,31 @@ impl Thread {
             caller.clock = ends_at;
             return Awaited::Nothing;
         }
-        cx.agenda.add(ends_at, Event::Wake(caller.session, self.number));
+        cx.agenda.add(ends_at, Event::Wake(caller.socket, self.number));
         Awaited::Alarm
     }
 
-    fn must_confirm(&self) -> bool {
-        !self.is_batching && !self.run.as_ref().is_some_and(|run| run.implied)
-    }
-
     fn order(&mut self, order: Order, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let work = &cx.shape.work;
-        let parent = self.run.as_ref().filter(|_| !work.keep_none && order.function.computation(work).is_some());
-        let spec = caller.spec(order, self.driver, cx);
-        if !parent.is_some_and(|parent| self.children.keep(parent, &spec, caller, cx)) {
-            return self.submit(spec, caller, cx);
+        let may_keep = !cx.shape.work.keep_none && order.function.computation(&cx.shape.work).is_some();
+        let spec = caller.spec(order, caller.session.program_for(self.context), cx);
+        if !may_keep || !self.children.keep(self.context, &spec, caller, cx) {
+            return self.submit(spec, caller);
         }
         self.port.exchange().made = Made { id: Some(spec.id), is_new: true };
         Awaited::Nothing
     }
 
-    fn submit(&mut self, spec: Spec, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let (id, digest, step, spec) = (spec.id, digest_of(&spec.args), self.step(), Arc::new(spec));
-        let calling =
-            caller.calling.as_ref().filter(|it| !self.must_confirm() && it.can_carry(step, &spec, caller.clock));
-        let Some(confirm) = calling.map(|calling| calling.leash.must_confirm_next()) else {
-            return self.propose(id, Op::Submit { spec, digest, child: None }, caller, cx);
-        };
-        let direct = Op::Direct { spec: spec.clone(), digest };
-        let number = caller.leave(step, confirm, direct, cx);
-        let calling = caller.calling.as_mut().expect("a hotline outlasts its own calls");
-        let call = calling.call(spec, caller.clock);
-        calling.end.send(caller.clock, call, cx);
-        if calling.leash.note_call(number).is_some_and(|overdue| overdue > caller.saved) {
-            caller.confirm(None, Op::Flush, cx);
-            caller.write(cx);
-        }
-        self.port.exchange().made = Made { id: Some(id), is_new: true };
-        Awaited::Nothing
+    fn submit(&mut self, spec: Spec, caller: &mut Caller) -> Awaited {
+        let (id, digest) = (spec.id, digest_of(&spec.args));
+        self.propose(id, Op::Submit { spec: Arc::new(spec), digest, child: None }, caller)
     }
 
-    fn get(&mut self, object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        match caller.calling.as_mut().map_or(Outlook::AskNode, |it| it.read(self.step(), &[object], caller.saved)) {
-            Outlook::Wait => Awaited::Hotline(object),
-            Outlook::AskNode => Awaited::Answer(caller.send(self.step(), Op::Get(vec![object]), cx)),
-            Outlook::Show(values) => {
-                self.port.exchange().values = vec![unpack(&values[0], &[], &mut cx.meter.wrong)];
-                Awaited::Nothing
-            }
-        }
-    }
-
-    pub fn look_at_hotline(&mut self, caller: &mut Caller, cx: &mut Context) {
-        if let Awaited::Hotline(object) = self.awaited {
-            self.awaited = self.get(object, caller, cx);
-        }
-    }
-
-    pub fn is_asking(&self, number: u64) -> bool {
-        self.awaited == Awaited::Answer(number)
-    }
-
-    fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller, cx: &mut Context) -> Awaited {
-        let is_replaying = self.run.as_ref().is_some_and(|run| run.replaying);
-        let confirm = !is_replaying && self.must_confirm();
-        let number = caller.request(self.step(), confirm, op, cx);
-        self.port.exchange().made = Made { id: Some(id), is_new: true };
-        match (is_replaying, confirm) {
-            (true, _) => Awaited::Identity(number),
-            (false, true) => Awaited::Saved(number),
-            (false, false) => Awaited::Nothing,
-        }
+    fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller) -> Awaited {
+        let blobs = caller.take_blobs();
+        Awaited::Identity(caller.session.propose(caller.clock, self.context, Purpose::Shown, op, blobs), id)
     }
 
     pub fn wake(&mut self) {
         self.awaited = Awaited::Nothing;
-    }
-
-    pub fn hear(&mut self, now: Time, Delivery { reply, loans }: &Delivery, cx: &mut Context) {
-        match (&self.awaited, reply) {
-            (Awaited::Saved(awaited), Reply::Saved(number) | Reply::Mirrored(number)) if awaited <= number => {
-                if let Some(run) = &mut self.run {
-                    run.implied = run.spec.deterministic;
-                }
-            }
-            (Awaited::Identity(awaited), Reply::Identity { number, id, replaying }) if awaited == number => {
-                if let Some(run) = &mut self.run {
-                    run.replaying = *replaying;
-                }
-                let made = &mut self.port.exchange().made;
-                *made = Made { id: Some(*id), is_new: made.id == Some(*id) };
-            }
-            (Awaited::Answer(awaited), Reply::Values { number, values }) if awaited == number => {
-                let values = values.iter().map(|value| unpack(value, loans, &mut cx.meter.wrong));
-                self.port.exchange().values = values.collect();
-            }
-            (Awaited::Answer(awaited), Reply::Ready { number, indices }) if awaited == number => {
-                self.port.exchange().was_ready = !indices.is_empty();
-            }
-            (_, Reply::Values { number, values }) => {
-                let Some(watch) = self.watches.remove(number) else { return };
-                watch.end(now, unpack(&values[0], loans, &mut cx.meter.wrong).word, cx.meter);
-                if self.awaited != Awaited::Watches || !self.watches.is_empty() {
-                    return;
-                }
-            }
-            _ => return,
-        }
-        self.wake();
     }
 }

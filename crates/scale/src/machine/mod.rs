@@ -12,7 +12,7 @@ use upwell_node::{Config, Limits, Replay};
 use upwell_protocol::{
     BlobId, Counts, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, SessionId, Time, View, Volume,
 };
-use upwell_sim::hotline::Signal;
+use upwell_session::{ChannelId, Signal};
 use upwell_sim::{Agenda, Rng, address_of, mix};
 
 pub use self::network::Packet;
@@ -44,7 +44,7 @@ pub enum Event {
     InTray(SessionId, Vec<Upload>),
     Signal {
         to: SessionId,
-        hotline: u64,
+        channel: ChannelId,
         signal: Signal,
     },
     ToClient(SessionId, Vec<Delivery>),

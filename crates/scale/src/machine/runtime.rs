@@ -111,8 +111,8 @@ impl Runtime {
             }
             Event::ToClient(to, deliveries) => self.sessions.with(to, |client| client.handle_replies(deliveries, cx)),
             Event::Wake(to, thread) => self.sessions.with(to, |client| client.handle_alarm(thread, cx)),
-            Event::Signal { to, hotline, signal } => {
-                self.sessions.with(to, |client| client.handle_signal(hotline, signal, cx))
+            Event::Signal { to, channel, signal } => {
+                self.sessions.with(to, |client| client.handle_signal(channel, signal, cx))
             }
             Event::BlobWritten(_) => {}
         }

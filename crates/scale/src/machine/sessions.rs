@@ -1,6 +1,7 @@
 //! A node's clients, and what is on its way to them.
 
 use upwell_protocol::{Map, SessionId, Time};
+use upwell_session::ChannelId;
 
 use super::{Context, Event};
 use crate::client::{Delivery, End, Process};
@@ -14,7 +15,7 @@ const FORKS_AT_ONCE: f64 = 8.0;
 pub struct Sessions {
     clients: Map<SessionId, Process>,
     opened: u64,
-    hotlines: u64,
+    channels: u64,
     forked_at: Time,
     /// This turn's.
     replies: Vec<(SessionId, Vec<Delivery>)>,
@@ -47,10 +48,10 @@ impl Sessions {
     }
 
     pub fn join(&mut self, [one, other]: [SessionId; 2]) {
-        self.hotlines += 1;
-        let hotline = self.hotlines;
-        self.with(one, |client| client.offered.push_back(End { hotline, peer: other }));
-        self.with(other, |client| client.offered.push_back(End { hotline, peer: one }));
+        self.channels += 1;
+        let channel = ChannelId(self.channels);
+        self.with(one, |client| client.offered.push_back(End { channel, peer: other }));
+        self.with(other, |client| client.offered.push_back(End { channel, peer: one }));
     }
 
     /// Returns whether it takes a write of its own.

@@ -2,12 +2,13 @@
 
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::{Duration, SessionId, ShardId, Time};
+use upwell_session::Role;
 
 use super::caller::Caller;
 use super::memory::Memory;
-use super::pause::Pause;
 use super::pipe::{Delivery, Pipe, Upload};
-use super::thread::Thread;
+use super::reader::outcome;
+use super::thread::{Pause, Thread};
 use crate::cluster::host_at;
 use crate::context::{Context, DriverId, Event, HostId};
 use crate::oracle::{Audience, Promise, Reading};
@@ -24,6 +25,8 @@ pub enum DriverEvent {
     Heard(SessionId, Box<Delivery>),
     Broken(SessionId),
     Computed,
+    /// A wait may have run out of time.
+    Alarm,
 }
 
 pub struct Driver {
@@ -74,20 +77,20 @@ impl Driver {
     }
 
     pub fn shard(&self) -> Option<ShardId> {
-        self.running.as_ref().map(|(caller, _)| caller.id.shard)
+        self.running.as_ref().map(|(caller, _)| caller.session.caller.shard)
     }
 
     /// Whether it has begun, and has heard that its hold on each of its refs is saved.
     pub fn has_saved_holds(&self) -> bool {
         let Some((caller, thread)) = &self.running else { return false };
-        thread.memory.refs().into_iter().all(|object| caller.is_sure_of(object, 0))
+        thread.memory.refs().into_iter().all(|object| caller.wiretap.is_sure_of(object, 0))
     }
 
     pub fn describe(&self) -> String {
         match &self.running {
             Some((caller, thread)) => {
                 let place = caller.pipe.as_ref().map(|pipe| (pipe.life.host, pipe.session));
-                format!("d{} is {:?}, in session {place:?}: {}", self.id, caller.id, thread.describe())
+                format!("d{} is {:?}, in session {place:?}: {}", self.id, caller.session.caller, thread.describe())
             }
             None => format!("d{} has never been welcomed", self.id),
         }
@@ -102,7 +105,7 @@ impl Driver {
                 if cx.now() < self.cut.1 && self.cut.0.contains(&host) {
                     return cx.after_about(REDIAL_PAUSE, Event::Driver(self.id, DriverEvent::Redial));
                 }
-                let resume = self.running.as_ref().map(|(caller, _)| caller.id);
+                let resume = self.running.as_ref().map(|(caller, _)| caller.session.caller);
                 cx.after_about(cx.costs.session_latency, Event::Dial { host, driver: self.id, resume });
             }
             DriverEvent::Connected(pipe) => self.greeting = Some(pipe),
@@ -110,9 +113,10 @@ impl Driver {
             DriverEvent::Heard(session, _) if self.silent == Some(session) => {}
             DriverEvent::Heard(_, delivery) => match self.greeting.take() {
                 Some(pipe) => self.greeted(pipe, &delivery.reply, cx),
-                None => self.hear(&delivery, cx),
+                None => self.hear(*delivery, cx),
             },
             DriverEvent::Broken(_) => self.drop_session(cx),
+            DriverEvent::Alarm => self.advance(cx),
             DriverEvent::Computed => {
                 if let Some((_, thread)) = &mut self.running {
                     thread.computed();
@@ -134,62 +138,60 @@ impl Driver {
                 self.greeting = Some(pipe);
                 self.drop_session(cx);
             }
-            (Reply::Welcome { caller: id, .. }, None) => {
+            (Reply::Welcome { caller: id, saves, .. }, None) => {
                 cx.oracle.admitted(*id);
-                let thread = Thread::script(self.script, Memory::new(cx.rng.word(), &[]), *id, self.runs_ahead);
-                self.running = Some((Caller::new(*id, pipe, cx), thread));
+                let thread = Thread::script(self.script, Memory::new(cx.rng.word(), &[]), self.runs_ahead);
+                let mut caller = Caller::new(*id, Role::RoamingDriver, *saves, pipe, cx);
+                if self.runs_ahead {
+                    caller.session.run_ahead(Default::default());
+                }
+                self.running = Some((caller, thread));
                 self.advance(cx);
             }
-            (Reply::Welcome { caller: id, applied, .. }, Some((caller, thread))) if *id == caller.id => {
+            (Reply::Welcome { caller: id, applied, .. }, Some((caller, _))) if *id == caller.session.caller => {
                 cx.tell(Detail::Faults, format_args!("d{} resumes at n{}", self.id, pipe.life.host));
-                caller.resume(pipe, *applied, cx);
-                thread.ask_again(caller, cx);
+                match caller.resume(pipe, *applied, cx) {
+                    Ok(()) => caller.flush(cx),
+                    Err(_) => self.leave(false, cx),
+                }
             }
             _ => cx.oracle.flag(Promise::Contract, format!("d{} was greeted with {reply:?}", self.id)),
         }
     }
 
-    fn hear(&mut self, delivery: &Delivery, cx: &mut Context) {
+    fn hear(&mut self, delivery: Delivery, cx: &mut Context) {
         let Some((caller, thread)) = &mut self.running else { return };
-        match delivery.reply {
-            Reply::Terminated(_) => return self.leave(false, cx),
-            // As a program would that catches the error, and tries again.
-            Reply::Stuck { .. } => {
-                self.was_stuck = true;
-                return thread.ask_again(caller, cx);
-            }
-            _ => {}
-        }
-        if let Reply::Previews(previews) = &delivery.reply {
-            for (object, value) in previews {
-                let outcome = delivery.outcome(*object, value, &mut cx.oracle);
-                cx.oracle.read(Audience::Driver, Reading { object: *object, outcome });
-            }
-        }
-        caller.hear_confirmation(&delivery.reply, cx);
-        if let Reply::Notice(Notice::Warning(text)) = &delivery.reply {
-            cx.tell(Detail::Faults, format_args!("d{} is warned: {text}", self.id));
-        }
         match &delivery.reply {
+            Reply::Stuck { .. } => self.was_stuck = true,
+            Reply::Previews(previews) => {
+                for (object, value) in previews {
+                    let outcome = outcome(*object, &delivery.unpack(value, &mut cx.oracle), &mut cx.oracle);
+                    cx.oracle.read(Audience::Driver, Reading { object: *object, outcome });
+                }
+            }
+            Reply::Notice(Notice::Warning(text)) => {
+                cx.tell(Detail::Faults, format_args!("d{} is warned: {text}", self.id));
+            }
             Reply::Notice(Notice::Saved(warning)) => {
                 cx.tell(Detail::Faults, format_args!("d{} is warned: {}", self.id, warning.text));
-                cx.oracle.warned(caller.id, &warning.key);
-            }
-            Reply::Values { number, values } if thread.is_asking(*number) => {
-                let results = thread.reader.getting.iter().zip(values).filter(|(_, value)| !value.is_error);
-                results.for_each(|((object, _), _)| cx.oracle.handed(caller.id, object.task));
+                cx.oracle.warned(caller.session.caller, &warning.key);
             }
             _ => {}
         }
-        if thread.hear(delivery, caller, cx) {
-            self.advance(cx);
+        match caller.hear(delivery, cx) {
+            Ok(()) if thread.can_go_on(&caller.session) => self.advance(cx),
+            Ok(()) => {}
+            Err(_) => self.leave(false, cx),
         }
     }
 
     fn advance(&mut self, cx: &mut Context) {
-        let Some((caller, thread)) = &mut self.running else { return };
-        match thread.run(caller, cx) {
-            Pause::Blocked => {}
+        let Some((caller, thread)) = self.running.as_mut().filter(|(_, thread)| !thread.is_computing()) else { return };
+        let pause = thread.run(caller, cx);
+        caller.flush(cx);
+        match pause {
+            Pause::Blocked(None) => {}
+            Pause::Blocked(Some(until)) => cx.agenda.add(until, Event::Driver(self.id, DriverEvent::Alarm)),
             Pause::Computing(time) => cx.after(time, Event::Driver(self.id, DriverEvent::Computed)),
             Pause::Minding(_) => unreachable!("only a task keeps children"),
             Pause::Done | Pause::Crashed => self.leave(true, cx),
@@ -226,11 +228,11 @@ impl Driver {
         cx.tell(Detail::Faults, format_args!("d{} is gone", self.id));
         self.hang_up(noticed, cx);
         if let Some((caller, thread)) = &self.running {
-            caller.doubtful_cancels().for_each(|task| cx.oracle.doubt_cancel(task));
+            caller.wiretap.doubtful_cancels().for_each(|task| cx.oracle.doubt_cancel(task));
             for object in thread.memory.refs().into_iter().filter(|object| !object.is_actor()) {
-                let is_held = caller.is_sure_of(object, caller.mirrored_for_sure(cx));
-                if !caller.is_sure_of(object, 0) {
-                    cx.oracle.notebook.note_only_mirrored(object, caller.id.shard);
+                let is_held = caller.wiretap.is_sure_of(object, caller.wiretap.mirrored_for_sure(cx));
+                if !caller.wiretap.is_sure_of(object, 0) {
+                    cx.oracle.notebook.note_only_mirrored(object, caller.session.caller.shard);
                 }
                 cx.oracle.notebook.write(object, is_held, cx.agenda.now());
             }

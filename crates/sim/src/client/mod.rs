@@ -1,20 +1,20 @@
-//! Drivers and workers, as [`upwell_protocol::session`] describes them. They share no code with the real ones.
+//! Drivers and workers. Each is an interpreter of generated programs, on the [`upwell_session::Session`] that ships.
 
 mod caller;
+mod channel;
 mod demand;
 mod driver;
-mod hotline;
 mod memory;
-mod pause;
 mod pipe;
 mod reader;
 mod submission;
 mod thread;
 mod turns;
+mod wiretap;
 mod work;
 mod worker;
 
+pub use channel::End;
 pub use driver::{Driver, DriverEvent};
-pub use hotline::End;
 pub use pipe::{Delivery, Pipe, Upload};
 pub use worker::Worker;

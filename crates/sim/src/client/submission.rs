@@ -1,7 +1,8 @@
 //! Makes the spec that an instruction calls for, and the oracle's record of where it came from.
 
 use bytes::Bytes;
-use upwell_protocol::{CallerId, Digest, Extras, Kind, Spec, TaskId};
+use upwell_protocol::{Digest, Extras, Kind, Spec, TaskId};
+use upwell_session::Program;
 
 use super::caller::{Caller, padded, submission_digest};
 use super::memory::Memory;
@@ -11,8 +12,7 @@ use crate::workload::{Arguments, Invocation, digest_of};
 
 /// A thread, at one instruction.
 pub struct Submitter {
-    pub driver: CallerId,
-    pub runs_ahead: bool,
+    pub program: Program,
     pub step: Option<TaskId>,
     pub instruction: usize,
     /// Follows from all that the thread has learnt so far.
@@ -37,7 +37,7 @@ impl Submitter {
         caller: &mut Caller,
         cx: &mut Context,
     ) -> Option<Submission> {
-        let Submitter { driver, runs_ahead, step, instruction, token } = self;
+        let Submitter { program: Program { driver, runs_ahead }, step, instruction, token } = self;
         let function = call.function;
         let extras = cx.library[function].extras.clone();
         let refs = memory.all_objects(&call.refs)?;
@@ -50,7 +50,7 @@ impl Submitter {
         if matches!(kind, Kind::Task(_) | Kind::Actor(..)) {
             needs.insert(0, caller.code(function, cx));
         }
-        let id = caller.name();
+        let id = caller.session.next_id();
         if matches!(kind, Kind::Actor(..)) && returns == 1 {
             needs.push(id.result(0));
         }
@@ -66,7 +66,7 @@ impl Submitter {
 
     /// Something that the engine carries out by itself.
     pub fn order(self, kind: Kind, id: TaskId) -> (Spec, Origin) {
-        let Submitter { driver, runs_ahead, step, instruction, token } = self;
+        let Submitter { program: Program { driver, runs_ahead }, step, instruction, token } = self;
         let origin = Origin { step, instruction, digest: digest_of(&(&kind, token)), token, function: None };
         let spec = Spec {
             id,

@@ -3,22 +3,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::session::{Op, Reply, Run};
+use upwell_protocol::session::{Op, Run};
 use upwell_protocol::{
-    ActorOptions, CallerId, Cancel, Demand, Digest, Flow, Kind, Name, ObjectId, ShardId, Spec, StreamPart, TaskId,
-    UNIT, Value, Yield,
+    ActorOptions, Cancel, Demand, Digest, Duration, Flow, Kind, Name, ObjectId, ShardId, Spec, TaskId, Time, UNIT,
+    Yield,
 };
 use upwell_scheduler::Newborn;
+use upwell_session::{
+    Confirmation, Get, Got, Made, Operation, Order, Progress, Proposal, Purpose, Question, ReadError, Session,
+    ThreadToken, Urgency, Wait, Want,
+};
 
 use super::caller::Caller;
 use super::demand::{ACTOR_CPU, demand};
 use super::memory::Memory;
-use super::pause::{Awaited, Pause, UNASKED};
-use super::pipe::Delivery;
-use super::reader::{Reader, answers};
+use super::reader::Reader;
 use super::submission::{Submission, Submitter};
 use crate::context::Context;
-use crate::hotline::Outlook;
 use crate::oracle::{Cohort, Origin, Promise};
 use crate::rng::mix;
 use crate::workload::groups::Wish;
@@ -26,79 +27,240 @@ use crate::workload::{Datum, FunctionId, Instruction, Invocation, digest_of};
 
 const PACE_PERCENT: usize = 30;
 
+/// What a thread tells its process when it stops.
+pub enum Pause {
+    /// Until it [`Thread::can_go_on`], or until this time.
+    Blocked(Option<Time>),
+    Computing(Duration),
+    /// Until this kept child has run.
+    Minding(Box<Order>),
+    Crashed,
+    Done,
+}
+
+/// What it is in the middle of.
+#[derive(Debug)]
+enum Awaited {
+    Computation,
+    /// What this proposal stands for. It filled the slots from `first_slot` on.
+    Identity {
+        proposal: Proposal,
+        proposed: TaskId,
+        first_slot: usize,
+    },
+    Confirmation(Confirmation),
+    Get {
+        get: Get<Vec<ObjectId>>,
+        objects: Vec<ObjectId>,
+        opens: bool,
+    },
+    /// It says nothing, whether it is sealed or has gone.
+    Receipt(Get<Vec<ObjectId>>),
+    Wait(Wait),
+    /// The rest of a list in which a get has met an error. The program catches that, waits, and gets them all.
+    Rest(Wait),
+    Room(Question),
+}
+
 pub struct Thread {
     pub function: FunctionId,
-    /// `None` for a driver's script.
-    pub step: Option<TaskId>,
     pub memory: Memory,
     pub reader: Reader,
     yielded: Vec<Datum>,
     /// Stands for its refs to kept children.
     kept: Vec<Arc<Spec>>,
-    driver: CallerId,
-    runs_ahead: bool,
+    context: upwell_session::Context,
     declared: bool,
+    runs_ahead: bool,
+    /// By the thread's own account, the last request that it must hear is confirmed before it may show its IDs.
+    owed: u64,
+    /// It is declared, and all that it rests on is saved.
     implied: bool,
-    replaying: bool,
-    batch_depth: u32,
     wish: Wish,
     next: usize,
     awaited: Option<Awaited>,
+    want: Option<Want>,
 }
 
 impl Thread {
-    pub fn script(function: FunctionId, memory: Memory, driver: CallerId, runs_ahead: bool) -> Self {
+    pub fn script(function: FunctionId, memory: Memory, runs_ahead: bool) -> Self {
+        let (reader, yielded, kept, context, declared, owed, implied, wish, next, awaited, want) = Default::default();
         Thread {
             function,
-            step: None,
             memory,
-            reader: Reader::default(),
-            yielded: Vec::new(),
-            kept: Vec::new(),
-            driver,
             runs_ahead,
-            declared: false,
-            implied: false,
-            replaying: false,
-            batch_depth: 0,
-            wish: Wish::default(),
-            next: 0,
-            awaited: None,
+            reader,
+            yielded,
+            kept,
+            context,
+            declared,
+            owed,
+            implied,
+            wish,
+            next,
+            awaited,
+            want,
         }
     }
 
     /// It has a cohort if it is part of a program that runs ahead.
-    pub fn step(function: FunctionId, memory: Memory, run: &Run, shard: ShardId, cohort: Option<Cohort>) -> Self {
-        let Run { spec, implied, replaying, .. } = run;
-        let (step, declared) = (Some(spec.id), spec.deterministic);
-        let script = Thread::script(function, memory, cohort.map_or(spec.driver, |it| it.program), cohort.is_some());
-        let reader = Reader::of(spec, shard, cohort);
-        Thread { step, declared, reader, implied: *implied, replaying: *replaying, ..script }
+    pub fn step(
+        function: FunctionId,
+        memory: Memory,
+        Run { spec, implied, .. }: &Run,
+        shard: ShardId,
+        cohort: Option<Cohort>,
+    ) -> Self {
+        let (context, reader) = (upwell_session::Context::of(spec.id), Reader::of(spec, shard, cohort));
+        Thread {
+            context,
+            reader,
+            declared: spec.deterministic,
+            implied: *implied,
+            ..Thread::script(function, memory, cohort.is_some())
+        }
     }
 
     pub fn describe(&self) -> String {
-        format!("{:?} at instruction {} of {:?} awaits {:?}", self.step, self.next, self.function, self.awaited)
+        let Thread { context, next, function, awaited, .. } = self;
+        format!("{:?} at instruction {next} of {function:?} awaits {awaited:?}", context.step)
+    }
+
+    pub fn can_go_on(&self, session: &Session) -> bool {
+        self.want.is_some_and(|want| session.is_met(want))
+    }
+
+    pub fn is_computing(&self) -> bool {
+        matches!(self.awaited, Some(Awaited::Computation))
+    }
+
+    pub fn computed(&mut self) {
+        self.awaited = None;
     }
 
     pub fn run(&mut self, caller: &mut Caller, cx: &mut Context) -> Pause {
         let library = cx.library.clone();
-        while self.awaited.is_none() {
-            let body = &library[self.function].body;
-            // A driver that ends waits for its provisional submissions.
-            let ending = (self.runs_ahead && self.step.is_none()).then_some(&Instruction::Flush);
-            let Some(instruction) = body.get(self.next).or(ending.filter(|_| self.next == body.len())) else {
-                return Pause::Done;
+        let body = &library[self.function].body;
+        // A driver that ends waits for its provisional submissions.
+        let ending = (self.runs_ahead && self.context.step.is_none()).then_some(&Instruction::Flush);
+        loop {
+            caller.carry_out(cx);
+            let pause = match self.awaited.take() {
+                Some(awaited) => self.poll(awaited, caller, cx),
+                None => {
+                    self.check_dues(caller, cx);
+                    let Some(instruction) = body.get(self.next).or(ending.filter(|_| self.next == body.len())) else {
+                        return Pause::Done;
+                    };
+                    self.next += 1;
+                    self.execute(instruction, caller, cx)
+                }
             };
-            self.next += 1;
-            if let Some(pause) = self.execute(instruction, caller, cx) {
+            if let Some(pause) = pause {
                 return pause;
             }
         }
-        Pause::Blocked
+    }
+
+    /// Ends a step before its time. The oracle must first hear whether its last proposal stood.
+    pub fn stop(&mut self, caller: &mut Caller, cx: &mut Context) -> Pause {
+        if let Some(identity) = self.awaited.take_if(|awaited| matches!(awaited, Awaited::Identity { .. }))
+            && let Some(pause) = self.poll(identity, caller, cx)
+        {
+            return pause;
+        }
+        match self.awaited.take() {
+            Some(Awaited::Get { mut get, .. } | Awaited::Receipt(mut get)) => get.abandon(&mut caller.session),
+            Some(Awaited::Wait(mut wait) | Awaited::Rest(mut wait)) => wait.abandon(&mut caller.session),
+            Some(Awaited::Room(mut question)) => question.abandon(&mut caller.session),
+            _ => {}
+        }
+        self.want = None;
+        Pause::Done
+    }
+
+    /// Outside a batch, the session must not have let the thread go on from a submission that may yet be lost.
+    fn check_dues(&mut self, caller: &Caller, cx: &mut Context) {
+        if self.context.open_batches > 0 || self.owed == 0 {
+            return;
+        }
+        let (id, owed) = (caller.session.caller, std::mem::take(&mut self.owed));
+        if owed > caller.wiretap.ever_mirrored {
+            cx.oracle.flag(Promise::NeverDropped, format!("{id:?} went on before its request {owed} was confirmed"));
+        }
+    }
+
+    fn poll(&mut self, mut awaited: Awaited, caller: &mut Caller, cx: &mut Context) -> Option<Pause> {
+        let progress = self.advance(&mut awaited, caller, cx);
+        self.want = None;
+        match progress {
+            Progress::Ready(Ok(())) => {}
+            // As a program would that catches the error, and tries again.
+            Progress::Ready(Err(ReadError::Stuck(_))) => self.next -= 1,
+            Progress::Ready(Err(error)) => cx.oracle.flag(Promise::Contract, format!("{awaited:?} gave {error:?}")),
+            Progress::Pending(want, until) => {
+                (self.awaited, self.want) = (Some(awaited), Some(want));
+                return Some(Pause::Blocked(until));
+            }
+        }
+        None
+    }
+
+    fn advance(
+        &mut self,
+        awaited: &mut Awaited,
+        caller: &mut Caller,
+        cx: &mut Context,
+    ) -> Progress<Result<(), ReadError>> {
+        let (now, session) = (cx.now(), &mut caller.session);
+        match awaited {
+            Awaited::Computation => unreachable!("a thread that is computing is not run"),
+            Awaited::Identity { proposal, proposed, first_slot } => proposal.poll(now, session).map(|made| {
+                self.memory.slots[*first_slot..].iter_mut().flatten().for_each(|object| object.task = made.id);
+                cx.oracle.identified(*proposed, made.id, self.declared || self.runs_ahead);
+                self.awaited = self.context.settle(made).map(Awaited::Confirmation);
+                Ok(())
+            }),
+            // What was refused fails when it is read, too.
+            Awaited::Confirmation(confirmation) => confirmation.poll(now, session).map(|_| {
+                self.implied |= self.declared && confirmation.made.step.is_some();
+                Ok(())
+            }),
+            Awaited::Get { get, objects, opens } => {
+                get.poll(now, session).map(|got| got.map(|got| self.end_get(got, objects, *opens, caller, cx)))
+            }
+            Awaited::Receipt(get) => get.poll(now, session).map(|got| got.map(drop)),
+            Awaited::Wait(wait) => wait.poll(now, session).map(|indices| {
+                indices.map(|indices| indices.iter().for_each(|index| self.memory.learn(u64::from(*index))))
+            }),
+            Awaited::Rest(wait) => wait.poll(now, session).map(|indices| indices.map(|_| self.next -= 1)),
+            Awaited::Room(question) => question.poll(now, session).map(|answer| answer.map(drop)),
+        }
+    }
+
+    fn end_get(&mut self, got: Got, objects: &[ObjectId], opens: bool, caller: &mut Caller, cx: &mut Context) {
+        match got {
+            Got::All(values) => {
+                if self.context.step.is_none() {
+                    let results = objects.iter().zip(&values).filter(|(_, value)| !value.is_error);
+                    results.for_each(|(object, _)| cx.oracle.handed(caller.session.caller, object.task));
+                }
+                let outcomes = self.reader.read(&mut self.memory, objects, &values, cx);
+                if opens {
+                    self.reader.take_up(&mut self.memory, objects[0], &outcomes[0], caller, cx);
+                }
+            }
+            Got::Error(failed, _) => {
+                self.memory.learn(objects.iter().take_while(|object| **object != failed).count() as u64);
+                let wait = Wait::new(cx.now(), &mut caller.session, self.context, objects, objects.len(), None, false);
+                self.awaited = Some(Awaited::Rest(wait));
+            }
+            Got::TimedOut => cx.oracle.flag(Promise::Contract, format!("a get of {objects:?} timed out by itself")),
+        }
     }
 
     fn execute(&mut self, instruction: &Instruction, caller: &mut Caller, cx: &mut Context) -> Option<Pause> {
-        let memory = &mut self.memory;
+        let (memory, within) = (&mut self.memory, caller.session.within(self.context));
         match instruction {
             Instruction::Compute(time) => {
                 self.awaited = Some(Awaited::Computation);
@@ -150,7 +312,7 @@ impl Thread {
             &Instruction::Cancel { slot, force, recursive } => {
                 let cancel = Cancel { task: memory.slots[slot]?.task, force, recursive };
                 cx.oracle.cancelled(cancel);
-                caller.send(None, Op::Cancel(cancel), cx);
+                self.awaited = self.context.settle(caller.session.cancel(cancel)).map(Awaited::Confirmation);
             }
 
             Instruction::Get(slots) => {
@@ -158,109 +320,97 @@ impl Thread {
                 return self.get(objects, caller, cx);
             }
             Instruction::Open(slot) | Instruction::Next(slot) => match memory.slots[*slot] {
-                Some(object) => {
-                    self.reader.getting = vec![(object, None)];
-                    self.ask(Op::Get(vec![object]), true, caller, cx);
-                }
+                Some(object) => self.begin_get(vec![object], true),
                 None => memory.slots.push(None),
             },
             Instruction::Wait { slots, count, timeout } => {
                 let objects = memory.objects(slots);
-                let count = (*count).min(objects.len() as u32);
-                if count > 0 {
-                    self.ask(Op::Wait { objects, count, timeout: *timeout, until_error: false }, false, caller, cx);
+                if *count > 0 && !objects.is_empty() {
+                    let (session, count) = (&mut caller.session, *count as usize);
+                    let wait = Wait::new(cx.now(), session, self.context, &objects, count, *timeout, false);
+                    self.awaited = Some(Awaited::Wait(wait));
                 }
             }
-            Instruction::Pace if cx.rng.percent(PACE_PERCENT) => {
-                self.ask(Op::AwaitRoom { below: u64::MAX }, false, caller, cx)
-            }
+            Instruction::Pace if cx.rng.percent(PACE_PERCENT) => self.await_room(u64::MAX, caller, cx),
             Instruction::Pace => {}
-            Instruction::AwaitRoom(below) => self.ask(Op::AwaitRoom { below: *below }, false, caller, cx),
+            Instruction::AwaitRoom(below) => self.await_room(*below, caller, cx),
             Instruction::Glance(slot) => {
-                let number = caller.send(self.step, Op::Get(vec![memory.slots[*slot]?]), cx);
-                caller.send(self.step, Op::Abandon(number), cx);
+                let get = Op::Get(vec![memory.slots[*slot]?]);
+                Question::new(cx.now(), &mut caller.session, within, get).abandon(&mut caller.session);
             }
 
             Instruction::Recall(object) => {
                 memory.slots.push(Some(*object));
-                caller.send(self.step, Op::Hold(vec![*object]), cx);
+                caller.session.tell(within, Op::Hold(vec![*object]));
             }
             Instruction::Pin(slot) => {
                 let object = memory.slots[*slot]?;
-                self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Pin(object), cx)));
+                self.awaited = caller.session.pin(self.context, object).map(Awaited::Confirmation);
             }
-            Instruction::Flush => self.awaited = Some(Awaited::Saved(caller.confirm(self.step, Op::Flush, cx))),
+            Instruction::Flush => {
+                let (id, number) = (caller.session.next_id(), caller.session.send(within, true, Op::Flush, Vec::new()));
+                let flush = Made { id, step: within, number, needs_save: true };
+                self.awaited = Some(Awaited::Confirmation(Confirmation::saved(flush)));
+            }
             Instruction::Release(slot) => {
                 let object = memory.slots[*slot].take().filter(|object| !memory.slots.contains(&Some(*object)))?;
-                caller.send(None, Op::Release(vec![object]), cx);
+                caller.release(vec![object]);
             }
             Instruction::Keep(slot) => memory.kept = memory.slots[*slot],
-            Instruction::BeginBatch => self.batch_depth += 1,
-            Instruction::EndBatch => {
-                self.batch_depth -= 1;
-                if self.must_confirm() {
-                    self.awaited = Some(Awaited::Mirrored(caller.confirm(self.step, Op::Flush, cx)));
-                }
-            }
+            Instruction::BeginBatch => self.context.begin_batch(),
+            Instruction::EndBatch => self.awaited = self.context.end_batch().map(Awaited::Confirmation),
         }
         None
     }
 
-    fn get(&mut self, objects: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) -> Option<Pause> {
-        if let Some(child) = objects.iter().find_map(|id| caller.nursery.start(cx.agenda.now(), self.step, id.task)) {
-            (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
-            return Some(Pause::Minding(child.into()));
-        }
-        self.reader.getting = objects
-            .iter()
-            .map(|id| (*id, caller.nursery.value(self.step, *id).map(|it| Value::inline(it.to_vec()))))
-            .collect();
-        let lacking: Vec<_> =
-            self.reader.getting.iter().filter(|(_, kept)| kept.is_none()).map(|(id, _)| *id).collect();
-        if lacking.is_empty() {
-            self.reader.end_get(&mut self.memory, &[], &Delivery::bare(), cx);
-        } else {
-            self.ask(Op::Get(lacking), false, caller, cx);
-        }
-        None
+    fn await_room(&mut self, below: u64, Caller { session, .. }: &mut Caller, cx: &Context) {
+        let within = session.within(self.context);
+        self.awaited = Some(Awaited::Room(Question::new(cx.now(), session, within, Op::AwaitRoom { below })));
+    }
+
+    fn get(&mut self, objects: Vec<ObjectId>, caller: &mut Caller, cx: &Context) -> Option<Pause> {
+        let wanted = &mut objects.iter().copied();
+        let Some(child) = caller.session.start_child(cx.now(), self.context, ThreadToken::default(), wanted) else {
+            self.begin_get(objects, false);
+            return None;
+        };
+        (self.next, self.awaited) = (self.next - 1, Some(Awaited::Computation));
+        Some(Pause::Minding(child.into()))
+    }
+
+    fn begin_get(&mut self, objects: Vec<ObjectId>, opens: bool) {
+        self.awaited = Some(Awaited::Get { get: Get::new(self.context, objects.clone(), None), objects, opens });
     }
 
     fn token(&self) -> u64 {
         mix(self.memory.number, self.next as u64)
     }
 
-    fn submitter(&self) -> Submitter {
-        Submitter {
-            driver: self.driver,
-            runs_ahead: self.runs_ahead,
-            step: self.step,
-            instruction: self.next - 1,
-            token: self.token(),
-        }
-    }
-
-    fn must_confirm(&self) -> bool {
-        !self.implied && !self.runs_ahead && self.batch_depth == 0
+    fn submitter(&self, caller: &Caller) -> Submitter {
+        let program = caller.session.program_for(self.context);
+        Submitter { program, step: self.context.step, instruction: self.next - 1, token: self.token() }
     }
 
     fn put(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
-        let (id, datum) = (caller.name(), Datum { number: self.token(), inner });
+        let (id, datum) = (caller.session.next_id(), Datum { number: self.token(), inner });
         let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
-        cx.oracle.put(id, self.step, self.next - 1, digest, datum);
+        cx.oracle.put(id, self.context.step, self.next - 1, digest, datum);
         self.propose(Op::Put { id, value, digest, is_code: false }, id, vec![id.result(0)], caller, cx);
     }
 
     fn yield_item(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
-        let (step, index) = (self.step.expect("a driver does not yield"), self.yielded.len() as u32);
+        let (step, index) = (self.context.step.expect("a driver does not yield"), self.yielded.len() as u32);
         let datum = Datum { number: self.token(), inner };
         let item = Some(caller.pack(&datum, Vec::from_iter(inner), large, cx));
         self.yielded.push(datum);
         cx.oracle.yielded(step, &self.yielded);
-        caller.send(self.step, Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), cx);
+        let (op, blobs) = (Op::Yield(Yield { index, item, digest: digest_of(&self.yielded) }), caller.take_blobs());
+        caller.session.send(Some(step), false, op, blobs);
+        caller.session.write(Urgency::Soon);
         if cx.library[self.function].extras.stream == Some(Flow::Paced) {
-            caller.send(None, Op::Hold(vec![step.receipt(index)]), cx);
+            caller.session.queue(None, Op::Hold(vec![step.receipt(index)]));
             caller.receipts.push(step.receipt(index));
-            self.ask(Op::Get(vec![step.receipt(index)]), false, caller, cx);
+            self.awaited = Some(Awaited::Receipt(Get::new(self.context, vec![step.receipt(index)], None)));
         }
     }
 
@@ -268,7 +418,7 @@ impl Thread {
         let is_stream = cx.library[call.function].extras.stream.is_some();
         let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))) || is_stream);
         let submission =
-            kind.and_then(|kind| self.submitter().invoke(kind, call, returns, &mut self.memory, caller, cx));
+            kind.and_then(|kind| self.submitter(caller).invoke(kind, call, returns, &mut self.memory, caller, cx));
         let Some(Submission { spec, origin, seed }) = submission else {
             return self.memory.slots.extend(std::iter::repeat_n(None, creates));
         };
@@ -283,13 +433,13 @@ impl Thread {
     }
 
     fn keep(&self, spec: &Spec, seed: Digest, caller: &mut Caller, cx: &Context) -> Option<Arc<Spec>> {
-        let parent = self.step.filter(|_| self.implied && !self.replaying)?;
+        let parent = caller.session.parent_for(self.context)?.id;
         let child = Newborn { id: spec.id, parent, seed, code: spec.code()?, kind: &spec.kind, args: &spec.args };
-        caller.nursery.keep(cx.agenda.now(), child, || Spec { args: Bytes::new(), ..spec.clone() })
+        caller.session.keep(cx.agenda.now(), child, || Spec { args: Bytes::new(), ..spec.clone() })
     }
 
     fn order(&mut self, kind: Kind, caller: &mut Caller, cx: &mut Context) {
-        let (spec, origin) = self.submitter().order(kind, caller.name());
+        let (spec, origin) = self.submitter(caller).order(kind, caller.session.next_id());
         self.submit(spec, origin, caller, cx);
     }
 
@@ -302,121 +452,16 @@ impl Thread {
     }
 
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
-        let (first_slot, confirm) = (self.memory.slots.len(), self.must_confirm());
+        let (first_slot, blobs, session) = (self.memory.slots.len(), caller.take_blobs(), &mut caller.session);
         self.memory.slots.extend(creates.into_iter().map(Some));
-        if !confirm && !self.replaying {
-            return caller.propose(self.step, op, cx);
-        }
-        let number = caller.request(self.step, confirm, op, cx);
-        if self.replaying {
-            self.awaited = Some(Awaited::Identity { number, proposed, first_slot });
-        } else {
-            self.awaited = Some(Awaited::Mirrored(number));
-        }
-    }
-
-    fn ask(&mut self, question: Op, opens: bool, caller: &mut Caller, cx: &mut Context) {
-        self.awaited = Some(Awaited::Answer { number: UNASKED, question, opens });
-        self.hear_hotline(caller, cx);
-    }
-
-    /// Answers the thread's question from its hotline, or else puts it to the node. Returns whether it is answered.
-    pub fn hear_hotline(&mut self, caller: &mut Caller, cx: &mut Context) -> bool {
-        let Some(Awaited::Answer { number: UNASKED, question, .. }) = &self.awaited else { return false };
-        let outlook = match (question, &mut caller.calling) {
-            (Op::Get(objects), Some(calling)) => calling.read(self.step, objects, caller.mirrored_through),
-            _ => Outlook::AskNode,
+        let proposal = session.propose(cx.now(), self.context, Purpose::Shown, op, blobs);
+        let Some(made) = proposal.known() else {
+            self.awaited = Some(Awaited::Identity { proposal, proposed, first_slot });
+            return;
         };
-        match outlook {
-            Outlook::Show(values) => {
-                let reply = Reply::Values { number: UNASKED, values };
-                return self.hear(&Delivery { reply, loans: Vec::new(), hotline: None }, caller, cx);
-            }
-            Outlook::AskNode => self.ask_again(caller, cx),
-            Outlook::Wait => {}
+        if session.saves && !self.implied && !self.runs_ahead {
+            self.owed = made.number;
         }
-        false
-    }
-
-    pub fn awaits_identity(&self) -> bool {
-        matches!(self.awaited, Some(Awaited::Identity { .. }))
-    }
-
-    pub fn is_asking(&self, asked: u64) -> bool {
-        matches!(self.awaited, Some(Awaited::Answer { number, .. }) if number == asked)
-    }
-
-    pub fn ask_again(&mut self, caller: &mut Caller, cx: &mut Context) {
-        if let Some(Awaited::Answer { number, question, .. }) = &mut self.awaited {
-            *number = caller.send(self.step, question.clone(), cx);
-        }
-    }
-
-    pub fn is_computing(&self) -> bool {
-        matches!(self.awaited, Some(Awaited::Computation))
-    }
-
-    pub fn computed(&mut self) {
-        self.awaited = None;
-    }
-
-    /// Whether this is what the thread was waiting for.
-    pub fn hear(&mut self, delivery: &Delivery, caller: &mut Caller, cx: &mut Context) -> bool {
-        match (self.awaited.take(), &delivery.reply) {
-            (Some(Awaited::Mirrored(awaited)), Reply::Mirrored(number) | Reply::Saved(number))
-            | (Some(Awaited::Saved(awaited)), Reply::Saved(number))
-                if awaited <= *number =>
-            {
-                self.implied = self.declared
-            }
-            (
-                Some(Awaited::Identity { number: awaited, proposed, first_slot }),
-                Reply::Identity { number, id, replaying },
-            ) if awaited == *number => {
-                self.replaying = *replaying;
-                self.memory.slots[first_slot..].iter_mut().flatten().for_each(|object| object.task = *id);
-                if *id != proposed {
-                    caller.withdraw(awaited);
-                }
-                cx.oracle.identified(proposed, *id, self.declared || self.runs_ahead);
-            }
-            // A receipt says nothing, whether it is sealed or has gone.
-            (
-                Some(Awaited::Answer { number: awaited, question: Op::Get(objects), .. }),
-                Reply::Values { number, .. },
-            ) if awaited == *number && matches!(cx.oracle.stream_part(objects[0]), Some(StreamPart::Receipt(_))) => {}
-            (Some(Awaited::Answer { number: awaited, question: Op::Get(_), .. }), reply)
-                if let Some(wait) = self.reader.heed_errors(awaited, reply) =>
-            {
-                self.ask(wait, false, caller, cx);
-                return false;
-            }
-            (
-                Some(Awaited::Answer { number: awaited, question: Op::Get(objects), opens }),
-                Reply::Values { number, values },
-            ) if awaited == *number => {
-                let outcomes = self.reader.end_get(&mut self.memory, values, delivery, cx);
-                if opens {
-                    self.reader.take_up(&mut self.memory, objects[0], &outcomes[0], caller, cx);
-                }
-            }
-            (Some(Awaited::Answer { number: awaited, question, .. }), Reply::Ready { number, indices })
-                if awaited == *number =>
-            {
-                if !answers(indices, &question, self.step.is_some()) {
-                    cx.oracle.flag(Promise::Contract, format!("{indices:?} is no answer to {question:?}"));
-                }
-                indices.iter().for_each(|index| self.memory.learn(u64::from(*index)));
-                if let Some(next) = self.reader.resume_get(question) {
-                    self.ask(next, false, caller, cx);
-                    return false;
-                }
-            }
-            (awaited, _) => {
-                self.awaited = awaited;
-                return false;
-            }
-        }
-        true
+        self.awaited = self.context.settle(made).map(Awaited::Confirmation);
     }
 }

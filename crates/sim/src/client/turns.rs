@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use upwell_protocol::session::Op;
 use upwell_protocol::{TaskId, codec};
 
 #[derive(Default)]
@@ -24,7 +23,7 @@ impl Turns {
     }
 
     /// Returns what the node must be told, if the turn is a new one.
-    pub fn take(&mut self, call: TaskId) -> Option<Op> {
-        self.script.pop_front().is_none().then(|| Op::Turns(codec::encode(&call).into()))
+    pub fn take(&mut self, call: TaskId) -> Option<Vec<u8>> {
+        self.script.pop_front().is_none().then(|| codec::encode(&call))
     }
 }

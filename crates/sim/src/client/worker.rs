@@ -1,15 +1,15 @@
 //! A worker process: some tasks stacked on each other, or one actor. It decides which of them runs next.
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{SessionId, TaskId};
+use upwell_protocol::{SessionId, TaskId, Time};
+use upwell_session::{ChannelId, Order, Role, Signal, ThreadToken};
 
 use super::caller::Caller;
-use super::pause::Pause;
 use super::pipe::{Delivery, Pipe, Upload};
-use super::work::{Bundle, Work};
+use super::thread::Pause;
+use super::work::Work;
 use crate::cluster::HostEvent;
 use crate::context::{Context, Event, Life};
-use crate::hotline::Signal;
 use crate::oracle::Promise;
 
 pub struct Worker {
@@ -19,11 +19,12 @@ pub struct Worker {
     pipe: Option<Pipe>,
     /// From the welcome until the process dies.
     work: Option<Work>,
+    alarm: Option<Time>,
 }
 
 impl Worker {
     pub fn new(pipe: Pipe) -> Self {
-        Worker { life: pipe.life, session: pipe.session, pipe: Some(pipe), work: None }
+        Worker { life: pipe.life, session: pipe.session, pipe: Some(pipe), work: None, alarm: None }
     }
 
     pub fn release_code(&mut self, cx: &mut Context) {
@@ -52,32 +53,31 @@ impl Worker {
         }
     }
 
-    pub fn hear_hotline(&mut self, number: u64, signal: Signal, cx: &mut Context) {
+    pub fn hear_signal(&mut self, channel: ChannelId, signal: Signal, cx: &mut Context) {
         let Some(work) = &mut self.work else { return };
         // A call is over too soon for the nemesis to hit many at the moments that matter.
         if cx.library.crashes_on_hotlines && cx.rng.percent(2) {
             return self.crash(cx);
         }
-        work.signals.push((number, signal));
-        work.read_signals();
+        work.caller.hear_signal(channel, signal);
         self.advance(cx);
     }
 
     pub fn hear(&mut self, delivery: Delivery, cx: &mut Context) {
         if let Some(pipe) = self.pipe.take() {
-            let Reply::Welcome { caller, .. } = delivery.reply else {
+            let Reply::Welcome { caller, saves, .. } = delivery.reply else {
                 return cx.oracle.flag(Promise::Contract, format!("{:?} came before a welcome", delivery.reply));
             };
             cx.oracle.admitted(caller);
-            self.work = Some(Work::new(Caller::new(caller, pipe, cx)));
-        } else if matches!(delivery.reply, Reply::Farewell) {
-            // Or else its hook hangs.
-            if cx.rng.percent(70) {
-                self.crash(cx);
-            }
+            self.work = Some(Work::new(Caller::new(caller, Role::Worker, saves, pipe, cx)));
         } else if let Some(work) = &mut self.work {
-            work.hear(delivery, self.life, cx);
-            work.read_signals();
+            if matches!(&delivery.reply, Reply::Bundle(runs) if !work.steps.is_empty() || runs.iter().any(|run| !run.unhurried))
+            {
+                cx.oracle.flag(Promise::Contract, format!("{:?} should not have been bundled", delivery.reply));
+            }
+            if work.caller.hear(delivery, cx).is_err() {
+                return self.crash(cx);
+            }
             self.advance(cx);
         }
     }
@@ -90,74 +90,84 @@ impl Worker {
         }
     }
 
-    /// Some kept children may have waited too long.
     pub fn wake(&mut self, cx: &mut Context) {
-        if let Some(Work { caller, .. }) = &mut self.work {
-            let news = caller.nursery.poll(cx.agenda.now());
-            caller.tell(news, cx);
+        self.alarm.take_if(|at| *at <= cx.now());
+        if let Some(work) = &mut self.work {
+            work.caller.handle_timeout(cx);
+            self.advance(cx);
         }
     }
 
     fn advance(&mut self, cx: &mut Context) {
-        self.run_steps(cx);
-        if let Some(at) = self.work.as_ref().and_then(|work| work.caller.nursery.deadline()) {
-            cx.after(at - cx.agenda.now(), Event::Host(self.life, HostEvent::Alarm(self.session)));
+        while self.take_turn(cx) {}
+        let deadline = self.work.as_ref().and_then(|work| work.caller.deadline());
+        if let Some(at) = deadline.filter(|at| self.alarm.is_none_or(|alarm| *at < alarm)) {
+            self.alarm = Some(at);
+            cx.after(at - cx.now(), Event::Host(self.life, HostEvent::Alarm(self.session)));
         }
     }
 
-    fn run_steps(&mut self, cx: &mut Context) {
-        while let Some(work) = &mut self.work {
-            work.settle_hotlines(cx);
-            let Some(index) = work.steps.iter().position(|step| step.is_runnable) else {
-                let is_free = work.steps.is_empty() || work.is_concurrent(cx);
-                match work.orders.pop_front_if(|_| is_free) {
-                    Some(order) => work.obey(&order, self.life, cx),
-                    None => return work.hurry(cx),
+    /// Runs a step until it stops, or else takes an order. Returns whether there was either.
+    fn take_turn(&mut self, cx: &mut Context) -> bool {
+        let Some(work) = &mut self.work else { return false };
+        work.caller.carry_out(cx);
+        work.heed_cancellations();
+        let session = &mut work.caller.session;
+        if let Some(index) = work.steps.iter().position(|step| step.is_runnable || step.thread.can_go_on(session)) {
+            self.run_step(index, cx);
+            return true;
+        }
+        let is_free = work.steps.is_empty() || session.work().is_concurrent();
+        if !session.work().next_order().is_some_and(|order| is_free || order.is_task()) {
+            // Otherwise what has been held back stays unwritten, for a crash to lose.
+            if is_free {
+                work.caller.flush(cx);
+            }
+            return false;
+        }
+        match session.take_order(cx.now(), ThreadToken::default()) {
+            // Or else its hook hangs.
+            Some(Order::Farewell) if cx.rng.percent(70) => self.crash(cx),
+            Some(Order::Farewell) | None => {}
+            Some(order) => work.obey(order, None, self.life, cx),
+        }
+        true
+    }
+
+    fn run_step(&mut self, index: usize, cx: &mut Context) {
+        let Some(work) = &mut self.work else { return };
+        let (step, caller) = (&mut work.steps[index], &mut work.caller);
+        let id = step.run.spec.id;
+        step.is_runnable = false;
+        let pause = match step.doom {
+            Some(_) => step.thread.stop(caller, cx),
+            None if step.thread.is_computing() => return,
+            None => step.thread.run(caller, cx),
+        };
+        match pause {
+            Pause::Blocked(_) => caller.flush(cx),
+            Pause::Computing(time) => {
+                cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, id)))
+            }
+            Pause::Minding(child) => work.obey(*child, Some(id), self.life, cx),
+            Pause::Crashed => self.crash(cx),
+            Pause::Done if work.actor.is_some() && !work.turns.is_due(id) => {}
+            // A crash that a kept child may have caused uses up no retry.
+            Pause::Done if step.parent.is_some() && cx.rng.percent(1) => self.crash(cx),
+            // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
+            Pause::Done if caller.session.work().bundle_ends_at().is_some() && cx.rng.percent(3) => self.crash(cx),
+            Pause::Done => {
+                let step = work.steps.remove(index);
+                let parent = step.parent;
+                cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.now());
+                work.finish(step, cx);
+                work.caller.release_receipts(id);
+                if work.caller.session.work().is_concurrent() {
+                    work.steps.iter_mut().for_each(|step| step.is_runnable = true);
                 }
-                continue;
-            };
-            let step = &mut work.steps[index];
-            step.is_runnable = false;
-            match if step.doom.is_some() { Pause::Done } else { step.thread.run(&mut work.caller, cx) } {
-                Pause::Blocked => work.hurry(cx),
-                Pause::Computing(time) => {
-                    cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, step.run.spec.id)));
-                    if cx.agenda.now() + time >= work.write_by {
-                        work.hurry(cx);
-                    }
-                    // Its results stay unwritten meanwhile, for a crash to lose.
-                    if work.steps.len() == 1 && !work.is_concurrent(cx) {
-                        return;
-                    }
-                }
-                Pause::Minding(child) => {
-                    let parent = Some(step.run.spec.id);
-                    work.hurry(cx);
-                    work.begin(&child, parent, &Delivery::bare(), self.life, cx);
-                }
-                Pause::Crashed => self.crash(cx),
-                Pause::Done if work.actor.is_some() && !work.turns.is_due(step.run.spec.id) => {}
-                // A crash that a kept child may have caused uses up no retry.
-                Pause::Done if step.parent.is_some() && cx.rng.percent(1) => self.crash(cx),
-                // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
-                Pause::Done if work.bundle.is_some() && cx.rng.percent(3) => self.crash(cx),
-                Pause::Done => {
-                    let step = work.steps.remove(index);
-                    work.pace(&step.run, cx);
-                    let (id, parent) = (step.run.spec.id, step.parent);
-                    cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.agenda.now());
-                    work.finish(step, cx);
-                    work.caller.release_receipts(id, cx);
-                    if work.is_concurrent(cx) {
-                        work.steps.iter_mut().for_each(|step| step.is_runnable = true);
-                    }
-                    if let Some(parent) = work.steps.iter_mut().find(|step| Some(step.run.spec.id) == parent) {
-                        parent.thread.computed();
-                        parent.is_runnable = true;
-                    }
-                    if let Some(Bundle { followers, delivery, .. }) = work.bundle.take_if(|it| it.current == id) {
-                        work.begin_next(followers, delivery, self.life, cx);
-                    }
+                if let Some(parent) = work.steps.iter_mut().find(|step| Some(step.run.spec.id) == parent) {
+                    parent.thread.computed();
+                    parent.is_runnable = true;
                 }
             }
         }

@@ -5,9 +5,10 @@ use upwell_node::{Input, Output, Replay};
 use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Volume};
 
 use super::network::Packet;
+use upwell_session::{ChannelId, Signal};
+
 use crate::client::{Delivery, Upload};
 use crate::context::{Context, DriverId};
-use crate::hotline::Signal;
 use crate::trace::{Detail, Passage};
 
 pub enum HostEvent {
@@ -25,8 +26,8 @@ pub enum HostEvent {
     WorkerUp,
     FromClient(SessionId, Upload),
     ToWorker(SessionId, Delivery),
-    /// To a worker, by the hotline with this number.
-    Hotline(SessionId, u64, Signal),
+    /// To a worker, by a direct channel.
+    Signal(SessionId, ChannelId, Signal),
     Computed(SessionId, TaskId),
     /// A worker looks at its kept children.
     Alarm(SessionId),

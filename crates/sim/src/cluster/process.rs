@@ -6,6 +6,7 @@ use bytes::Bytes;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, DiskOp, Duration, Peer, SessionId, Status, Time};
+use upwell_session::{ChannelId, Signal};
 
 use super::blobs::Blobs;
 use super::disk::{Disk, written_bytes};
@@ -14,7 +15,6 @@ use super::network::{Cargo, Packet, address_of, host_at};
 use super::writer::Writer;
 use crate::client::{Delivery, DriverEvent, End, Pipe, Upload, Worker};
 use crate::context::{Context, DriverId, Event, Life};
-use crate::hotline::Signal;
 use crate::oracle::Promise;
 use crate::tripwire::PLANTED;
 use crate::workload::BLOB_BYTES;
@@ -34,13 +34,13 @@ enum Client {
 struct Session {
     client: Client,
     last_reply: Time,
-    /// Its end of its latest hotline.
-    hotline: Option<End>,
+    /// Its end of its latest direct channel.
+    channel: Option<End>,
 }
 
 impl Session {
     fn new(client: Client, last_reply: Time) -> Self {
-        Session { client, last_reply, hotline: None }
+        Session { client, last_reply, channel: None }
     }
 }
 
@@ -183,9 +183,9 @@ impl Process {
                     worker.wake(cx);
                 }
             }
-            HostEvent::Hotline(session, number, signal) => {
+            HostEvent::Signal(session, channel, signal) => {
                 if let Some(worker) = self.worker(session) {
-                    worker.hear_hotline(number, signal, cx);
+                    worker.hear_signal(channel, signal, cx);
                 }
             }
             HostEvent::Computed(session, step) => {
@@ -247,24 +247,24 @@ impl Process {
 
     fn remove(&mut self, id: SessionId, cx: &mut Context) -> Option<Session> {
         let mut session = self.sessions.remove(&id)?;
-        if let Some(end) = &mut session.hotline {
-            end.send(Signal::HungUp, cx);
+        if let Some(end) = &mut session.channel {
+            end.send(Signal::Closed, cx);
         }
         Some(session)
     }
 
     /// Now and then a worker is left without its end, as if it had no descriptor to spare.
     fn join(&mut self, [one, other]: [SessionId; 2], cx: &mut Context) {
-        let number = cx.new_session().0;
+        let channel = ChannelId(cx.new_session().0);
         for (id, peer) in [(one, other), (other, one)] {
-            let mut end = End::new(number, self.life, peer);
+            let mut end = End::new(channel, self.life, peer);
             match self.sessions.get_mut(&id) {
-                Some(session) if !cx.rng.percent(2) => session.hotline = Some(end),
+                Some(session) if !cx.rng.percent(2) => session.channel = Some(end),
                 session => {
                     if let Some(session) = session {
-                        session.hotline = None;
+                        session.channel = None;
                     }
-                    end.send(Signal::HungUp, cx);
+                    end.send(Signal::Closed, cx);
                 }
             }
         }
@@ -391,8 +391,8 @@ impl Process {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let blobs = reply.values().filter_map(|value| value.blob());
         let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
-        let hotline = session.hotline.clone().filter(|_| matches!(reply, Reply::Hotline { .. } | Reply::Listen));
-        let delivery = Delivery { loans: loans.collect(), reply, hotline };
+        let channel = session.channel.clone().filter(|_| matches!(reply, Reply::Hotline { .. } | Reply::Listen));
+        let delivery = Delivery { loans: loans.collect(), reply, channel };
         let event = match session.client {
             Client::Worker(_) => Event::Host(self.life, HostEvent::ToWorker(id, delivery)),
             Client::Driver(driver) => Event::Driver(driver, DriverEvent::Heard(id, Box::new(delivery))),
