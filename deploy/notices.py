@@ -84,6 +84,8 @@ def notices(packages: list[dict]) -> str:
         kin = [other for other in packages if other["repository"] == package["repository"]]
         files = (file for other in kin for file in Path(other["manifest_path"]).parent.rglob("*"))
         texts = {file.read_text().strip() for file in files if file.is_file() and names.match(file.name)}
+        # Zstandard's own sources offer the GPL as well, and we take its other licence.
+        texts = {text for text in texts if not text.startswith("GNU GENERAL PUBLIC LICENSE")}
         if not texts and not is_apache:
             sys.exit(f"{package['name']} comes without the text of its licence.")
         for text in sorted(texts):
