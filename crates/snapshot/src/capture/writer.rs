@@ -64,7 +64,8 @@ impl Job<'_> {
         let frozen = Frozen::fork()?;
         _ = rustix::thread::set_name(c"upwell-image");
         probe_allocators();
-        let open = sys::open_descriptors()?;
+        let mut open = sys::open_descriptors()?;
+        open.retain(|number| !frozen.descriptors().contains(number));
         for &number in open.iter().filter(|number| ![self.out, self.report].contains(number)) {
             // SAFETY: their owners never run here.
             unsafe { sys::close(number) };

@@ -27,9 +27,9 @@ const MAGIC: &[u8; 8] = b"upwlimg\x01";
 const TRAILER_BYTES: usize = 8 + size_of::<Digest>() + MAGIC.len();
 const COMPRESSION_LEVEL: i32 = 1;
 
-type Digest = [u8; 16];
+pub type Digest = [u8; 16];
 
-fn digest(bytes: &[u8]) -> Digest {
+pub fn digest(bytes: &[u8]) -> Digest {
     xxh3_128(bytes).to_le_bytes()
 }
 

@@ -51,10 +51,10 @@ impl PageTable {
     }
 }
 
-pub struct PageWriter<W> {
+pub struct PageWriter<'a, W> {
     out: W,
     table: PageTable,
-    earlier: Vec<ImageId>,
+    earlier: &'a [Index],
     known: FxHashMap<Digest, Location>,
     block: Vec<u8>,
     packed: Vec<u8>,
@@ -62,8 +62,8 @@ pub struct PageWriter<W> {
     body: Xxh3,
 }
 
-impl<W: Write> PageWriter<W> {
-    pub fn new(out: W, earlier: &[Index]) -> io::Result<Self> {
+impl<'a, W: Write> PageWriter<'a, W> {
+    pub fn new(out: W, earlier: &'a [Index]) -> io::Result<Self> {
         let mut known = FxHashMap::default();
         known.reserve(earlier.iter().map(|index| index.manifest.pages.digests.len()).sum());
         for (image, index) in (1..).zip(earlier) {
@@ -74,7 +74,7 @@ impl<W: Write> PageWriter<W> {
         Ok(PageWriter {
             out,
             table: PageTable::default(),
-            earlier: earlier.iter().map(Index::id).collect(),
+            earlier,
             known,
             block: Vec::with_capacity(BLOCK_BYTES),
             packed: Vec::with_capacity(zstd::compress_bound(BLOCK_BYTES)),
@@ -85,16 +85,33 @@ impl<W: Write> PageWriter<W> {
 
     pub fn add(&mut self, address: usize, page: &[u8]) -> io::Result<()> {
         let digest = digest(page);
-        let location = *self.known.entry(digest).or_insert_with(|| {
-            self.block.extend_from_slice(page);
-            self.table.digests.push(digest);
-            Location { image: 0, page: self.table.digests.len() as u32 - 1 }
-        });
+        if self.add_if_known(address, digest) {
+            return Ok(());
+        }
+        let location = Location { image: 0, page: self.table.digests.len() as u32 };
+        self.known.insert(digest, location);
+        self.table.digests.push(digest);
+        self.refer(address, location);
+        self.block.extend_from_slice(page);
+        if self.block.len() == BLOCK_BYTES { self.write_block() } else { Ok(()) }
+    }
+
+    pub fn add_if_known(&mut self, address: usize, digest: Digest) -> bool {
+        // Most often it is the page after the last one, and finding it so spares a miss of the cache.
+        let next = self.table.runs.last().map(|run| Location { page: run.first.page + run.pages as u32, ..run.first });
+        let is_there = |next: &Location| {
+            let index = (next.image as usize).checked_sub(1).map(|place| &self.earlier[place]);
+            index.is_some_and(|index| index.manifest.pages.digests.get(next.page as usize) == Some(&digest))
+        };
+        let location = next.filter(is_there).or_else(|| self.known.get(&digest).copied());
+        location.map(|location| self.refer(address, location)).is_some()
+    }
+
+    fn refer(&mut self, address: usize, location: Location) {
         match self.table.runs.last_mut() {
             Some(run) if run.is_followed_by(address, location) => run.pages += 1,
             _ => self.table.runs.push(Run { address, pages: 1, first: location }),
         }
-        if self.block.len() == BLOCK_BYTES { self.write_block() } else { Ok(()) }
     }
 
     fn write_block(&mut self) -> io::Result<()> {
@@ -115,7 +132,7 @@ impl<W: Write> PageWriter<W> {
         for run in table.runs.iter_mut().filter(|run| run.first.image != 0) {
             let place = run.first.image as usize - 1;
             run.first.image = *renumbered[place].get_or_insert_with(|| {
-                table.needs.push(self.earlier[place]);
+                table.needs.push(self.earlier[place].id);
                 table.needs.len() as u32
             });
         }
