@@ -84,7 +84,7 @@ def torch() -> Iterator[bytes]:
         optimizer.zero_grad()
         loss.backward()
         optimizer.step()
-        yield loss.detach().numpy().tobytes()
+        yield loss.item().hex().encode()
 
 
 SUBJECTS = {subject.__name__: subject for subject in (plain, mujoco, pybullet, torch)}
@@ -154,7 +154,7 @@ def compare(subject: str, folder: Path, interval_s: float) -> tuple[dict, dict, 
 
     def run(*arguments: object) -> dict:
         command = [sys.executable, "-m", "benchmarks.images", "--interval-s", interval_s, *arguments]
-        output = subprocess.run(map(str, command), stdout=subprocess.PIPE, check=True, cwd=ROOT).stdout
+        output = subprocess.run([*map(str, command)], stdout=subprocess.PIPE, check=True, cwd=ROOT).stdout
         return json.loads(output.splitlines()[-1])
 
     captured = run("capture", subject, folder)

@@ -1,6 +1,9 @@
 """Process images of CPython, without a cluster. `crates/snapshot/tests` has what does not depend on Python."""
 
 import platform
+import subprocess
+import sys
+import textwrap
 
 import pytest
 
@@ -15,3 +18,70 @@ def test_a_simulator_restored_in_the_middle_of_its_loop_goes_on_as_its_twin_does
     assert "restore_ms" in restored
     assert captured["digest"] == restored["digest"] == twin["digest"]
     assert captured["delta"]["size_mb"] < captured["full"]["size_mb"] / 2
+
+
+def run(program, *wrapper, folder):
+    if wrapper and subprocess.run([*wrapper, "true"]).returncode != 0:
+        pytest.skip("namespaces are not allowed here")
+    prelude = "import os, sys\nfrom upwell._native import *\n"
+    command = [*wrapper, sys.executable, "-c", prelude + textwrap.dedent(program)]
+    return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, text=True, check=True, timeout=60).stdout
+
+
+RESTORE = "restore_image([open('image', 'rb').read()])"
+
+
+def test_sleeping_threads_and_event_loops_wake_on_a_machine_whose_clock_is_behind(tmp_path):
+    program = """
+        import asyncio, concurrent.futures, multiprocessing, threading, time
+
+        def tick(wait):
+            while True:
+                wait(0.05)
+                ticks[wait].set()
+
+        ticks = {wait: threading.Event() for wait in (time.sleep, threading.Event().wait)}
+        loop, pool = asyncio.new_event_loop(), concurrent.futures.ThreadPoolExecutor(2)
+        lock = multiprocessing.get_context("fork").Lock()
+        for target, *arguments in [(loop.run_forever,), *((tick, wait) for wait in ticks)]:
+            threading.Thread(target=target, args=arguments, daemon=True).start()
+
+        def check():
+            with lock:
+                work = asyncio.run_coroutine_threadsafe(asyncio.sleep(0.01, 6), loop)
+                return work.result() * pool.submit(int, "7").result()
+
+        def all_are_asleep():
+            others = set(os.listdir("/proc/self/task")) - {str(os.getpid())}
+            return all("(sleeping)" in open(f"/proc/self/task/{id}/status").read() for id in others)
+
+        check()
+        while not all_are_asleep():
+            time.sleep(0.01)
+        with open("image", "wb") as out:
+            outcome = capture_image(out.fileno())
+        if isinstance(outcome, Resumed):
+            for _ in range(2):
+                for event in ticks.values():
+                    event.clear()
+                    event.wait()
+            print(check())
+        else:
+            outcome.wait()
+    """
+    run(program, "unshare", "--map-root-user", "--fork", "--time", "--monotonic=1000000", folder=tmp_path)
+    assert run(RESTORE, folder=tmp_path) == "42\n"
+
+
+def test_a_process_that_has_opened_a_gpu_is_declined_at_once(tmp_path):
+    program = """
+        import socket
+        other, gpu = socket.socket(), open("/dev/nvidia0", "w")
+        try:
+            capture_image(os.memfd_create("image"))
+        except SnapshotDeclined as declined:
+            print(declined, declined.is_passing)
+    """
+    own_devices = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs none /dev && exec "$@"', "sh"]
+    said = run(program, *own_devices, folder=tmp_path)
+    assert said == "it uses a GPU (/dev/nvidia0), whose state is outside the process False\n"

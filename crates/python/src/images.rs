@@ -5,8 +5,8 @@ use std::slice;
 
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
-use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Writer};
 
@@ -62,6 +62,7 @@ pub fn capture_image<'py>(
         leave_mappings,
         copy_ranges: copy_ranges.into_iter().map(|(start, bytes)| start..start + bytes).collect(),
     };
+    let process = std::process::id();
     // SAFETY: the caller keeps the file open for the call, and answers for what it leaves out.
     let captured = unsafe { upwell_snapshot::capture(BorrowedFd::borrow_raw(out_fd.into()), &options) };
     match captured.map_err(|why| declined(py, why))? {
@@ -70,8 +71,44 @@ pub fn capture_image<'py>(
             Ok(Bound::new(py, ImageWriter { writer: Some(writer), pause_s, descriptor })?.into_any())
         }
         Captured::Resumed(resumed) => {
+            keep_event_loops_running(py, process);
             let fds = resumed.descriptors.into_iter().map(IntoRawFd::into_raw_fd).collect();
             Ok(Bound::new(py, Resumed { note: PyBytes::new(py, &resumed.note).unbind(), fds })?.into_any())
+        }
+    }
+}
+
+/// Before 3.12, asyncio notes the process in which a thread's loop began to run, and in any other says that none is.
+fn keep_event_loops_running(py: Python, old_process: u32) {
+    #[repr(C)]
+    struct RunningLoopHolder {
+        header: ffi::PyObject,
+        event_loop: *mut ffi::PyObject,
+        process: u32,
+    }
+
+    if py.version_info() >= (3, 12) {
+        return;
+    }
+    // SAFETY: with the interpreter's lock, these versions let a thread take another's state for a moment, and remove
+    // none meanwhile. Only a holder is kept under that key, and it has had this layout since 3.7.
+    unsafe {
+        let mut thread = ffi::PyInterpreterState_ThreadHead(ffi::PyInterpreterState_Get());
+        while !thread.is_null() {
+            let own = ffi::PyThreadState_Swap(thread);
+            let locals = ffi::PyThreadState_GetDict();
+            ffi::PyThreadState_Swap(own);
+            let holder = (!locals.is_null())
+                .then(|| ffi::PyDict_GetItemString(locals, c"__asyncio_running_event_loop__".as_ptr()));
+            let holder = holder.filter(|it| {
+                !it.is_null() && (*ffi::Py_TYPE(*it)).tp_basicsize as usize == size_of::<RunningLoopHolder>()
+            });
+            if let Some(holder) =
+                holder.map(|it| &mut *it.cast::<RunningLoopHolder>()).filter(|it| it.process == old_process)
+            {
+                holder.process = std::process::id();
+            }
+            thread = ffi::PyThreadState_Next(thread);
         }
     }
 }

@@ -23,6 +23,8 @@ const READ_PAGES: usize = 64;
 const PAGEMAP_READ_PAGES: usize = 8192;
 /// Digests that the frozen copy gathers on its stack, which may be a small one.
 const DIGEST_BATCH: usize = 256;
+/// It uses no more of the stack than this.
+const OWN_STACK_BYTES: usize = 64 << 10;
 
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
@@ -130,9 +132,12 @@ fn hash_on_request(mut requests: UnixStream, mut digests: &File) -> io::Result<(
     while requests.read_exact(request.as_flattened_mut()).is_ok() {
         let [start, end] = request.map(usize::from_ne_bytes);
         for address in (start..end).step_by(PAGE_BYTES) {
-            // SAFETY: the writer asks only for pages that are mapped for reading. The few that change meanwhile, on
-            // this stack or in memory shared with others, do so only in parts that nothing depends on.
-            batch[count] = digest(unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(address), PAGE_BYTES) });
+            batch[count] = match address.abs_diff(sys::address(&request)) < OWN_STACK_BYTES {
+                // No page has this digest, so the writer will read it.
+                true => Digest::default(),
+                // SAFETY: the writer asks only for pages that can be read, and nothing here writes to those.
+                false => digest(unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(address), PAGE_BYTES) }),
+            };
             count = (count + 1) % DIGEST_BATCH;
             if count == 0 {
                 digests.write_all(batch.as_flattened())?;

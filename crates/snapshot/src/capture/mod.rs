@@ -82,11 +82,8 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
     // Until they are released nothing may allocate, not even an error.
     let mask = sys::set_signal_mask(u64::MAX);
     let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
-    let listing = descriptors
-        .refresh()
-        .map_err(io::Error::from)
-        .and(shared.save())
-        .and_then(|()| sys::read_into(c"/proc/thread-self/maps", &mut listing));
+    let listing =
+        descriptors.refresh().and(shared.save()).and_then(|()| sys::read_into(c"/proc/thread-self/maps", &mut listing));
     let mut forked = Err(io::ErrorKind::Other.into());
     let restored = match listing {
         Ok(listing) => {

@@ -12,7 +12,7 @@ use super::layout::{self, PrivatelyShared};
 use super::memory::Frozen;
 use crate::arch::Context;
 use crate::descriptors::Inventory;
-use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements};
+use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements, outputs};
 use crate::maps::{self, Mapping};
 use crate::process::{self, Bounds, SignalAction};
 use crate::{Declined, Options, sys};
@@ -87,6 +87,7 @@ impl Job<'_> {
         let out = ManuallyDrop::new(unsafe { File::from_raw_fd(self.out) });
         let mut pages = PageWriter::new(&*out, &earlier)?;
         frozen.copy(&regions, &mut pages)?;
+        outputs::write(&files.files, &mut pages)?;
         let manifest = Manifest {
             requirements: Requirements::here(self.has_threads, files.files, paths)?,
             regions: regions.into_iter().map(|(region, _)| region).collect(),

@@ -1,20 +1,24 @@
 //! Finds what each descriptor is. That allocates, so it is done before the pause and confirmed during it.
 
-use std::fs;
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, fstatfs, stat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 
+use super::channels::{self, field, hex_field};
 use super::{Descriptor, Target};
 use crate::image::FileCatalog;
-use crate::sys::{self, borrow, syscall};
+use crate::sys::{self, borrow};
 use crate::{Declined, Options};
 
 const STATELESS_DEVICES: &[&str] = &["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
 const GPU_DEVICES: &[&str] = &["/dev/nvidia", "/dev/dri/", "/dev/kfd", "/dev/dxg", "/dev/accel"];
 const KERNEL_FILESYSTEMS: &[i64] = &[libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC];
+
+const LEADS_OUT: &str = "leads out of the process";
+const MAX_QUEUED_BYTES: usize = 64 << 10;
 
 pub struct Inventory(Vec<Entry>);
 
@@ -27,6 +31,8 @@ struct Entry {
     flags: OFlags,
     closes_on_exec: bool,
     offset: u64,
+    /// What is queued in a channel, or what the kernel says of a counter or a set. Its room is made beforehand.
+    contents: Vec<u8>,
 }
 
 enum Kind {
@@ -35,6 +41,12 @@ enum Kind {
     Duplicate(RawFd),
     File,
     Path,
+    /// With the inode of its other end, which for a pipe is its own.
+    Channel {
+        peer: u64,
+    },
+    EventCounter,
+    Epoll,
 }
 
 impl Inventory {
@@ -47,7 +59,16 @@ impl Inventory {
             let (Ok(path), Ok(status), Ok(flags)) = (path, fstat(borrow(number)), fcntl_getfl(borrow(number))) else {
                 continue;
             };
-            entries.push(Entry { number, path, kind: Kind::Left, status, flags, closes_on_exec: true, offset: 0 });
+            entries.push(Entry {
+                number,
+                path,
+                kind: Kind::Left,
+                status,
+                flags,
+                closes_on_exec: true,
+                offset: 0,
+                contents: Vec::new(),
+            });
         }
         // A GPU's driver holds other descriptors too, and this is the reason that the user should hear.
         if let Some(gpu) = entries.iter().find(|entry| is_gpu(&entry.path)) {
@@ -64,11 +85,44 @@ impl Inventory {
                 entry.classify(&entries[..place]).map_err(|why| entry.decline(why))?
             };
         }
-        Ok(Inventory(entries))
+        for entry in &mut entries {
+            if matches!(entry.kind, Kind::Channel { .. } | Kind::EventCounter | Kind::Epoll) {
+                entry.contents = vec![0; MAX_QUEUED_BYTES];
+            }
+        }
+        let inventory = Inventory(entries);
+        for entry in inventory.0.iter().filter(|entry| matches!(entry.kind, Kind::Channel { .. })) {
+            inventory.other_end(entry)?;
+        }
+        Ok(inventory)
+    }
+
+    fn other_end(&self, end: &Entry) -> Result<RawFd, Declined> {
+        let is_joined = |one: &Entry, other: &Entry| {
+            matches!(one.kind, Kind::Channel { peer } if peer == other.status.st_ino)
+                && one.status.st_dev == other.status.st_dev
+        };
+        let is_opposite =
+            |other: &Entry| !end.is_pipe() || (end.flags ^ other.flags) & OFlags::ACCMODE == OFlags::WRONLY;
+        let mut joined = self.0.iter().filter(|it| it.number != end.number && is_joined(end, it) && is_joined(it, end));
+        match (joined.next(), joined.next()) {
+            (Some(other), None) if is_opposite(other) => Ok(other.number),
+            _ => Err(end.decline(LEADS_OUT)),
+        }
+    }
+
+    fn describe_set(&self, set: &Entry) -> Result<Target, Declined> {
+        let is_carried = |watch: &channels::Watch| {
+            let entry = self.0.iter().find(|it| (it.number, it.status.st_ino) == (watch.number, watch.inode));
+            entry.is_some_and(|entry| !matches!(entry.kind, Kind::Left | Kind::Inherited))
+        };
+        let watches =
+            channels::watches(&String::from_utf8_lossy(&set.contents)).filter(|all| all.iter().all(is_carried));
+        watches.map(Target::Epoll).ok_or_else(|| set.decline("watches a descriptor that is not carried"))
     }
 
     /// Reads what the writer could not, since it shares offsets and flags with the process. It does not allocate.
-    pub fn refresh(&mut self) -> Result<(), rustix::io::Errno> {
+    pub fn refresh(&mut self) -> io::Result<()> {
         for entry in &mut self.0 {
             let descriptor = borrow(entry.number);
             if matches!(entry.kind, Kind::Left) {
@@ -76,11 +130,23 @@ impl Inventory {
             }
             let status = fstat(descriptor)?;
             if !is_same_file(&status, &entry.status) {
-                return Err(rustix::io::Errno::BADF);
+                return Err(rustix::io::Errno::BADF.into());
             }
             (entry.status, entry.flags) = (status, fcntl_getfl(descriptor)?);
             entry.closes_on_exec = fcntl_getfd(descriptor)?.contains(FdFlags::CLOEXEC);
             entry.offset = if matches!(entry.kind, Kind::File) { tell(descriptor)? } else { 0 };
+            let length = match entry.kind {
+                Kind::Channel { .. } if !entry.flags.contains(OFlags::WRONLY) => {
+                    channels::peek(entry.number, entry.is_pipe(), &mut entry.contents)?
+                }
+                Kind::EventCounter | Kind::Epoll => {
+                    let info =
+                        sys::read_line(format_args!("/proc/thread-self/fdinfo/{}", entry.number), &mut entry.contents);
+                    info.ok_or(io::ErrorKind::FileTooLarge)?.len()
+                }
+                _ => 0,
+            };
+            entry.contents.truncate(length);
         }
         Ok(())
     }
@@ -112,6 +178,17 @@ impl Inventory {
                     paths.push(entry.path.clone());
                     Target::Path(entry.path.clone())
                 }
+                Kind::Channel { .. } => {
+                    let other_end = self.other_end(entry)?;
+                    Target::Channel { is_pipe: entry.is_pipe(), other_end, queued: entry.contents.clone() }
+                }
+                Kind::EventCounter => {
+                    let info = String::from_utf8_lossy(&entry.contents);
+                    let state = hex_field(&info, "eventfd-count:").zip(field(&info, "eventfd-semaphore:"));
+                    let (count, semaphore) = state.ok_or_else(|| entry.decline("cannot be read on this kernel"))?;
+                    Target::EventCounter { count, is_semaphore: semaphore == "1" }
+                }
+                Kind::Epoll => self.describe_set(entry)?,
             };
             let Entry { number, closes_on_exec, flags, .. } = *entry;
             descriptors.push(Descriptor { number, closes_on_exec, flags: flags.bits(), target });
@@ -126,26 +203,35 @@ impl Entry {
         if is_stateless && self.flags.contains(OFlags::PATH) {
             return Ok(Kind::Left); // By an earlier restore.
         }
-        for other in earlier.iter().filter(|other| is_same_file(&self.status, &other.status)) {
-            match share_an_offset(self.number, other.number) {
-                Some(true) if !matches!(other.kind, Kind::Left) => return Ok(Kind::Duplicate(other.number)),
-                None if !is_stateless => return Err("may share its offset with another, and `kcmp` is forbidden"),
-                _ => {}
-            }
+        let is_original = |other: &&Entry| {
+            !matches!(other.kind, Kind::Left)
+                && is_same_file(&self.status, &other.status)
+                && are_duplicates(self.number, other.number)
+        };
+        if let Some(original) = earlier.iter().find(is_original) {
+            return Ok(Kind::Duplicate(original.number));
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
         match FileType::from_raw_mode(self.status.st_mode) {
             FileType::CharacterDevice if is_stateless => Ok(Kind::Path),
             FileType::RegularFile | FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
             FileType::RegularFile | FileType::Directory if is_the_kernels() => Err("describes this machine"),
-            FileType::RegularFile | FileType::Directory if self.is_locked() => Err("holds a lock"),
+            FileType::RegularFile | FileType::Directory if self.info().contains("\nlock:") => Err("holds a lock"),
             FileType::RegularFile if self.flags.contains(OFlags::RDWR) => {
                 Err("is open for both reading and writing, so a restored process could read its own future")
             }
             FileType::RegularFile if !self.flags.contains(OFlags::PATH) => Ok(Kind::File),
             FileType::Directory if tell(borrow(self.number)).unwrap_or(0) != 0 => Err("is being listed"),
             FileType::Directory => Ok(Kind::Path),
-            FileType::Socket | FileType::Fifo => Err("leads out of the process"),
+            FileType::Fifo if self.path.is_relative() => Ok(Kind::Channel { peer: self.status.st_ino }),
+            FileType::Socket if field(&self.info(), "scm_fds:").is_none_or(|queued| queued == "0") => {
+                channels::socket_peer(self.number, self.status.st_ino)
+                    .map(|peer| Kind::Channel { peer })
+                    .ok_or(LEADS_OUT)
+            }
+            FileType::Socket | FileType::Fifo => Err(LEADS_OUT),
+            _ if self.path == Path::new("anon_inode:[eventfd]") => Ok(Kind::EventCounter),
+            _ if self.path == Path::new("anon_inode:[eventpoll]") => Ok(Kind::Epoll),
             _ => Err("has state in the kernel"),
         }
     }
@@ -154,8 +240,12 @@ impl Entry {
         stat(&self.path).is_ok_and(|named| is_same_file(&named, &self.status))
     }
 
-    fn is_locked(&self) -> bool {
-        fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", self.number)).is_ok_and(|it| it.contains("\nlock:"))
+    fn is_pipe(&self) -> bool {
+        FileType::from_raw_mode(self.status.st_mode) == FileType::Fifo
+    }
+
+    fn info(&self) -> String {
+        fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", self.number)).unwrap_or_default()
     }
 
     fn decline(&self, why: &str) -> Declined {
@@ -171,8 +261,19 @@ fn is_same_file(one: &Stat, other: &Stat) -> bool {
     (one.st_dev, one.st_ino) == (other.st_dev, other.st_ino)
 }
 
-fn share_an_offset(one: RawFd, other: RawFd) -> Option<bool> {
-    let process = std::process::id() as usize;
-    // SAFETY: it only compares two descriptors.
-    unsafe { syscall(libc::SYS_kcmp, [process, process, 0, one as usize, other as usize]) }.ok().map(|order| order == 0)
+/// Whether they are one open file, with one offset. Containers forbid `kcmp`, so this marks one and looks at the other.
+fn are_duplicates(one: RawFd, other: RawFd) -> bool {
+    const F_SETSIG: i32 = 10;
+    const F_GETSIG: i32 = 11;
+    // SAFETY: the mark is the signal that a file would send if it were asked to, which hardly any is. It is put back.
+    unsafe {
+        let before = libc::fcntl(one, F_GETSIG);
+        if before < 0 || before != libc::fcntl(other, F_GETSIG) {
+            return false;
+        }
+        libc::fcntl(one, F_SETSIG, if before == 0 { libc::SIGIO } else { 0 });
+        let has_followed = libc::fcntl(other, F_GETSIG) != before;
+        libc::fcntl(one, F_SETSIG, before);
+        has_followed
+    }
 }

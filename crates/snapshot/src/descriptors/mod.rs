@@ -1,5 +1,6 @@
 //! Descriptors are opened again to the same thing under the same number, or else there is no image.
 
+mod channels;
 mod inventory;
 mod reopening;
 
@@ -8,6 +9,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use self::channels::Watch;
 pub use self::inventory::Inventory;
 pub use self::reopening::Reopened;
 use crate::image::FileId;
@@ -35,4 +37,15 @@ enum Target {
     },
     /// A folder, or a device without state.
     Path(PathBuf),
+    /// One end of a pipe or a pair of sockets, and what was waiting to be read from it.
+    Channel {
+        is_pipe: bool,
+        other_end: RawFd,
+        queued: Vec<u8>,
+    },
+    EventCounter {
+        count: u64,
+        is_semaphore: bool,
+    },
+    Epoll(Vec<Watch>),
 }

@@ -1,11 +1,16 @@
-use std::fs::File;
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
 
-use rustix::fs::{Mode, OFlags, SeekFrom, open, seek};
-use rustix::io::fcntl_dupfd_cloexec;
+use rustix::event::{EventfdFlags, epoll, eventfd};
+use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_setfl, open, seek};
+use rustix::io::{fcntl_dupfd_cloexec, write};
+use rustix::pipe::pipe;
 
+use super::channels::Watch;
 use super::{Descriptor, Target};
+use crate::image::OpenedFile;
 use crate::sys::{self, borrow, syscall};
 
 /// An image's descriptors, open under spare numbers. Nothing has been created, cut short or written.
@@ -13,14 +18,17 @@ pub struct Reopened {
     /// Each with the number that it is to have, and whether it closes on `exec`.
     waiting: Vec<(OwnedFd, RawFd, bool)>,
     passed: Vec<OwnedFd>,
+    /// An `epoll` set knows its members by their numbers, so they join it last.
+    watches: Vec<(RawFd, Watch)>,
 }
 
 impl Reopened {
     /// `files` are the image's, already checked. `own` are those that the process had before it began to restore, and
     /// `pass` are to outlive that, under any numbers.
-    pub fn open(descriptors: &[Descriptor], files: &[File], own: &[RawFd], pass: &[RawFd]) -> io::Result<Self> {
+    pub fn open(descriptors: &[Descriptor], files: &[OpenedFile], own: &[RawFd], pass: &[RawFd]) -> io::Result<Self> {
         let spare = descriptors.iter().map(|descriptor| descriptor.number + 1).max().unwrap_or(0);
         let mut waiting: Vec<(OwnedFd, RawFd, bool)> = Vec::new();
+        let (mut ends, mut watches) = (BTreeMap::<RawFd, OwnedFd>::new(), Vec::new());
         let dud = || open("/dev/null", OFlags::PATH, Mode::empty());
         for &Descriptor { number, closes_on_exec, flags, ref target } in descriptors {
             let flags = OFlags::from_bits_retain(flags) - OFlags::NOFOLLOW;
@@ -33,17 +41,46 @@ impl Reopened {
                 }
                 Target::File { file, offset } => {
                     // Not by its path, which may have been given to another file since the check.
-                    let checked = format!("/proc/thread-self/fd/{}", files[file.0].as_raw_fd());
+                    let checked = format!("/proc/thread-self/fd/{}", files[file.0].file.as_raw_fd());
                     let opened = open(checked, flags, Mode::empty())?;
                     seek(&opened, SeekFrom::Start(*offset))?;
                     opened
                 }
                 Target::Path(path) => open(path, flags, Mode::empty())?,
+                Target::Channel { is_pipe, other_end, queued } => {
+                    if !ends.contains_key(&number) {
+                        let (one, other) = match is_pipe {
+                            true if flags.contains(OFlags::WRONLY) => {
+                                pipe().map(|(reader, writer)| (writer, reader))?
+                            }
+                            true => pipe()?,
+                            false => UnixStream::pair().map(|(one, other)| (one.into(), other.into()))?,
+                        };
+                        ends.extend([(number, one), (*other_end, other)]);
+                    }
+                    if !queued.is_empty() && write(&ends[other_end], queued)? != queued.len() {
+                        return Err(io::ErrorKind::WriteZero.into());
+                    }
+                    ends[&number].try_clone()?
+                }
+                Target::EventCounter { count, is_semaphore } => {
+                    let counter =
+                        eventfd(0, if *is_semaphore { EventfdFlags::SEMAPHORE } else { EventfdFlags::empty() })?;
+                    write(&counter, &count.to_ne_bytes())?;
+                    counter
+                }
+                Target::Epoll(members) => {
+                    watches.extend(members.iter().map(|watch| (number, *watch)));
+                    epoll::create(epoll::CreateFlags::empty())?
+                }
             };
+            if matches!(target, Target::Channel { .. } | Target::EventCounter { .. }) {
+                fcntl_setfl(&opened, flags)?;
+            }
             waiting.push((fcntl_dupfd_cloexec(opened.as_fd(), spare)?, number, closes_on_exec));
         }
         let passed = pass.iter().map(|&number| fcntl_dupfd_cloexec(borrow(number), spare));
-        Ok(Reopened { waiting, passed: passed.collect::<Result<_, _>>()? })
+        Ok(Reopened { waiting, watches, passed: passed.collect::<Result<_, _>>()? })
     }
 
     pub fn passed(&self) -> impl Iterator<Item = RawFd> {
@@ -61,6 +98,10 @@ impl Reopened {
             // SAFETY: the caller's promise.
             unsafe { syscall(libc::SYS_dup3, [opened.as_raw_fd() as usize, number as usize, flags]) }?;
             kept.push(number);
+        }
+        for (set, Watch { number, events, data, .. }) in self.watches {
+            let (data, events) = (epoll::EventData::new_u64(data), epoll::EventFlags::from_bits_retain(events));
+            epoll::add(borrow(set), borrow(number), data, events)?;
         }
         for number in sys::open_descriptors()?.into_iter().filter(|number| !kept.contains(number)) {
             // SAFETY: the caller's promise.

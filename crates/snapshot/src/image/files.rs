@@ -8,9 +8,11 @@ use std::time::{Duration, SystemTime};
 
 use object::read::elf::{FileHeader, ProgramHeader};
 use object::{Endianness, ReadCache};
+use rustix::fs::{Access, MemfdFlags, access, memfd_create};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::outputs::MAX_CARRIED_BYTES;
 use super::{Digest, Index, digest};
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
@@ -27,7 +29,8 @@ pub struct FileId(pub usize);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NeededFile {
     pub path: PathBuf,
-    bytes: u64,
+    pub bytes: u64,
+    pub mode: u32,
     /// The process was writing it, so only its beginning has to match.
     may_grow: bool,
     digest: Digest,
@@ -60,18 +63,37 @@ fn open(path: &Path) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open(path)
 }
 
+pub struct OpenedFile {
+    pub file: File,
+    /// If the file is absent, and this is memory that is to be filled from the image.
+    pub(super) stands_in_for: Option<NeededFile>,
+}
+
 impl NeededFile {
+    pub fn is_carried(&self) -> bool {
+        self.may_grow && self.bytes <= MAX_CARRIED_BYTES
+    }
+
+    fn can_be_made(&self) -> bool {
+        let nearest = self.path.ancestors().find(|path| path.symlink_metadata().is_ok());
+        nearest.is_some_and(|folder| folder.is_dir() && access(folder, Access::WRITE_OK).is_ok())
+    }
+
     /// The file, or else what is lacking.
-    pub fn open(&self, boot: Digest) -> Result<File, String> {
+    pub fn open(&self, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
         let check = || {
+            if self.is_carried() && !self.path.exists() && self.can_be_made() {
+                let file = memfd_create(c"output", MemfdFlags::CLOEXEC)?.into();
+                return Ok(Some(OpenedFile { file, stands_in_for: Some(self.clone()) }));
+            }
             let file = open(&self.path)?;
             let metadata = file.metadata()?;
             let is_same = metadata.is_file()
                 && (metadata.len() == self.bytes || (self.may_grow && metadata.len() > self.bytes))
                 && (self.stamp == Some(Stamp::of(&metadata, boot))
                     || digest_of(&file, self.bytes, self.may_grow)? == self.digest);
-            io::Result::Ok(is_same.then_some(file))
+            io::Result::Ok(is_same.then_some(OpenedFile { file, stands_in_for: None }))
         };
         match check() {
             Ok(Some(file)) => Ok(file),
@@ -124,7 +146,7 @@ impl<'a> FileCatalog<'a> {
     /// `written` is how long the file was at the pause, if the process is writing it.
     pub fn add(&mut self, path: &Path, written: Option<u64>) -> io::Result<FileId> {
         let may_grow = written.is_some();
-        if let Some(place) = self.files.iter().position(|file| file.path == path && !file.may_grow && !may_grow) {
+        if let Some(place) = self.files.iter().position(|file| file.path == path && file.may_grow == may_grow) {
             return Ok(FileId(place));
         }
         let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
@@ -141,7 +163,8 @@ impl<'a> FileCatalog<'a> {
         if !may_grow && (self.paused_at..=SystemTime::now()).contains(&changed) {
             return Err(named(io::Error::other("it changed while the image was being written")));
         }
-        self.files.push(NeededFile { path: path.into(), bytes, may_grow, digest, stamp: is_settled.then_some(stamp) });
+        let (path, mode, stamp) = (path.into(), metadata.mode() & 0o777, is_settled.then_some(stamp));
+        self.files.push(NeededFile { path, bytes, mode, may_grow, digest, stamp });
         Ok(FileId(self.files.len() - 1))
     }
 }

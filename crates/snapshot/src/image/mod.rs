@@ -4,6 +4,7 @@
 //! or all zeros, is not mentioned. So an image is a delta against whatever its writer was told will be kept.
 
 mod files;
+pub mod outputs;
 mod pages;
 mod requirements;
 
@@ -14,7 +15,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::files::{FileCatalog, FileId};
+pub use self::files::{FileCatalog, FileId, OpenedFile};
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
 use crate::Refused;

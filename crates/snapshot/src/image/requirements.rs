@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use super::files::{self, NeededFile};
+use super::files::{self, NeededFile, OpenedFile};
 use crate::{Refused, arch, process};
 
 /// What a machine must have in order to restore an image. It is small, and can be checked without the image.
@@ -39,7 +39,7 @@ impl Requirements {
     }
 
     /// The files, in order, if nothing at all is lacking.
-    pub(crate) fn open_files(&self) -> Result<Vec<File>, Vec<String>> {
+    pub(crate) fn open_files(&self) -> Result<Vec<OpenedFile>, Vec<String>> {
         if let Some(shortcoming) = process::shortcoming() {
             return Err(vec![shortcoming.into()]);
         }

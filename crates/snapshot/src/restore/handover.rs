@@ -24,8 +24,8 @@ pub struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    pub fn bytes(&self) -> usize {
-        size_of::<Handover>() + size_of_val(&self.descriptors[..]) + self.note.len()
+    pub fn bytes(note: &[u8], descriptors: &[RawFd]) -> usize {
+        size_of::<Handover>() + size_of_val(descriptors) + note.len()
     }
 
     pub fn encode(&self, scaffold: &std::ops::Range<usize>) -> Vec<u8> {

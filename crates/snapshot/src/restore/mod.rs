@@ -19,7 +19,7 @@ use self::handover::Draft;
 pub use self::handover::Handover;
 use self::staging::Staging;
 use crate::descriptors::Reopened;
-use crate::image::{Index, read_pages};
+use crate::image::{Index, OpenedFile, outputs, read_pages};
 use crate::threads::{Rseq, or_die};
 use crate::{Refused, sys};
 
@@ -85,14 +85,20 @@ unsafe fn replace_process(
         return Err(Refused::Failed(format!("the restoring process has {threads} threads")));
     }
     let own_descriptors = sys::open_descriptors()?;
-    let files = manifest.requirements.open_files().map_err(Refused::Lacking)?;
-    let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass)?;
+    let mut files = manifest.requirements.open_files().map_err(Refused::Lacking)?;
     let directory = rustix::fs::open(&manifest.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
 
-    let handover = Draft { note, descriptors: descriptors.passed().collect(), is_trial };
-    let mut staging = Staging::map(manifest, &files, handover.bytes())?;
-    read_pages(&indexed, |address, pages| staging.fill(address, pages))?;
+    let mut staging = Staging::map(manifest, &files, Draft::bytes(note, pass))?;
+    read_pages(&indexed, |address, pages| match outputs::locate(address) {
+        Some((file, offset)) => Ok(files[file.0].fill(offset, pages)?),
+        None => staging.fill(address, pages),
+    })?;
     staging.redirect_vdso()?;
+    if !is_trial {
+        files.iter_mut().try_for_each(OpenedFile::settle)?;
+    }
+    let descriptors = Reopened::open(&manifest.descriptors, &files, &own_descriptors, pass)?;
+    let handover = Draft { note, descriptors: descriptors.passed().collect(), is_trial };
     let switch = staging.finish(&handover)?;
 
     // From here there is no way back.

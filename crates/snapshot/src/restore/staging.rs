@@ -2,7 +2,6 @@
 //!
 //! The zone holds the switch's code, its data, room for the kernel's vDSO, and then each region in turn.
 
-use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::{io, ptr, slice};
@@ -11,7 +10,7 @@ use super::handover::Draft;
 use super::vdso;
 use crate::Refused;
 use crate::arch::{self, Call};
-use crate::image::{Manifest, Region};
+use crate::image::{Manifest, OpenedFile, Region};
 use crate::maps::{self, Mapping};
 use crate::process::Bounds;
 use crate::sys::{PAGE_BYTES, syscall};
@@ -42,7 +41,7 @@ pub struct Switch<'a> {
 }
 
 impl<'a> Staging<'a> {
-    pub fn map(manifest: &'a Manifest, files: &[File], handover_bytes: usize) -> Result<Self, Refused> {
+    pub fn map(manifest: &'a Manifest, files: &[OpenedFile], handover_bytes: usize) -> Result<Self, Refused> {
         let kernel_pages: Vec<_> = maps::own()?.into_iter().filter(|it| it.is_vdso() || it.is_vvar()).collect();
         let kernel_bytes = kernel_pages.last().map_or(0, |last| last.range.end - kernel_pages[0].range.start);
         let calls_bytes = (manifest.regions.len() + OTHER_CALLS) * size_of::<Call>();
@@ -61,12 +60,13 @@ impl<'a> Staging<'a> {
         Ok(staging)
     }
 
-    fn map_region(&self, region: &Region, place: usize, files: &[File]) -> io::Result<()> {
+    fn map_region(&self, region: &Region, place: usize, files: &[OpenedFile]) -> io::Result<()> {
         let mut flags = libc::MAP_FIXED | libc::MAP_NORESERVE;
         flags |= if region.is_shared { libc::MAP_SHARED } else { libc::MAP_PRIVATE };
         flags |= if region.grows_down { libc::MAP_GROWSDOWN } else { 0 };
         flags |= if region.file.is_none() { libc::MAP_ANONYMOUS } else { 0 };
-        let (file, offset) = region.file.map_or((NO_FILE, 0), |(file, at)| (files[file.0].as_raw_fd() as usize, at));
+        let (file, offset) =
+            region.file.map_or((NO_FILE, 0), |(file, at)| (files[file.0].file.as_raw_fd() as usize, at));
         let protection = if self.is_filled(region) { READ_WRITE } else { region.protection as usize };
         // SAFETY: the place is within the zone, which nothing else uses.
         unsafe {

@@ -1,0 +1,92 @@
+use std::fs::{self, File};
+use std::hint::black_box;
+use std::os::fd::AsRawFd;
+
+use upwell_snapshot::{Index, Options, Refused, Requirements};
+
+use crate::support::*;
+
+const MIB: usize = 1 << 20;
+
+#[test]
+fn a_delta_holds_only_what_is_new_even_if_the_rest_has_moved() {
+    alone(|folder| {
+        let (full, delta) = (folder.join("full"), folder.join("delta"));
+        let [old, new] = [(); 2].map(|()| map(8 * MIB, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1));
+        old.copy_from_slice(&noise(1, 8 * MIB));
+        let first = capture(&full, &options(), |_| panic!("the wrong image")).unwrap();
+        new.copy_from_slice(old);
+        old[..MIB].copy_from_slice(&noise(2, MIB));
+        let check = |_| assert!(*black_box(&*new) == noise(1, 8 * MIB) && black_box(&*old)[..MIB] == noise(2, MIB));
+        let second = capture(&delta, &Options { earlier: vec![&first.index], ..options() }, check).unwrap();
+
+        let [first, second] = [first, second].map(|written| Index::read(&written.index).unwrap());
+        assert_eq!((first.needs(), second.needs()), (&[][..], &[first.id()][..]));
+        assert_eq!(second.image_bytes() as u64, fs::metadata(&delta).unwrap().len());
+        assert!(first.image_bytes() > 8 * MIB && second.image_bytes() < 3 * MIB);
+        assert_resumes(&[&delta, &full]);
+        assert_eq!(trial(&[&fs::read(delta).unwrap()]), Err(Refused::MissingBase(first.id().to_string())));
+    });
+}
+
+#[test]
+fn an_image_that_is_changed_anywhere_or_cut_short_is_refused() {
+    alone(|folder| {
+        let path = image(folder, || {});
+        let whole = fs::read(&path).unwrap();
+        trial(&[&whole]).unwrap();
+        for place in (0..whole.len()).step_by(whole.len() / 40).chain(whole.len() - 64..whole.len()) {
+            let mut changed = whole.clone();
+            changed[place] ^= 4;
+            for damaged in [&changed, &whole[..place], &whole[place + 1..]] {
+                assert!(matches!(trial(&[damaged]), Err(Refused::Damaged(_))), "at {place} of {}", whole.len());
+            }
+        }
+    });
+}
+
+#[test]
+fn a_refusal_leaves_the_process_able_to_restore_another() {
+    alone(|folder| {
+        let (good, bad) = (image(folder, || {}), folder.join("bad"));
+        fs::write(&bad, &fs::read(&good).unwrap()[1..]).unwrap();
+        assert_ends_resumed(|| {
+            assert!(matches!(become_image(&[&bad], &[], &[]), Refused::Damaged(_)));
+            become_image(&[&good], &[], &[])
+        });
+    });
+}
+
+#[test]
+fn a_machine_is_told_which_files_it_lacks_and_a_copy_will_do() {
+    alone(|folder| {
+        let (library, path) = (folder.join("library"), folder.join("image"));
+        fs::write(&library, noise(1, 4096)).unwrap();
+        map(4096, libc::MAP_PRIVATE, File::open(&library).unwrap().as_raw_fd());
+        let written = capture(&path, &options(), drop).unwrap();
+        let needed = Requirements::decode(&Index::read(&written.index).unwrap().requirements().encode()).unwrap();
+        assert_eq!(needed.lacking(), [""; 0]);
+
+        fs::write(&library, noise(2, 4096)).unwrap();
+        let differs = format!("the file {} as it was (4096 bytes): the one here differs", library.display());
+        assert_eq!(trial(&[&fs::read(&path).unwrap()]), Err(Refused::Lacking(vec![differs])));
+        fs::remove_file(&library).unwrap();
+        assert!(needed.lacking()[0].starts_with(&format!("the file {}: No such file", library.display())));
+        fs::write(&library, noise(1, 4096)).unwrap();
+        assert_resumes(&[&path]);
+    });
+}
+
+#[test]
+fn a_trial_runs_none_of_the_images_code_and_makes_no_file() {
+    alone(|folder| {
+        let (sign, log) = (folder.join("sign"), folder.join("log"));
+        let _log = File::create(&log).unwrap();
+        let image = image(folder, || fs::write(&sign, "").unwrap());
+        fs::remove_file(&log).unwrap();
+        trial(&[&fs::read(&image).unwrap()]).unwrap();
+        assert!(!sign.exists() && !log.exists());
+        assert_resumes(&[&image]);
+        assert!(sign.exists() && log.exists());
+    });
+}

@@ -1,0 +1,110 @@
+use std::cell::Cell;
+use std::fs;
+use std::hint::black_box;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Barrier, mpsc};
+use std::thread;
+use std::time::Instant;
+
+use upwell_snapshot::Options;
+
+use crate::support::*;
+
+fn thread_names() -> Vec<String> {
+    let name = |task: std::io::Result<fs::DirEntry>| fs::read_to_string(task.unwrap().path().join("comm")).unwrap();
+    fs::read_dir("/proc/self/task").unwrap().map(name).skip(1).collect()
+}
+
+#[test]
+fn threads_that_were_computing_go_on_with_their_registers_and_locals() {
+    thread_local!(static SEED: Cell<f64> = const { Cell::new(0.0) });
+    fn chaos(mut value: f64, mut goes_on: impl FnMut(u64) -> bool) -> (u64, f64) {
+        let mut steps = 0;
+        while goes_on(steps) {
+            (steps, value) = (steps + 1, 3.99 * value * (1.0 - value));
+            // A thread that is caught in the vDSO must be let go, and caught again.
+            _ = (steps % 64 == 0).then(|| black_box(Instant::now()));
+        }
+        (steps, value)
+    }
+    alone(|folder| {
+        let (done, started) = (AtomicBool::new(false), Barrier::new(4));
+        thread::scope(|scope| {
+            let work = |seed| {
+                let (done, started) = (&done, &started);
+                scope.spawn(move || {
+                    SEED.set(seed);
+                    started.wait();
+                    let (steps, value) = chaos(seed, |_| !done.load(SeqCst));
+                    assert_eq!(chaos(SEED.get(), |step| step < steps), (steps, value));
+                })
+            };
+            let threads = [0.1, 0.2, 0.3].map(work);
+            started.wait();
+            let image = image(folder, || {
+                done.store(true, SeqCst);
+                threads.into_iter().for_each(|thread| thread.join().unwrap());
+            });
+            done.store(true, SeqCst);
+            assert_resumes(&[&image]);
+        });
+    });
+}
+
+#[test]
+fn a_thread_may_capture_while_the_main_one_waits_for_it() {
+    alone(|folder| {
+        let path = folder.join("image");
+        let check = |_| assert_ne!(rustix::thread::gettid(), rustix::process::getpid());
+        thread::scope(|scope| scope.spawn(|| capture(&path, &options(), check).unwrap()).join().unwrap());
+        assert_resumes(&[&path]);
+    });
+}
+
+#[test]
+fn a_waiting_thread_comes_back_even_if_it_blocks_signals_and_one_that_is_left_does_not() {
+    alone(|folder| {
+        let (answer, answers) = mpsc::channel();
+        let [_left, carried] = ["engine-1", "pool"].map(|name| {
+            let ((ask, asked), answer) = (mpsc::channel::<u32>(), answer.clone());
+            let serve = move || {
+                // SAFETY: the set is filled before it is read.
+                unsafe {
+                    let mut all = std::mem::zeroed();
+                    libc::sigfillset(&mut all);
+                    libc::pthread_sigmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+                }
+                asked.iter().for_each(|number| answer.send(number + 1).unwrap());
+            };
+            thread::Builder::new().name(name.into()).spawn(serve).unwrap();
+            ask.send(0).unwrap();
+            answers.recv().unwrap();
+            ask
+        });
+        let check = |_| {
+            carried.send(41).unwrap();
+            assert_eq!((answers.recv(), thread_names()), (Ok(42), vec!["pool\n".into()]));
+        };
+        let path = folder.join("image");
+        capture(&path, &Options { leave_threads: vec!["engine-".into()], ..options() }, check).unwrap();
+        assert_resumes(&[&path]);
+    });
+}
+
+#[test]
+fn a_thread_that_cannot_be_stopped_is_declined_by_name() {
+    alone(|folder| {
+        let (ready, is_ready) = mpsc::channel();
+        let deaf = move || {
+            // SAFETY: the set is of the size given.
+            unsafe { libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_BLOCK, &u64::MAX, 0_usize, 8_usize) };
+            ready.send(()).unwrap();
+            loop {
+                thread::park();
+            }
+        };
+        thread::Builder::new().name("deaf".into()).spawn(deaf).unwrap();
+        is_ready.recv().unwrap();
+        assert_eq!(why_declined(folder), "its thread \"deaf\" does not stop for signals");
+    });
+}
