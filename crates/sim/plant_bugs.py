@@ -87,8 +87,8 @@ BUGS = {
     "take-a-letter-twice": ("node/src/shard/log/mailer.rs", ".skip((received - first) as usize)", ""),
     "count-unsynced-writes-as-durable": (
         "store/src/copies/copy.rs",
-        "{ self.log.tip() } else { self.scribe.durable() }",
-        "{ self.log.tip() } else { self.log.tip() }",
+        "self.whole(self.scribe.durable())",
+        "self.whole(self.log.tip())",
     ),
     "save-on-one-copy": ("store/src/copies/primary/mod.rs", "!self.config.backups.is_empty()", "true"),
     "skip-the-fence": (
@@ -108,8 +108,19 @@ BUGS = {
     ),
     "name-a-blob-before-copying-it": (
         "node/src/shard/upkeep/keeper.rs",
-        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose))",
-        "new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose) | true)",
+        "|| self.attach(cx, blob))",
+        "| true)",
+    ),
+    "report-an-entry-without-its-attachment": ("store/src/copies/copy.rs", "written.min(self.log.whole_tip())", "written"),
+    "promote-an-entry-without-its-attachment": (
+        "store/src/copies/log.rs",
+        "self.truncate(self.whole_tip().index);",
+        "",
+    ),
+    "drop-an-attachment-before-its-seal": (
+        "store/src/copies/primary/mod.rs",
+        "if self.blobs.attachments.mark(blob, true) {",
+        "if self.blobs.attachments.mark(blob, true) && false {",
     ),
     "trust-a-rebuilt-blob": ("node/src/shard/upkeep/keeper.rs", " if digest == blob.digest =>", " =>"),
     "forget-the-history": ("node/src/shard/execution/attempt.rs", "|event| event.question == question", "|_| false"),

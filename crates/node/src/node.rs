@@ -364,6 +364,7 @@ impl Node {
                 self.restart("its shard has been given to another node".into())
             }
             copies::Event::Demoted { shard } => self.shards.demote(now, &mut self.commons, shard),
+            copies::Event::LostAttachment(blob) => self.restart(format!("{blob:?} was damaged before it was copied")),
             copies::Event::Saved { shard, through, mirrored } => {
                 self.shards.handle_saved(now, &mut self.commons, shard, Reached { mirrored, saved: through })
             }
@@ -387,7 +388,10 @@ impl Node {
             BlobEvent::Settled(blob) => {
                 self.shards.each(now, &mut self.commons, |shard, _| shard.handle_blob_settled(blob))
             }
-            BlobEvent::Kept(blob) => self.commons.copies.handle_blob_kept(now, blob),
+            BlobEvent::Kept(blob) => {
+                self.commons.copies.handle_blob_kept(now, blob);
+                self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_settled(blob))
+            }
             BlobEvent::Missing(blob) => self.with_shard(now, blob.owner(), |shard, cx| shard.rebuild(cx, blob)),
             BlobEvent::Freed(blob) if !self.shards.hold(blob) => {
                 self.commons.blobs.discard(now, blob, &mut self.commons.outbox)

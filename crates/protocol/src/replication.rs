@@ -29,6 +29,11 @@ impl Position {
 pub struct Entry {
     pub at: Position,
     pub records: Bytes,
+    /// Blobs that these records or later ones may name, though they were still on their way to the copies. A copy has
+    /// this entry only once it has had them too.
+    pub attachments: Vec<BlobId>,
+    /// The log was known to be saved up to this index. That *seals* the attachments so far: they are ordinary blobs.
+    pub saved_index: u64,
 }
 
 /// Part of the snapshot that stands for the log up to `at`.

@@ -18,6 +18,8 @@ pub(super) struct Entry {
     pub purpose: Purpose,
     /// This node is its primary, and waits for its replicas to have it.
     pub is_being_copied: bool,
+    /// It left for every one of them at once.
+    pub is_pushed: bool,
     /// When its primary began to copy it, if it is a checkpoint.
     pub checkpointed_at: Option<Time>,
     /// Somebody here, or further down the tree, is waiting for it.

@@ -14,13 +14,18 @@ impl Blobs {
     /// The primary has begun to have the blob copied.
     pub fn handle_copying(&mut self, now: Time, blob: BlobId, purpose: Purpose, view: &View, out: &mut Outbox) {
         let backups = view.shards.get(&blob.owner()).into_iter().flat_map(|config| &config.backups);
-        for backup in backups.filter(|_| purpose == Purpose::Awaited) {
-            self.push(now, blob, *backup, view, out);
-        }
+        let is_awaited = purpose == Purpose::Awaited;
+        let is_pushed = is_awaited && backups.filter(|it| !self.push(now, blob, **it, view, out)).count() == 0;
         if let Some(entry) = self.entries.get_mut(&blob) {
             (entry.purpose, entry.checkpointed_at) = (purpose, (purpose == Purpose::Checkpoint).then_some(now));
-            entry.is_being_copied = true;
+            (entry.is_being_copied, entry.is_pushed) = (true, is_pushed);
         }
+    }
+
+    /// Whether the blob's replicas should have it by the time that a message sent now could reach them. They have had
+    /// as long to write it as this node has taken.
+    pub fn is_nearly_copied(&self, blob: BlobId) -> bool {
+        self.entries.get(&blob).is_some_and(|entry| entry.is_pushed && entry.persisted)
     }
 
     /// Somebody has begun to wait for the blob's replicas to have it.

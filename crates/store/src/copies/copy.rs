@@ -39,12 +39,22 @@ impl ShardCopy {
         self.holdings.found(blob);
     }
 
+    /// Call once all blobs are found. An entry whose attachment is not among them was torn, like one that is cut short.
+    pub fn finish_recovery(&mut self) {
+        self.note_attachments();
+        self.log.keep_only_whole();
+    }
+
+    fn note_attachments(&mut self) {
+        self.log.note_attachments(|blob| self.holdings.has(blob));
+    }
+
     pub fn release_blobs(&mut self, events: &mut Vec<Event>) {
         self.holdings.retain(|_| false, events);
     }
 
     pub fn reach(&self) -> Option<(Epoch, Lsn)> {
-        let tip = self.log.tip();
+        let tip = self.log.whole_tip();
         (tip != Position::ORIGIN).then_some((tip.epoch, tip.lsn))
     }
 
@@ -77,7 +87,15 @@ impl ShardCopy {
             _ => {}
         }
         self.role = if leads {
-            Role::Primary(Box::new(Primary::new(self.shard, charter, config, self.limits, &mut self.log)))
+            self.log.keep_only_whole();
+            Role::Primary(Box::new(Primary::new(
+                self.shard,
+                charter,
+                config,
+                self.limits,
+                &mut self.log,
+                &self.holdings,
+            )))
         } else if let Some(primary) = follows {
             Role::Follower(Box::new(Follower::new(self.shard, primary, config, &self.log, events)))
         } else {
@@ -107,6 +125,7 @@ impl ShardCopy {
 
     pub fn handle_blob_kept(&mut self, blob: BlobId) {
         if self.holdings.handle_kept(blob) {
+            self.note_attachments();
             match &mut self.role {
                 Role::Primary(primary) => primary.handle_blob_kept(blob),
                 Role::Follower(follower) => follower.handle_blob_kept(blob),
@@ -129,7 +148,12 @@ impl ShardCopy {
     }
 
     pub fn durable(&self, durability: Durability) -> Position {
-        if durability == Durability::None { self.log.tip() } else { self.scribe.durable() }
+        if durability == Durability::None { self.log.tip() } else { self.whole(self.scribe.durable()) }
+    }
+
+    /// An entry counts only with its attachments.
+    fn whole(&self, written: Position) -> Position {
+        written.min(self.log.whole_tip())
     }
 
     pub fn stage(&mut self, wal: &mut Wal) {
@@ -138,8 +162,9 @@ impl ShardCopy {
 
     /// With `memory` durability, all that this copy has staged must have been written.
     pub fn poll(&mut self, now: Time, durability: Durability, wal: &mut Wal, events: &mut Vec<Event>) {
+        self.note_attachments();
         let durable = self.durable(durability);
-        let mirrored = if durability == Durability::Memory { self.scribe.staged() } else { durable };
+        let mirrored = if durability == Durability::Memory { self.whole(self.scribe.staged()) } else { durable };
         let progress = Progress { mirrored, durable };
         let is_sync_wanted = match &mut self.role {
             Role::Primary(primary) => {

@@ -29,6 +29,9 @@ pub enum Event {
     Demoted {
         shard: ShardId,
     },
+    /// This primary has lost a blob that its unsaved entries carry, and so may never save them. The node must start
+    /// again, which leaves the shard to a copy that has the blob or else has given those entries up.
+    LostAttachment(BlobId),
     /// The two are the same unless the durability is `memory`. There `mirrored` may be ahead.
     Saved {
         shard: ShardId,

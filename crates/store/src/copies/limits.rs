@@ -22,6 +22,9 @@ pub const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(5);
 /// How long the disk is quiet before an empty frame records that all before it was synced.
 pub const SEAL_DELAY: Duration = Duration::from_millis(100);
 
+/// How long a saved attachment waits for an entry that seals it, before an empty one is appended.
+pub const ATTACHMENT_SEAL_DELAY: Duration = Duration::from_millis(16);
+
 /// Orders about blobs that one follower may have unfinished.
 pub const ORDERS_IN_FLIGHT: usize = 256;
 /// The most of those that may be about older blobs, so that there is always room for new ones.

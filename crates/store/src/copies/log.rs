@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use upwell_protocol::BlobId;
 use upwell_protocol::replication::{Chunk, Entry, Position};
 
 /// What an entry costs besides its records, in memory or in a frame, so that tiny ones count too.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 pub fn weight(entry: &Entry) -> usize {
-    entry.records.len() + ENTRY_OVERHEAD_BYTES
+    entry.records.len() + entry.attachments.len() * size_of::<BlobId>() + ENTRY_OVERHEAD_BYTES
 }
 
 /// How far one copy, or every copy, would outlast its process, and how far a power cut.
@@ -62,16 +63,34 @@ struct Slot {
     offset: usize,
 }
 
+/// A blob that an entry carries, until a later entry seals it.
+#[derive(Clone, Copy)]
+pub struct Attachment {
+    pub index: u64,
+    pub blob: BlobId,
+    /// It stays so if the blob is damaged later, since the entry may have been counted as saved by then.
+    has_come: bool,
+}
+
 /// A snapshot, called the base, and the entries that follow it.
 pub struct Log {
     base: Snapshot,
     slots: VecDeque<Slot>,
     first_unwritten: u64,
+    /// The furthest that the base or any entry has said that the log is saved.
+    saved_index: u64,
+    attachments: VecDeque<Attachment>,
 }
 
 impl Log {
     pub fn new(base: Snapshot) -> Self {
-        Self { base, slots: VecDeque::new(), first_unwritten: 0 }
+        Self {
+            saved_index: base.at.index,
+            base,
+            slots: VecDeque::new(),
+            first_unwritten: 0,
+            attachments: VecDeque::new(),
+        }
     }
 
     pub fn base(&self) -> &Snapshot {
@@ -96,6 +115,10 @@ impl Log {
         }
     }
 
+    pub fn entry(&self, index: u64) -> Option<&Entry> {
+        self.slots.get(index.checked_sub(self.base.at.index + 1)? as usize).map(|slot| &slot.entry)
+    }
+
     pub fn contains(&self, position: Position) -> bool {
         self.position(position.index) == Some(position)
     }
@@ -113,15 +136,54 @@ impl Log {
     pub fn put(&mut self, entry: Entry) {
         let previous = entry.at.index - 1;
         assert!(self.position(previous).is_some(), "a log has no gaps, and its base is never taken back");
-        self.slots.truncate(self.slots_through(previous));
-        self.first_unwritten = self.first_unwritten.min(entry.at.index);
+        self.truncate(previous);
+        let attachment = |&blob| Attachment { index: entry.at.index, blob, has_come: false };
+        self.attachments.extend(entry.attachments.iter().map(attachment));
+        self.seal(entry.saved_index.min(previous));
         self.slots.push_back(Slot { offset: self.end_offset(), entry });
+    }
+
+    fn truncate(&mut self, index: u64) {
+        self.slots.truncate(self.slots_through(index));
+        self.first_unwritten = self.first_unwritten.min(index + 1);
+        self.saved_index = self.saved_index.min(index);
+        while self.attachments.pop_back_if(|attachment| attachment.index > index).is_some() {}
+    }
+
+    fn seal(&mut self, saved_index: u64) {
+        self.saved_index = self.saved_index.max(saved_index);
+        while self.attachments.pop_front_if(|attachment| attachment.index <= saved_index).is_some() {}
+    }
+
+    pub fn saved_index(&self) -> u64 {
+        self.saved_index
+    }
+
+    /// Those that are not sealed.
+    pub fn attachments(&self) -> impl Iterator<Item = &Attachment> {
+        self.attachments.iter()
+    }
+
+    pub fn note_attachments(&mut self, has: impl Fn(BlobId) -> bool) {
+        self.attachments.iter_mut().for_each(|attachment| attachment.has_come |= has(attachment.blob));
+    }
+
+    /// The end of what this copy has whole: the entry before the first whose attachment has yet to come.
+    pub fn whole_tip(&self) -> Position {
+        let lacking = self.attachments.iter().find(|attachment| !attachment.has_come);
+        lacking.map_or(self.tip(), |it| self.position(it.index - 1).expect("the base seals all before it"))
+    }
+
+    /// Gives up the rest, which this copy has never said that it has.
+    pub fn keep_only_whole(&mut self) {
+        self.truncate(self.whole_tip().index);
     }
 
     /// Makes the snapshot the base. Later entries stay if they follow from it.
     pub fn rebase(&mut self, snapshot: Snapshot) {
         if self.contains(snapshot.at) {
             self.slots.drain(..self.slots_through(snapshot.at.index));
+            self.seal(snapshot.at.index);
             self.base = snapshot;
         } else {
             *self = Self::new(snapshot);

@@ -12,6 +12,9 @@
 //! A third node may apply the first rule for itself, to the word of *witnesses*. So a learner is proven only once it has
 //! all that they have been called for, even if the primary has yet to count that as saved.
 //!
+//! A blob is on every copy before a record that names it is saved. It may get there first, or travel with the record as
+//! an *attachment* of its entry: see `primary/attachments.rs`.
+//!
 //! With `memory` durability there is an earlier mark too. A record is *mirrored* once the same copies have handed it to
 //! their kernels. It is then lost only if all of them lose power before they sync, and even so what is saved stays.
 
@@ -70,6 +73,7 @@ impl Copies {
         for &blob in blobs_on_disk {
             copies.entry(blob.owner()).or_insert_with(|| ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
         }
+        copies.values_mut().for_each(ShardCopy::finish_recovery);
         Self {
             me,
             limits,
@@ -246,11 +250,18 @@ impl Copies {
         }
     }
 
+    /// Lets records name a blob that is being kept, without waiting for [`Event::BlobCopied`]. No later record is then
+    /// saved or mirrored until every copy has the blob. Returns whether the shard is in a state to do so.
+    pub fn attach_blob(&mut self, now: Time, blob: BlobId) -> bool {
+        self.due = Some(now);
+        let leading = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading);
+        leading.is_some_and(|(primary, ..)| primary.attach_blob(blob))
+    }
+
     /// Call only once the record that freed the blob is saved.
     pub fn drop_blob(&mut self, now: Time, blob: BlobId) {
         if let Some((primary, _, holdings)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {
-            holdings.release(blob, &mut self.outbox);
-            primary.drop_blob(blob);
+            primary.drop_blob(blob, holdings, &mut self.outbox);
             self.due = Some(now);
         }
     }

@@ -1,4 +1,4 @@
-//! Sees to it that a shard's blobs can be had again: by copying them before they are named, or by rebuilding them.
+//! Sees to it that a shard's blobs can be had again: by copying them before their records are saved, or by rebuilding them.
 
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Purpose, Value};
@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
 
 pub(crate) struct Keeper {
-    /// Blobs on their way to the shard's copies that no record names yet, and whether they have arrived.
+    /// Blobs on their way to the shard's copies that no record names yet, and whether one may.
     copying: Map<BlobId, bool>,
     pub reruns: Reruns,
     pub rebuilt: u64,
@@ -33,7 +33,17 @@ impl Keeper {
     ) -> bool {
         let new =
             value.blob().filter(|blob| blob.rebuild_us == 0 && !ledger.tables().objects().contains(blob.id.object()));
-        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose))
+        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose) || self.attach(cx, blob))
+    }
+
+    /// Lets the record go with its blob, and not after it, which saves a round trip. Every later save of the shard then
+    /// waits for the blob too, so this is only for one that is about to arrive.
+    fn attach(&mut self, cx: &mut Context, blob: &Blob) -> bool {
+        let is_attached = cx.blobs.is_nearly_copied(blob.id)
+            && !cx.disks.may_lack(blob.size_bytes)
+            && cx.copies.attach_blob(cx.now, blob.id);
+        self.copying.insert(blob.id, is_attached);
+        is_attached
     }
 
     /// The request that names this value must wait its turn, but its blob need not. [`Keeper::let_go`] must follow.

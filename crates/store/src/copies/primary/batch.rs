@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::replication::{Entry, Position};
-use upwell_protocol::{Lsn, codec};
+use upwell_protocol::{BlobId, Lsn, codec};
 
 use crate::copies::log::Log;
 
@@ -14,12 +14,23 @@ pub struct Batch {
     lsn: Lsn,
     /// Reused, so that an entry costs one allocation of just its size.
     open: Vec<u8>,
+    attachments: Vec<BlobId>,
     closed: Vec<Entry>,
+    /// What each entry says of the log before it.
+    pub saved_index: u64,
 }
 
 impl Batch {
-    pub fn new(after: Position, entry_bytes: usize) -> Self {
-        Self { entry_bytes, closed_at: after, lsn: after.lsn, open: Vec::new(), closed: Vec::new() }
+    pub fn new(after: Position, saved_index: u64, entry_bytes: usize) -> Self {
+        Self {
+            entry_bytes,
+            closed_at: after,
+            lsn: after.lsn,
+            open: Vec::new(),
+            attachments: Vec::new(),
+            closed: Vec::new(),
+            saved_index,
+        }
     }
 
     /// A record that nothing will ever read is counted without being encoded.
@@ -35,6 +46,20 @@ impl Batch {
         self.lsn
     }
 
+    /// Returns the index of the entry that will carry the blob.
+    pub fn attach(&mut self, blob: BlobId) -> u64 {
+        self.attachments.push(blob);
+        self.closed_at.index + 1
+    }
+
+    /// Appends an entry with no records, unless some are waiting for a flush, which will do as well.
+    pub fn flush_empty_entry(&mut self, log: &mut Log) {
+        if self.lsn == self.closed_at.lsn && self.closed.is_empty() {
+            self.close_entry();
+            self.flush(log);
+        }
+    }
+
     /// Whether there was anything to flush.
     pub fn flush(&mut self, log: &mut Log) -> bool {
         if self.lsn > self.closed_at.lsn {
@@ -47,7 +72,8 @@ impl Batch {
 
     fn close_entry(&mut self) {
         self.closed_at = Position { index: self.closed_at.index + 1, lsn: self.lsn, ..self.closed_at };
-        self.closed.push(Entry { at: self.closed_at, records: Bytes::copy_from_slice(&self.open) });
+        let (records, attachments) = (Bytes::copy_from_slice(&self.open), std::mem::take(&mut self.attachments));
+        self.closed.push(Entry { at: self.closed_at, records, attachments, saved_index: self.saved_index });
         self.open.clear();
     }
 }

@@ -2,13 +2,16 @@
 
 use upwell_protocol::{BlobId, Duration, Map, Peer, Set, ShardConfig, Time};
 
+use super::attachments::Attachments;
 use crate::copies::limits::{RETURN_PATIENCE, SEARCH_INTERVAL};
+use crate::copies::log::Log;
 use crate::copies::{Event, holdings::Holdings};
 
 #[derive(Default)]
 pub struct Blobs {
-    /// Each with whether records may name it, which they may once it has been reported as copied.
+    /// Each with whether records may name it, which they may once it has been attached, or reported as copied.
     needed: Map<BlobId, bool>,
+    pub attachments: Attachments,
     /// Those that the node is waiting to hear about.
     awaited: Set<BlobId>,
     /// Those that may have become copied since the last look.
@@ -38,8 +41,22 @@ enum Stage {
 }
 
 impl Blobs {
+    /// Nothing is saved until the followers have the log's attachments, so those are needed before the tables are read.
+    pub fn inherited(log: &Log, holdings: &Holdings) -> Self {
+        let attachments = Attachments::inherited(log);
+        let needed = attachments.blobs().map(|blob| (blob, true)).collect();
+        let missing = attachments.blobs().filter(|blob| !holdings.has(*blob)).map(|blob| (blob, Vec::new())).collect();
+        Self { needed, missing, attachments, ..Self::default() }
+    }
+
+    /// The attachments come again at the end, which is where followers begin.
     pub fn all(&self) -> impl Iterator<Item = BlobId> {
-        self.needed.keys().copied()
+        self.needed.keys().copied().chain(self.attachments.blobs())
+    }
+
+    pub fn attach(&mut self, blob: BlobId, index: u64) {
+        self.needed.insert(blob, true);
+        self.attachments.add(blob, index);
     }
 
     pub fn is_needed(&self, blob: BlobId) -> bool {
@@ -76,6 +93,7 @@ impl Blobs {
         let new = !self.is_needed(blob) || self.missing.remove(&blob).is_some();
         self.needed.entry(blob).or_insert(false);
         self.leftovers.remove(&blob);
+        self.attachments.mark(blob, false);
         self.awaited.insert(blob);
         self.check(blob);
         new
@@ -88,8 +106,12 @@ impl Blobs {
     }
 
     pub fn adopt(&mut self, blobs: &[BlobId], holdings: &Holdings) {
+        if !self.are_known() {
+            self.needed.clear();
+        }
         self.needed.extend(blobs.iter().map(|&blob| (blob, true)));
-        self.leftovers = holdings.kept().filter(|&blob| !self.is_needed(blob)).collect();
+        let held = holdings.kept().chain(self.attachments.blobs());
+        self.leftovers = held.filter(|&blob| !self.is_needed(blob)).collect();
         self.needed.extend(self.leftovers.iter().map(|&blob| (blob, true)));
         self.missing.extend(blobs.iter().filter(|&&blob| !holdings.has(blob)).map(|&blob| (blob, Vec::new())));
         self.stage = Stage::Adopted;
@@ -138,7 +160,7 @@ impl Blobs {
     pub fn sweep(&mut self, holdings: &mut Holdings, events: &mut Vec<Event>) -> Set<BlobId> {
         if self.stage == Stage::Adopted {
             self.stage = Stage::Swept;
-            holdings.retain(|&blob| self.is_needed(blob) && !self.leftovers.contains(&blob), events);
+            holdings.retain(|&blob| self.is_needed(blob), events);
         }
         std::mem::take(&mut self.leftovers)
     }

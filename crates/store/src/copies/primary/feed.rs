@@ -70,6 +70,11 @@ impl Feed {
         }
     }
 
+    /// The follower is waiting for an attachment, which is on its way.
+    pub fn excuse(&mut self) {
+        self.entries.timer.excuse();
+    }
+
     pub fn hasten(&mut self, now: Time) {
         self.entries.timer.hasten(now);
     }

@@ -112,7 +112,10 @@ impl Link {
             }
             ToPrimary::Chunks { at, receipt } => feed.handle_chunks_receipt(at, receipt),
             ToPrimary::Orders { stream, receipt, fetching, progress } => {
-                orders.handle_receipt(stream, receipt, &fetching, progress, blobs)
+                let is_fetching = orders.handle_receipt(stream, receipt, &fetching, progress, blobs);
+                if is_fetching && blobs.attachments.blobs().any(|blob| orders.lacks(blob)) {
+                    feed.excuse();
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The copy that writes a shard's log for one epoch, and decides what is saved.
 
+mod attachments;
 mod batch;
 mod blobs;
 mod cursor;
@@ -65,9 +66,17 @@ struct Context<'a> {
 }
 
 impl Primary {
-    pub fn new(shard: ShardId, charter: Charter, config: &Arc<ShardConfig>, limits: Limits, log: &mut Log) -> Self {
+    pub fn new(
+        shard: ShardId,
+        charter: Charter,
+        config: &Arc<ShardConfig>,
+        limits: Limits,
+        log: &mut Log,
+        holdings: &Holdings,
+    ) -> Self {
         let opening = Position { epoch: config.epoch, index: log.tip().index + 1, lsn: log.tip().lsn };
-        log.put(Entry { at: opening, records: Bytes::new() });
+        let saved_index = log.saved_index();
+        log.put(Entry { at: opening, records: Bytes::new(), attachments: Vec::new(), saved_index });
         let mut primary = Self {
             shard,
             charter,
@@ -75,13 +84,13 @@ impl Primary {
             limits,
             opening,
             announced: false,
-            batch: Batch::new(opening, limits.message_bytes),
+            batch: Batch::new(opening, saved_index, limits.message_bytes),
             saved: None,
             witnessed: None,
             sync_through: 0,
             is_sync_wanted: false,
             snapshot: None,
-            blobs: Blobs::default(),
+            blobs: Blobs::inherited(log, holdings),
             links: Vec::new(),
             streams: 0,
         };
@@ -198,7 +207,22 @@ impl Primary {
         self.blobs.handle_lacking(from, blob);
     }
 
-    pub fn drop_blob(&mut self, blob: BlobId) {
+    /// Not while there are learners: one that had to catch up with each new attachment might never be proven.
+    pub fn attach_blob(&mut self, blob: BlobId) -> bool {
+        let is_steady = self.saved.is_some() && !self.links.is_empty() && self.config.learners.is_empty();
+        let may_drop_it = |link: &mut Link| link.orders().is_none_or(|orders| orders.may_drop(blob));
+let may_attach = is_steady && !self.links.iter_mut().any(may_drop_it) && self.blobs.is_needed(blob) && !self.blobs.is_missing(blob);
+        if may_attach {
+            self.blobs.attach(blob, self.batch.attach(blob));
+        }
+        may_attach
+    }
+
+    pub fn drop_blob(&mut self, blob: BlobId, holdings: &mut Holdings, events: &mut Vec<Event>) {
+        if self.blobs.attachments.mark(blob, true) {
+            return;
+        }
+        holdings.release(blob, events);
         self.blobs.remove(blob);
         self.links.iter_mut().filter_map(Link::orders).for_each(|orders| orders.drop(blob));
     }
@@ -219,8 +243,9 @@ impl Primary {
             self.blobs.report_copied(everywhere, out);
         }
         if self.saved.is_some() {
-            self.blobs.sweep(holdings, out).into_iter().for_each(|leftover| self.drop_blob(leftover));
+            self.blobs.sweep(holdings, out).into_iter().for_each(|leftover| self.drop_blob(leftover, holdings, out));
         }
+        self.poll_attachments(now, log, holdings, out);
         self.blobs.search(now, &self.config, holdings, out);
         self.cut(log);
         let Self { shard, limits, opening, sync_through, ref config, ref blobs, .. } = *self;
@@ -246,7 +271,24 @@ impl Primary {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest(self.links.iter().map(Link::deadline).chain([self.blobs.deadline()]))
+        earliest(
+            self.links.iter().map(Link::deadline).chain([self.blobs.deadline(), self.blobs.attachments.deadline()]),
+        )
+    }
+
+    /// Call before the log is cut, which may take the last saved entry.
+    fn poll_attachments(&mut self, now: Time, log: &mut Log, holdings: &mut Holdings, out: &mut Vec<Event>) {
+        let saved_index = self.saved.map_or(0, |saved| saved.durable.index);
+        self.batch.saved_index = self.batch.saved_index.max(saved_index);
+        if let Some(last) = log.entry(saved_index) {
+            let dropped = self.blobs.attachments.handle_sealed(last.saved_index);
+            dropped.into_iter().for_each(|blob| self.drop_blob(blob, holdings, out));
+        }
+        let lost = self.blobs.attachments.after(saved_index).find(|blob| self.blobs.is_missing(*blob));
+        out.extend(lost.map(Event::LostAttachment));
+        if self.blobs.attachments.poll(now, log, saved_index) {
+            self.batch.flush_empty_entry(log);
+        }
     }
 
     fn link_followers(&mut self) {

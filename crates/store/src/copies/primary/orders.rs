@@ -68,6 +68,11 @@ impl Orders {
         self.lacking.contains_key(&blob)
     }
 
+    /// Whether the follower may have the blob from an earlier time, and be about to lose it by an earlier order.
+    pub fn may_drop(&self, blob: BlobId) -> bool {
+        !self.swept || self.unfinished.iter().any(|&(_, order)| order == Order::Drop(blob) || order == Order::Sweep)
+    }
+
     pub fn lacking(&self) -> impl ExactSizeIterator<Item = BlobId> {
         self.lacking.keys().copied()
     }
@@ -78,6 +83,7 @@ impl Orders {
         self.cursor.timer.waited() >= if fetching { FETCH_PATIENCE } else { patience }
     }
 
+    /// Returns whether more has come of a blob that the follower is fetching.
     pub fn handle_receipt(
         &mut self,
         stream: u64,
@@ -85,9 +91,9 @@ impl Orders {
         fetching: &[u64],
         progress: u64,
         blobs: &mut Blobs,
-    ) {
+    ) -> bool {
         if stream != self.stream {
-            return;
+            return false;
         }
         self.cursor.handle_receipt(receipt);
         let oldest = self.unfinished.front().copied();
@@ -107,7 +113,9 @@ impl Orders {
         } else if progress > self.progress {
             self.cursor.timer.excuse();
         }
-        self.progress = self.progress.max(progress);
+        let earlier = self.progress;
+        self.progress = earlier.max(progress);
+        progress > earlier
     }
 
     pub fn hasten(&mut self, now: Time) {

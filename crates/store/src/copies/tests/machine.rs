@@ -83,12 +83,13 @@ pub struct Machine {
     pub cut_off: bool,
     /// Blobs that it has are slow to leave it, though all else is not.
     pub slow_to_send: bool,
+    pub must_restart: bool,
 }
 
 impl Machine {
     pub fn new(me: Peer, copies: Option<Copies>, disk: Disk) -> Self {
         let (led, fetching, paused_until, disk_hung, cut_off, slow_to_send) = Default::default();
-        Self { me, copies, disk, view_version: 0, led, fetching, paused_until, disk_hung, cut_off, slow_to_send }
+        Self { me, copies, disk, view_version: 0, led, fetching, paused_until, disk_hung, cut_off, slow_to_send, must_restart: false }
     }
 
     pub fn append(&mut self, now: Time, shard: ShardId, record: &Record) -> Lsn {

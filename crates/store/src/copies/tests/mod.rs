@@ -1,5 +1,6 @@
 //! A few machines, a network and a coordinator that are all driven by one seed, and checked after every event.
 
+mod attachments;
 mod coordinator;
 mod disk;
 mod machine;

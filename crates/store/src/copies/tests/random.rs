@@ -84,6 +84,7 @@ fn survive(seed: u64, durability: Durability, crashes: Crashes) {
     let mut run = Run { world, crashes, old_disks: vec![Disk::default(); MACHINES] };
     run.world.may_lose_mirrored = durability == Durability::Memory && crashes == Crashes::AnyAtOnce;
     run.world.loss_percent = [0, 5, 20][run.world.dice.index(3)];
+    run.world.attach_percent = [0, 50, 100][run.world.dice.index(3)];
     run.world.jitter_us = [1, 500, 5_000][run.world.dice.index(3)];
     for _ in 0..1_500 {
         let world = &mut run.world;

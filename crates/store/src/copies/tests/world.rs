@@ -60,6 +60,8 @@ pub struct World {
     /// Every copy may lose power at once, so only what is saved need be kept.
     pub may_lose_mirrored: bool,
     hearings: Vec<Hearing>,
+    /// How many blobs go with their records, where they may.
+    pub attach_percent: u64,
     pub loss_percent: u64,
     pub jitter_us: u64,
     pub messages: usize,
@@ -89,6 +91,7 @@ impl World {
             mirrored: BTreeMap::new(),
             may_lose_mirrored: false,
             hearings: Vec::new(),
+            attach_percent: 0,
             loss_percent: 0,
             jitter_us: 1,
             messages: 0,
@@ -201,7 +204,11 @@ impl World {
             }
             let copies = machine.copies.as_mut().unwrap();
             copies.keep_blob(self.now, blob);
-            copies.flush(self.now, shard);
+            if self.dice.percent(self.attach_percent) && copies.attach_blob(self.now, blob) {
+                machine.led.get_mut(&shard).unwrap().copying.remove(&blob);
+                machine.append(self.now, shard, &Record::Name(blob));
+            }
+            machine.copies.as_mut().unwrap().flush(self.now, shard);
         }
     }
 
@@ -318,6 +325,9 @@ impl World {
         }
         events.into_iter().for_each(|event| self.carry_out(at, event));
         self.hear(at, None);
+        if self.machines[at].must_restart {
+            self.restart(at);
+        }
     }
 
     fn carry_out(&mut self, at: usize, event: Event) {
@@ -359,6 +369,7 @@ impl World {
                 assert!(machine.led.insert(shard, led).is_none());
             }
             Event::Demoted { shard } => assert!(machine.led.remove(&shard).is_some()),
+            Event::LostAttachment(_) => machine.must_restart = true,
             Event::Saved { shard, through, mirrored } => {
                 assert!(mirrored >= through);
                 self.handle_mirrored(at, shard, mirrored);
