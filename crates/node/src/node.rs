@@ -230,6 +230,7 @@ impl Node {
             Message::Attestation(attestation) => {
                 self.attestations.handle_attestation(from, attestation).into_iter().for_each(|it| self.deliver(now, it))
             }
+            Message::Forwarded(it) => self.with_shard(now, it.to, |shard, cx| shard.handle_forwarded(cx, *it)),
             Message::Placement(message) => self.handle_placement(now, from, message),
             Message::Blob(message) => {
                 if let BlobMessage::Lacking { blob } = message {

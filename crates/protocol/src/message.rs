@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobMessage, CallerId, DependencyProbe, DiskSpace, Duration, GroupId, NodeId, Peer, Resources, ShardId, Terms,
-    coordination, replication, session::Notice,
+    BlobMessage, CallerId, DependencyProbe, DiskSpace, Duration, GroupId, NodeId, ObjectId, Peer, Resources, ShardId,
+    Terms, Value, coordination, replication, session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,17 @@ pub enum Message {
     DiskSpace(DiskSpace),
     AdvanceMail(Box<AdvanceMail>),
     Attestation(replication::Attestation),
+    Forwarded(Box<Forwarded>),
+}
+
+/// A small value that `to` has asked for, and that is saved already, in `from` or in the shard that made it. So it need
+/// not wait for the save of the letter that answers. This is only a shortcut: that letter follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub object: ObjectId,
+    pub value: Value,
 }
 
 /// A message on its way through a third node. It is the same on both hops.

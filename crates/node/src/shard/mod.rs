@@ -16,15 +16,15 @@ use upwell_protocol::replication::Position;
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, CallerId, Counts, Duty, Epoch, GroupId, Lsn, Mail, Need, NodeId, Resources, SessionId, ShardId, TaskId,
-    Time, earliest,
+    BlobId, CallerId, Counts, Duty, Epoch, Forwarded, GroupId, Lsn, Mail, Need, NodeId, Resources, SessionId, ShardId,
+    TaskId, Time, earliest,
 };
 use upwell_store::tables::{Effect, Record};
 
 use self::execution::{Executor, Interruptions};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;
-use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Mark, Snapshots, Sweeper, Waiter, retention};
+use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Mark, Snapshots, Sweeper, Waiter, forwarding, retention};
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{Drain, Intake, Placer, Planner, Seats, Surveys, seats};
@@ -182,6 +182,7 @@ impl Shard {
                     self.place(cx, job);
                 }
             }
+            Effect::Pinned(task) => placement::send_ahead(cx, ledger, task),
             Effect::Called(actor) if self.suspension.is_suspended(actor) => self.place(cx, actor),
             Effect::Called(actor) => executor.pump(cx, ledger, keeper, actor),
             Effect::Stopped(actor) => {
@@ -213,6 +214,7 @@ impl Shard {
                     cx.blobs.handle_mentioned(cx.now, blob, reader, cx.view, cx.outbox);
                 }
             }
+            Effect::Forwardable(object, to) => forwarding::forward(cx, ledger, object, to),
             Effect::BlobFreed(blob) => keeper.handle_freed(ledger, blob),
             Effect::GroupNeeded(group) => {
                 if self.suspension.handle_needed(cx.now, group) {
@@ -410,6 +412,10 @@ impl Shard {
 
     pub fn handle_mail(&mut self, cx: &mut Context, mail: Mail) {
         self.mailer.handle_mail(cx, &mut self.ledger, mail);
+    }
+
+    pub fn handle_forwarded(&mut self, cx: &mut Context, forwarded: Forwarded) {
+        forwarding::handle(cx, &mut self.ledger, forwarded);
     }
 
     pub fn handle_credit(&mut self, cx: &mut Context, number: u32, grants: Vec<Vec<(NodeId, u32)>>) {

@@ -59,9 +59,9 @@ fn a_small_value_whose_ref_comes_in_a_result_is_read_without_asking_for_it() {
 }
 
 #[test]
-fn a_large_value_is_copied_in_one_round_trip_and_then_saved_in_another() {
+fn a_large_value_is_copied_and_saved_in_one_round_trip() {
     let trips = round_trips(|_, nth| vec![Put { large: true, export: None }, Release(nth)]);
-    assert!(trips < 2.4, "{trips}");
+    assert!(trips < 1.2, "{trips}");
 }
 
 #[test]
@@ -70,5 +70,5 @@ fn a_large_result_reaches_a_regular_reader_while_its_letter_does() {
         let large = Function { large: true, ..Function::default() };
         vec![task_far_away(library, large), Get(vec![nth]), Release(nth)]
     });
-    assert!(trips < 3.7, "{trips}");
+    assert!(trips < 2.4, "{trips}");
 }

@@ -8,6 +8,7 @@ use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Objects, Waiter};
 use super::record::{Envelope, Errand, Letter};
+use super::submissions::await_values;
 use super::{Effect, Tables, absences, cancel, errands, estates, groups, loss, names, streams, succession, warnings};
 
 /// A finished value travels with its ref if it costs little to send in vain. Asking for it would take two letters.
@@ -21,11 +22,14 @@ pub(super) struct Delivery<'a> {
     pub effects: &'a mut Vec<Effect>,
 }
 
+fn is_small(value: &Value) -> bool {
+    (1..=MAX_ENCLOSURE_BYTES).contains(&value.inline_bytes()) && value.refs.is_empty()
+}
+
 /// The small values among these. They hold nothing, so they add no holds to their letter.
 fn enclosures(objects: &Objects, ids: impl Iterator<Item = ObjectId>) -> impl Iterator<Item = (ObjectId, Value)> {
     let values = ids.filter_map(|id| Some((id, objects.value(id)?.0)));
-    let is_small = |value: &Value| (1..=MAX_ENCLOSURE_BYTES).contains(&value.inline_bytes()) && value.refs.is_empty();
-    values.filter(move |(_, value)| is_small(value)).scan(ALL_ENCLOSURES_BYTES, |room, (id, value)| {
+    values.filter(|(_, value)| is_small(value)).scan(ALL_ENCLOSURES_BYTES, |room, (id, value)| {
         *room = room.checked_sub(ObjectId::BYTES + value.inline_bytes())?;
         Some((id, value.clone()))
     })
@@ -105,8 +109,9 @@ impl Delivery<'_> {
                 tables.objects.hold_all(job.holds());
                 tables.luggage.claim(from, &mut job);
                 self.effects.extend(cancel::marked_steps(&job).map(Effect::Cancelled));
+                let is_ready = is_actor || await_values(tables, id, job.spec().needs.iter().copied());
                 tables.jobs.insert(id, *job);
-                self.effects.push(Effect::Ready(id));
+                self.effects.extend(is_ready.then_some(Effect::Ready(id)));
                 if is_actor {
                     tables.forwards.remove(&id.actor());
                     self.effects.extend(tables.has_held(id.actor()).then_some(Effect::Held(id.actor())));
@@ -139,7 +144,7 @@ impl Delivery<'_> {
             Letter::Release(ids) => tables.objects.release_gradually(ids, tables.release_ration()),
             Letter::Want(id) => {
                 if !tables.objects.want(id, Some(Waiter::Shard(from))) {
-                    self.send(from, Letter::Value(id));
+                    self.send_value(from, id);
                 }
             }
             Letter::Value(_) => {}
@@ -250,9 +255,15 @@ impl Delivery<'_> {
         }
     }
 
+    fn send_value(&mut self, to: ShardId, id: ObjectId) {
+        let value = self.tables.objects.value(id).filter(|(value, _)| is_small(value));
+        self.effects.extend(value.map(|_| Effect::Forwardable(id, to)));
+        self.send(to, Letter::Value(id));
+    }
+
     fn wake(&mut self, waiter: Waiter, sealed: ObjectId) {
         match waiter {
-            Waiter::Shard(shard) => self.send(shard, Letter::Value(sealed)),
+            Waiter::Shard(shard) => self.send_value(shard, sealed),
             Waiter::Submission(id) => {
                 let Some(lacking) = self.tables.lacking.get_mut(&id) else { return };
                 *lacking -= 1;

@@ -98,6 +98,8 @@ pub enum Effect {
     Sealed(ObjectId),
     /// The job has its arguments, and needs a place to run.
     Ready(TaskId),
+    /// A new task lacks some of its arguments, but can run on only one node.
+    Pinned(TaskId),
     /// A task of this shard's that had gone to another has ended.
     Returned(TaskId),
     /// Such a task has been sent further.
@@ -118,6 +120,8 @@ pub enum Effect {
     /// A letter to that shard has a result or an argument that is this blob, which is this shard's own.
     BlobMentioned(BlobId, ShardId),
     BlobFreed(BlobId),
+    /// A letter to that shard has this value, which is small enough to be sent twice.
+    Forwardable(ObjectId, ShardId),
     /// What this shard's node is to reserve for the group has changed.
     Reserved(GroupId),
     /// The group has ended, and its jobs here must too.
@@ -281,6 +285,10 @@ impl Tables {
     pub fn entry_count(&self) -> usize {
         let letters: usize = self.post.channels().map(|(_, channel)| channel.outbox.len()).sum();
         self.jobs.len() + self.objects.count() + letters
+    }
+
+    pub fn lacks_arguments(&self, job: TaskId) -> bool {
+        self.lacking.contains_key(&job)
     }
 
     /// Every job for which [`Effect::Ready`] has been given: actors first, then each caller's oldest.

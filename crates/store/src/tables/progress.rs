@@ -8,7 +8,7 @@ use super::background::Extent;
 use super::delivery::Delivery;
 use super::job::{Job, Progress, StepId};
 use super::loss::Leg;
-use super::objects::{Custody, Marks};
+use super::objects::{Custody, Marks, Waiter};
 use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
 use super::{Tables, booking, cancel, chains, errands, luggage, streams};
@@ -121,9 +121,13 @@ fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
 }
 
 pub(super) fn move_job(d: &mut Delivery, id: TaskId, to: ShardId, reason: MoveReason) {
-    assert!(to != d.tables.shard && !d.tables.lacking.contains_key(&id), "only a ready job moves, and only away");
+    assert!(to != d.tables.shard, "a job moves only away");
     chains::mark_if_unsure(d.tables, id);
     let mut job = d.tables.jobs.remove(&id).expect("a record names only jobs that are here");
+    if d.tables.lacking.remove(&id).is_some() {
+        assert!(job.actor.is_none(), "only a task moves before it is ready");
+        job.spec().needs.iter().for_each(|need| _ = d.tables.objects.stop_waiting(*need, Waiter::Submission(id)));
+    }
     luggage::send_ahead(d, &mut job, to);
     let tables = &mut *d.tables;
     let mut holds: Vec<_> = job.holds().collect();

@@ -167,6 +167,11 @@ pub enum Record {
         from: ShardId,
         envelope: Bytes,
     },
+    /// A value that was asked for, and that holds nothing, has come ahead of its letter.
+    Forwarded {
+        object: ObjectId,
+        value: Value,
+    },
     Acknowledged {
         by: ShardId,
         count: u64,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{CallerId, Failure, Kind, Lsn, ObjectId, Spec, TaskId, Value};
+use upwell_protocol::{CallerId, Failure, Kind, Lsn, ObjectId, Placement, Spec, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job::{Answer, Job};
@@ -12,7 +12,7 @@ use super::names::Asker;
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Kill, Letter};
 use super::streams::Stream;
-use super::{Tables, absences, booking, errands, estates, names};
+use super::{Effect, Tables, absences, booking, errands, estates, names};
 
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
@@ -119,16 +119,18 @@ fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, rests_on: Lsn) {
     job.takeovers_at_birth = tables.chains.takeovers;
     tables.objects.hold_all(job.holds());
     let lacks_nothing = await_values(tables, id, job.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
+    let is_pinned = job.actor.is_none() && matches!(job.demand().placement, Placement::Node { soft: false, .. });
     tables.jobs.insert(id, job);
     if lacks_nothing {
         d.proceed(id);
     } else {
         tables.chains.linked_at = d.lsn;
+        d.effects.extend(is_pinned.then_some(Effect::Pinned(id)));
     }
 }
 
 /// Returns whether the values are all here already.
-fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = ObjectId>) -> bool {
+pub(super) fn await_values(tables: &mut Tables, id: TaskId, values: impl Iterator<Item = ObjectId>) -> bool {
     let lacking = values.filter(|value| tables.objects.want(*value, Some(Waiter::Submission(id)))).count();
     if lacking > 0 {
         tables.lacking.insert(id, lacking as u32);

@@ -6,7 +6,7 @@ use upwell_protocol::ObjectId;
 
 use super::delivery::Delivery;
 use super::job::Answer;
-use super::objects::Custody;
+use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
     Effect, absences, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, streams, submissions,
@@ -88,6 +88,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Broken { blob, failure } => tables.objects.set_custody(blob, Custody::Broken(failure)),
 
         Record::Letter { from, envelope } => d.receive(from, &envelope),
+        Record::Forwarded { object, value } => tables.objects.seal(object, value, Marks::default()),
         Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
         Record::Lost(shard) => {
             booking::end_all(d);

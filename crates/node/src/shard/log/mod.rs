@@ -3,6 +3,7 @@
 mod advance;
 pub(crate) mod borrow_route;
 mod flush;
+pub(crate) mod forwarding;
 mod gate;
 mod ledger;
 mod lookout;

@@ -13,7 +13,7 @@ mod ticket;
 pub(crate) use self::demand::{is_pinned, mobility_of, shape_of};
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
-pub(crate) use self::placer::Placer;
+pub(crate) use self::placer::{Placer, send_ahead};
 pub(crate) use self::planner::Planner;
 pub(crate) use self::seats::Seats;
 pub(crate) use self::surveys::Surveys;

@@ -86,6 +86,21 @@ fn pass_to_helpers(cx: &mut Context, ledger: &mut Ledger, local: &mut Local) {
     }
 }
 
+/// Lets a task wait for its arguments on the one node that it may run on. They then need no save on their way to it.
+pub(crate) fn send_ahead(cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
+    let job = ledger.tables().job(id).filter(|_| ledger.tables().lacks_arguments(id));
+    let Some(Demand { placement: Placement::Node { node, .. }, resources, terms, .. }) = job.map(Job::demand) else {
+        return;
+    };
+    let suits = terms.filter(cx.view, resources);
+    let fits = cx.view.working(*node).is_some_and(|info| info.resources.covers(resources) && suits(info));
+    let to = node.shard();
+    if fits && to != ledger.shard && terms.seat.is_none() {
+        drop(suits);
+        ledger.commit(cx, Record::Move { job: id, to, reason: MoveReason::Preference });
+    }
+}
+
 impl Placer {
     pub fn place(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) {
         let since = match ledger.tables().job(id).map(|job| job.demand().placement) {

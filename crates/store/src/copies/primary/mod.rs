@@ -211,7 +211,10 @@ impl Primary {
     pub fn attach_blob(&mut self, blob: BlobId) -> bool {
         let is_steady = self.saved.is_some() && !self.links.is_empty() && self.config.learners.is_empty();
         let may_drop_it = |link: &mut Link| link.orders().is_none_or(|orders| orders.may_drop(blob));
-let may_attach = is_steady && !self.links.iter_mut().any(may_drop_it) && self.blobs.is_needed(blob) && !self.blobs.is_missing(blob);
+        let may_attach = is_steady
+            && !self.links.iter_mut().any(may_drop_it)
+            && self.blobs.is_needed(blob)
+            && !self.blobs.is_missing(blob);
         if may_attach {
             self.blobs.attach(blob, self.batch.attach(blob));
         }

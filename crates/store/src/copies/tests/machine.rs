@@ -89,7 +89,19 @@ pub struct Machine {
 impl Machine {
     pub fn new(me: Peer, copies: Option<Copies>, disk: Disk) -> Self {
         let (led, fetching, paused_until, disk_hung, cut_off, slow_to_send) = Default::default();
-        Self { me, copies, disk, view_version: 0, led, fetching, paused_until, disk_hung, cut_off, slow_to_send, must_restart: false }
+        Self {
+            me,
+            copies,
+            disk,
+            view_version: 0,
+            led,
+            fetching,
+            paused_until,
+            disk_hung,
+            cut_off,
+            slow_to_send,
+            must_restart: false,
+        }
     }
 
     pub fn append(&mut self, now: Time, shard: ShardId, record: &Record) -> Lsn {
