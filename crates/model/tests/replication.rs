@@ -6,7 +6,15 @@ use upwell_model::{assert_broken, assert_sound};
 const ONE_WRITE: Budget = Budget { writes: 1, deaths: 0, power_cuts: 0, evictions: 0, bad_disks: 0 };
 
 fn shard(copies: usize, budget: Budget) -> Replication {
-    Replication { copies, from_founding: false, in_memory: false, has_blob: false, budget, defect: None }
+    Replication {
+        copies,
+        from_founding: false,
+        in_memory: false,
+        has_blob: false,
+        attaches: false,
+        budget,
+        defect: None,
+    }
 }
 
 fn with(defect: Defect, copies: usize, budget: Budget) -> Replication {
@@ -184,4 +192,35 @@ fn proving_a_learner_that_lacks_what_is_mirrored_loses_a_record() {
 fn calling_a_mirrored_record_saved_loses_it_in_a_power_cut() {
     let model = in_memory(2, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
     assert_broken(Replication { defect: Some(Defect::AcknowledgesBeforeSyncing), ..model }, NEVER_LOST);
+}
+
+fn attaching(copies: usize, budget: Budget) -> Replication {
+    Replication { attaches: true, ..shard(copies, budget) }
+}
+
+#[test]
+fn a_record_and_its_attachment_survive_a_death_together_or_not_at_all() {
+    assert_sound(attaching(3, Budget { deaths: 1, ..ONE_WRITE }), &[AWAITS_ATTACHMENT, HANDED_BACK]);
+}
+
+#[test]
+fn a_record_and_its_attachment_survive_a_power_cut_and_a_bad_disk() {
+    let model = attaching(2, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
+    for in_memory in [false, true] {
+        assert_sound(Replication { in_memory, ..model }, &[AWAITS_ATTACHMENT, AWAITS_OFFERS]);
+    }
+}
+
+#[test]
+fn an_attachment_is_lost_if_its_entry_is_counted_or_inherited_without_it() {
+    for defect in [Defect::CountsAnEntryWithoutItsAttachment, Defect::KeepsAnEntryWithoutItsAttachment] {
+        let model = Replication { defect: Some(defect), ..attaching(2, Budget { deaths: 1, ..ONE_WRITE }) };
+        assert_broken(model, ATTACHMENT_IS_KEPT);
+    }
+}
+
+#[test]
+fn dropping_an_attachment_before_its_seal_is_saved_loses_its_record_in_a_power_cut() {
+    let defect = Some(Defect::DropsAnAttachmentBeforeItsSeal);
+    assert_broken(Replication { defect, ..attaching(2, Budget { power_cuts: 1, ..ONE_WRITE }) }, NEVER_LOST);
 }

@@ -2,7 +2,7 @@
 
 use super::coordinator::{Coordinator, Offer, Request};
 use super::copy::{Role, ShardCopy};
-use super::log::{Entry, Log};
+use super::log::{ATTACHING, Entry, Log, SEAL};
 use super::{Budget, Defect, HOME, NODES, Node, Replication};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,10 @@ pub enum Step {
         from: Node,
         to: Node,
     },
+    FetchAttachment(Node),
+    Seal(Node),
+    /// The attachment was freed as soon as it was named. The primary has a copy drop it, which may be its own.
+    DropAttachment(Node),
     /// A follower makes its log durable, unless the durability is `memory`, and its primary hears how far it is.
     Receipt {
         from: Node,
@@ -47,6 +51,8 @@ pub enum Step {
     Shorten(Node, u8),
     /// A node that is starting finds a disk from before a later epoch rewrote it.
     Revert(Node),
+    /// A node that is starting finds the attachment damaged.
+    Rot(Node),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -68,6 +74,8 @@ pub struct Cluster {
     pub saved: Log,
     /// Some primary called a log saved that neither extends that one nor is part of it.
     pub forked: bool,
+    /// Some copy has dropped the attachment, or found it damaged.
+    pub may_lack_attachment: bool,
 }
 
 impl Cluster {
@@ -102,10 +110,20 @@ impl Cluster {
             let leads = matches!(copy.role, Role::Primary(_));
             steps.extend((leads || model.in_memory).then_some(Step::Sync(node)));
             if leads {
+                let saved = copy.saved();
+                let is_attached = model.attaches && saved.has(ATTACHING);
+                let may_drop = is_attached && (saved.has(SEAL) || model.has(Defect::DropsAnAttachmentBeforeItsSeal));
+                steps.extend((is_attached && !copy.log.has(SEAL)).then_some(Step::Seal(node)));
+                steps.extend(may_drop.then_some(Step::DropAttachment(node)));
                 for other in (0..NODES).filter(|other| self.is_heard(model, node, *other)) {
                     steps.extend(self.may_be_fed(model, node, other).then_some(Step::Feed { from: node, to: other }));
                     steps.push(Step::Receipt { from: other, to: node });
                     steps.extend(self.copies[other].lacks_blob.then_some(Step::Fetch { from: node, to: other }));
+                    if may_drop {
+                        steps.push(Step::DropAttachment(other));
+                    } else if copy.has_attachment {
+                        steps.push(Step::FetchAttachment(other));
+                    }
                 }
             }
         }
@@ -127,6 +145,7 @@ impl Cluster {
             if bad_disks > 0 && self.is_starting(node) {
                 steps.extend((0..copy.disk.tip().index).map(|length| Step::Shorten(node, length)));
                 steps.extend((copy.replaced != Log::default()).then_some(Step::Revert(node)));
+                steps.extend(copy.has_attachment.then_some(Step::Rot(node)));
             }
         }
     }
@@ -145,6 +164,9 @@ impl Cluster {
             Step::Write(node) => {
                 let copy = &mut self.copies[node];
                 copy.log.push(Entry { epoch: copy.view.epoch, record: self.left.writes });
+                if model.attaches && self.left.writes == ATTACHING {
+                    (copy.has_attachment, copy.had_attachment) = (true, true);
+                }
                 self.left.writes -= 1;
             }
             Step::Sync(node) => self.copies[node].sync(),
@@ -153,6 +175,15 @@ impl Cluster {
                 self.copies[to].take_entry(log);
             }
             Step::Fetch { from, to } => self.copies[to].lacks_blob &= self.copies[from].lacks_blob,
+            Step::FetchAttachment(to) => {
+                (self.copies[to].has_attachment, self.copies[to].had_attachment) = (true, true)
+            }
+            Step::Seal(node) => self.copies[node].log.push(Entry { epoch: self.copies[node].view.epoch, record: SEAL }),
+            Step::DropAttachment(to) => (self.copies[to].has_attachment, self.may_lack_attachment) = (false, true),
+            Step::Rot(node) => {
+                (self.copies[node].has_attachment, self.may_lack_attachment) = (false, true);
+                self.swap_disk(model, node, self.copies[node].disk);
+            }
             Step::Receipt { from, to } => self.send_receipt(model, from, to),
             Step::Learn(node) if !self.is_member(node) => self.copies[node].end_process(model),
             Step::Learn(node) if self.copies[node].view == self.coordinator.config => {}
@@ -186,7 +217,7 @@ impl Cluster {
                 self.revise(model, None);
             }
             Step::Offer(node) => {
-                self.coordinator.offers[node] = Some(Offer { reach: self.copies[node].log.tip() });
+                self.coordinator.offers[node] = Some(Offer { reach: self.copies[node].whole(model).tip() });
                 self.revise(model, None);
             }
             Step::Bury(node) => {
@@ -214,14 +245,16 @@ impl Cluster {
 
     fn crash(&mut self, model: &Replication, node: Node) {
         self.tailless[node] |= model.in_memory && self.copies[node].log != self.copies[node].disk;
-        self.copies[node].crash();
+        self.copies[node].crash(model);
     }
 
     fn swap_disk(&mut self, model: &Replication, node: Node, disk: Log) {
         self.left.bad_disks -= 1;
         self.tailless[node] |= model.in_memory;
         self.copies[node].lacks_blob |= model.has_blob && disk == Log::default();
-        (self.copies[node].disk, self.copies[node].log) = (disk, disk);
+        self.copies[node].has_attachment &= disk != Log::default();
+        self.copies[node].disk = disk;
+        self.copies[node].read_disk(model);
     }
 
     fn send_receipt(&mut self, model: &Replication, from: Node, to: Node) {
@@ -248,7 +281,7 @@ impl Cluster {
         }
         if let (Role::Primary(primary), true) = (&copy.role, copy.view == self.coordinator.config) {
             for (learner, proving) in self.proving.iter_mut().enumerate() {
-                *proving |= primary.would_prove(model, learner, copy.view.version);
+                *proving |= primary.would_prove(model, learner, copy.view.version, copy.has_attachment);
             }
         }
         if self.left.bad_disks == 0 {
@@ -286,7 +319,8 @@ impl Cluster {
 
     fn may_be_fed(&self, model: &Replication, primary: Node, follower: Node) -> bool {
         self.copies[primary].view.last_proven[follower].is_none()
-            || !self.copies[follower].lacks_blob
+            || !(self.copies[follower].lacks_blob
+                || (self.copies[primary].has_attachment && !self.copies[follower].has_attachment))
             || model.has(Defect::FeedsTheLogBeforeTheBlob)
     }
 

@@ -1,7 +1,7 @@
 //! One node's copy of the shard, after `copies::copy`, `copies::follower` and `copies::primary`.
 
 use super::coordinator::{Config, Life, Part};
-use super::log::{Entry, Log, Position};
+use super::log::{ATTACHING, Entry, Log, Position, SEAL};
 use super::{Defect, NODES, Node, Replication};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -16,6 +16,10 @@ pub struct ShardCopy {
     /// What the disk last held that a later epoch replaced. An old copy of the disk would bring it back.
     pub replaced: Log,
     pub lacks_blob: bool,
+    /// It is on the disk.
+    pub has_attachment: bool,
+    /// It has been, in this life.
+    pub had_attachment: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -41,12 +45,13 @@ pub struct Primary {
 pub struct Link {
     pub life: Life,
     standing: Standing,
-    /// These five are as the follower last reported them.
+    /// These six are as the follower last reported them.
     enrolment: u8,
     mirrored: Position,
     durable: Position,
     version: u8,
     lacks_blob: bool,
+    has_attachment: bool,
     pub evicting: bool,
 }
 
@@ -62,9 +67,37 @@ impl ShardCopy {
         ShardCopy { life: 1, joined: true, lacks_blob, ..ShardCopy::default() }
     }
 
-    pub fn crash(&mut self) {
-        let ShardCopy { life, disk, replaced, lacks_blob, .. } = *self;
-        *self = ShardCopy { life: life + 1, log: disk, disk, replaced, lacks_blob, ..ShardCopy::default() };
+    pub fn crash(&mut self, model: &Replication) {
+        let ShardCopy { life, disk, replaced, lacks_blob, has_attachment, .. } = *self;
+        *self = ShardCopy { life: life + 1, disk, replaced, lacks_blob, has_attachment, ..ShardCopy::default() };
+        self.read_disk(model);
+    }
+
+    pub fn read_disk(&mut self, model: &Replication) {
+        (self.log, self.had_attachment) = (self.disk, self.has_attachment);
+        self.keep_only_whole(model);
+    }
+
+    /// The log before any entry whose attachment has neither come nor been sealed.
+    pub fn whole(&self, model: &Replication) -> Log {
+        let is_whole = !model.attaches || self.had_attachment || self.log.has(SEAL);
+        if is_whole { self.log } else { self.log.before(ATTACHING) }
+    }
+
+    fn keep_only_whole(&mut self, model: &Replication) {
+        if !model.has(Defect::KeepsAnEntryWithoutItsAttachment) {
+            self.log = self.whole(model);
+        }
+    }
+
+    fn counted(&self, model: &Replication, written: Log) -> Position {
+        let is_held_back = self.whole(model) != self.log && !model.has(Defect::CountsAnEntryWithoutItsAttachment);
+        if is_held_back { written.tip().min(self.whole(model).tip()) } else { written.tip() }
+    }
+
+    /// As far as this copy, as primary, has counted it.
+    pub fn saved(&self) -> Log {
+        if let Role::Primary(primary) = self.role { self.log.through(primary.saved.index) } else { Log::default() }
     }
 
     /// Ends a life but not its machine. With `memory` durability the kernel has the log, and the next life syncs it.
@@ -72,18 +105,18 @@ impl ShardCopy {
         if model.in_memory && !model.has(Defect::MirrorsInTheProcess) {
             self.sync();
         }
-        self.crash();
+        self.crash(model);
     }
 
     fn mirrored(&self, model: &Replication) -> Position {
-        if model.in_memory { self.log.tip() } else { self.disk.tip() }
+        self.counted(model, if model.in_memory { self.log } else { self.disk })
     }
 
     fn durable(&self, model: &Replication) -> Position {
         if model.has(Defect::AcknowledgesBeforeSyncing) && self.enrolment() > 0 {
             self.log.tip()
         } else {
-            self.disk.tip()
+            self.counted(model, self.disk)
         }
     }
 
@@ -104,6 +137,7 @@ impl ShardCopy {
         match (config.part(me), self.role) {
             (Some(Part::Primary), Role::Primary(_)) if same_epoch => {}
             (Some(Part::Primary), _) => {
+                self.keep_only_whole(model);
                 self.log.push(Entry { epoch: config.epoch, record: 0 });
                 let (opening, saved) = (self.log.tip(), Position::default());
                 self.role = Role::Primary(Primary { opening, saved, mirrored: saved, links: [None; NODES] });
@@ -114,6 +148,7 @@ impl ShardCopy {
                 self.role = Role::Idle;
                 if config.backups() + 1 >= full_strength {
                     (self.log, self.lacks_blob) = (Log::default(), model.has_blob);
+                    (self.has_attachment, self.had_attachment) = (false, false);
                     self.sync();
                 }
             }
@@ -134,7 +169,7 @@ impl ShardCopy {
 
     /// Returns the log as far as it is saved and as far as it is mirrored, if either is further than before.
     pub fn save(&mut self, model: &Replication) -> Option<(Log, Log)> {
-        let (durable, mirrored) = (self.disk.tip(), self.mirrored(model));
+        let (durable, mirrored) = (self.counted(model, self.disk), self.mirrored(model));
         let Role::Primary(primary) = &mut self.role else { return None };
         let holds_up_saves = |link: &&Link| match link.standing {
             Standing::Learning => false,
@@ -166,6 +201,7 @@ impl Primary {
                     durable,
                     version: 0,
                     lacks_blob: false,
+                    has_attachment: false,
                     evicting: false,
                 };
                 let old = link.filter(|link| link.life == life);
@@ -190,6 +226,7 @@ impl Primary {
             }
         }
         (link.durable, link.lacks_blob) = (link.durable.max(durable), follower.lacks_blob);
+        link.has_attachment = follower.has_attachment;
         link.mirrored = link.mirrored.max(follower.mirrored(model)).max(durable);
         if link.standing == Standing::Learning && link.durable >= self.opening {
             link.standing = Standing::Closing;
@@ -198,7 +235,7 @@ impl Primary {
         link.version = if link.standing == Standing::Closing { version } else { 0 };
     }
 
-    pub fn would_prove(&self, model: &Replication, learner: Node, version: u8) -> bool {
+    pub fn would_prove(&self, model: &Replication, learner: Node, version: u8, needs_attachment: bool) -> bool {
         self.links[learner].is_some_and(|link| {
             let kept_its_copy = link.version == version || model.has(Defect::ProvesOnOldReceipts);
             let has_tail = link.mirrored >= self.mirrored || model.has(Defect::ProvesWithoutWhatIsMirrored);
@@ -207,6 +244,7 @@ impl Primary {
                 && link.durable >= self.saved
                 && has_tail
                 && !link.lacks_blob
+                && (link.has_attachment || !needs_attachment)
         })
     }
 }

@@ -19,6 +19,10 @@ pub struct Log(u64);
 
 const MAX_ENTRIES: u8 = 8;
 const RECORD_BITS: u8 = 2;
+/// Where there is an attachment, the last write carries it.
+pub const ATTACHING: u8 = 1;
+/// The entry that says that the attaching one is saved.
+pub const SEAL: u8 = 3;
 
 impl Log {
     fn length(self) -> u8 {
@@ -47,6 +51,14 @@ impl Log {
 
     pub fn through(self, index: u8) -> Log {
         Log(self.0 & !u64::MAX.unbounded_shl(u8::BITS * u32::from(index)))
+    }
+
+    pub fn has(self, record: u8) -> bool {
+        self.entries().any(|entry| entry.record == record)
+    }
+
+    pub fn before(self, record: u8) -> Log {
+        self.through(self.entries().take_while(|entry| entry.record != record).count() as u8)
     }
 
     pub fn extends(self, other: Log) -> bool {

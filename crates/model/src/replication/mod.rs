@@ -4,7 +4,8 @@
 //!
 //! - Raft. The coordinator is one state machine that never forgets, though it may be slow, and wrong about deaths.
 //! - Snapshots, batching, timers, the layout of the disk and lost shards.
-//! - Blobs, but for one that the shard has needed from the start. It passes in one step, and only from the primary.
+//! - Blobs, but for one that the shard has needed from the start, and one that travels with its record. Each passes in
+//!   one step, and only from the primary.
 //! - Messages between copies. An entry or a receipt passes in one step, if both ends would take it then. A lost or late
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
 //! - With `disk` durability, a follower's sync as a step of its own. It syncs when it sends a receipt.
@@ -32,6 +33,7 @@ pub const MIRRORED_IS_KEPT: &str = "every primary and backup has all that was mi
 pub const NEVER_FORKED: &str = "no two primaries save different entries at one position";
 pub const BACKUPS_ARE_COMPLETE: &str = "every backup has all that was saved";
 pub const BLOB_IS_KEPT: &str = "every primary and backup has the blob";
+pub const ATTACHMENT_IS_KEPT: &str = "every primary and backup has the attachment, if its record is shown or inherited";
 pub const HEALS: &str = "once nothing more can happen, the shard is at home, at full strength and all saved";
 
 pub const TWO_PRIMARIES: &str = "two nodes both act as primary";
@@ -41,6 +43,7 @@ pub const HANDED_BACK: &str = "the home node saves again after a stand-in";
 pub const AWAITS_OFFERS: &str = "a shard with no primary has been offered an incomplete log";
 pub const BETWEEN_MARKS: &str = "a record is mirrored and not saved";
 pub const TAIL_LOST: &str = "the shard is whole again, after every copy lost power between the two marks";
+pub const AWAITS_ATTACHMENT: &str = "a backup has written an entry and lacks its attachment";
 pub const EVICTED: &str = "a copy has been evicted";
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +55,8 @@ pub struct Replication {
     /// `memory` durability, rather than `disk`.
     pub in_memory: bool,
     pub has_blob: bool,
+    /// The last write names a blob that is still on its way to the copies.
+    pub attaches: bool,
     pub budget: Budget,
     pub defect: Option<Defect>,
 }
@@ -82,6 +87,9 @@ pub enum Defect {
     FeedsTheLogBeforeTheBlob,
     MirrorsInTheProcess,
     ProvesWithoutWhatIsMirrored,
+    CountsAnEntryWithoutItsAttachment,
+    KeepsAnEntryWithoutItsAttachment,
+    DropsAnAttachmentBeforeItsSeal,
 }
 
 impl Replication {
@@ -125,6 +133,14 @@ impl Model for Replication {
             Property::always(BLOB_IS_KEPT, |_, cluster: &Cluster| {
                 holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup)).all(|copy| !copy.lacks_blob)
             }),
+            Property::always(ATTACHMENT_IS_KEPT, |model: &Replication, cluster: &Cluster| {
+                let is_named = |copy: &copy::ShardCopy| {
+                    let leads = matches!(copy.role, Role::Primary(_)) && copy.view == cluster.coordinator.config;
+                    cluster.mirrored.has(log::ATTACHING) || (leads && copy.log.has(log::ATTACHING))
+                };
+                let mut proven = holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup));
+                !model.attaches || cluster.may_lack_attachment || proven.all(|it| it.has_attachment || !is_named(it))
+            }),
             Property::always(HEALS, |model, cluster| is_whole(model, cluster) || can_go_on(model, cluster)),
             Property::sometimes(TWO_PRIMARIES, |_, cluster: &Cluster| {
                 cluster.copies.iter().filter(|copy| matches!(copy.role, Role::Primary(_))).count() > 1
@@ -149,6 +165,9 @@ impl Model for Replication {
             Property::sometimes(BETWEEN_MARKS, |_, cluster: &Cluster| !cluster.saved.extends(cluster.mirrored)),
             Property::sometimes(TAIL_LOST, |model, cluster: &Cluster| {
                 cluster.has_lost_tail && is_whole(model, cluster)
+            }),
+            Property::sometimes(AWAITS_ATTACHMENT, |model, cluster: &Cluster| {
+                holders(cluster, Part::Backup).any(|copy| copy.whole(model) != copy.log && copy.log == copy.disk)
             }),
             Property::sometimes(EVICTED, |_, cluster: &Cluster| cluster.coordinator.barred.contains(&true)),
         ]
