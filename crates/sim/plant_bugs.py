@@ -66,6 +66,7 @@ BUGS = {
         "if advance.condition.witnesses.is_empty() {",
         "if true {",
     ),
+    "forward-an-unsaved-value": ("node/src/shard/log/forwarding.rs", "&& is_final", ""),
     "attest-to-what-is-not-durable": ("store/src/copies/follower.rs", "|(at, _)| *at <= progress.durable", "|_| true"),
     "acknowledge-an-unsaved-letter": (
         "node/src/shard/log/mailer.rs",

@@ -85,6 +85,8 @@ pub enum BlobMessage {
     Pushing {
         blob: BlobId,
     },
+    /// The sender has been reading what it was pushed, and would like that to go on.
+    RenewPushes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -31,6 +31,8 @@ pub(super) struct Entry {
     pub lingers_until: Option<Time>,
     /// It has been pushed here, or is being. Until then it is neither asked for nor discarded as unwanted.
     pub expected_until: Option<Time>,
+    /// By whom, until somebody here reads it.
+    pub pushed_by: Option<Peer>,
     /// Some node that is no replica has been pushed it, or has asked for it. Any others share the work of spreading it.
     pub has_reader: bool,
     /// The shard's other copies that have said that they do not have it.

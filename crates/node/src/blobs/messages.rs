@@ -66,7 +66,8 @@ impl Blobs {
                 self.uploads.hasten(Path::new(out.me, from, view), blob);
                 self.hasten(blob, out);
             }
-            BlobMessage::Pushing { blob } => self.expect(now, blob),
+            BlobMessage::Pushing { blob } => self.expect(now, from, blob),
+            BlobMessage::RenewPushes => self.push_credits.renew(from),
             BlobMessage::Coming { blob } => {
                 if let Some(pull) = self.pulls.get_mut(blob) {
                     pull.detour.note_answer();

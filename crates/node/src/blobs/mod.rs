@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::entry::Entry;
 use self::pulls::{Pull, Pulls};
+use self::pushing::PushCredits;
 use self::retention::Suspects;
 use crate::context::Outbox;
 use crate::trackers::Trackers;
@@ -37,8 +38,7 @@ pub(crate) struct Blobs {
     uploads: Uploads,
     repair_writes: RepairWrites,
     trackers: Trackers,
-    /// How many more blobs each reader may be pushed.
-    push_credits: Map<Peer, u8>,
+    push_credits: PushCredits,
     last_edition: Edition,
     checkpoint_bytes_per_s: Option<u64>,
 }
@@ -69,7 +69,7 @@ impl Blobs {
             uploads,
             repair_writes: RepairWrites::default(),
             trackers: Trackers::default(),
-            push_credits: Map::default(),
+            push_credits: PushCredits::default(),
             last_edition,
             checkpoint_bytes_per_s,
         };
@@ -119,7 +119,7 @@ impl Blobs {
     /// Asks again at once for the blobs whose source has died, and for those that `has_moved` picks.
     pub fn handle_view(&mut self, now: Time, view: &View, has_moved: impl Fn(BlobId) -> bool) {
         self.uploads.handle_view(now, view);
-        self.push_credits.retain(|reader, _| view.living(reader.node).is_some_and(|info| info.peer == *reader));
+        self.push_credits.handle_view(view);
         let orphans = BTreeSet::from_iter(self.downloads.handle_view(now, view));
         let pulled = self.pulls.blobs();
         let blobs: Vec<_> = pulled.filter(|blob| has_moved(*blob) || orphans.contains(blob)).collect();

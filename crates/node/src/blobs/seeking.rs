@@ -15,6 +15,9 @@ impl Blobs {
     /// Starts to fetch the blob if need be, for somebody who waits. Returns whether it is settled already.
     pub fn obtain(&mut self, now: Time, blob: BlobId, out: &mut Outbox) -> bool {
         let settled = self.want(now, blob);
+        if let Some(source) = self.entries.get_mut(&blob).filter(|it| !it.kept).and_then(|it| it.pushed_by.take()) {
+            self.push_credits.note_read(source, out);
+        }
         if !settled {
             self.hasten(blob, out);
         }

@@ -6,7 +6,6 @@ use upwell_protocol::{
 
 use super::Blobs;
 use super::pulls::Pull;
-use super::pushing::PUSHES_PER_REQUEST;
 use super::retention::LINGER;
 use crate::context::Outbox;
 use crate::trackers::Tracking;
@@ -92,7 +91,7 @@ impl Blobs {
             backups[..place].iter().rev().copied().collect()
         } else {
             if !std::mem::replace(&mut entry.has_reader, true) {
-                self.push_credits.insert(reader, PUSHES_PER_REQUEST);
+                self.push_credits.renew(reader);
             }
             entry.readers.relays(reader.node, out.me.node, &backups, is_large, view)
         };

@@ -10,6 +10,7 @@ use crate::{HOME, PATIENCE};
 const MACHINES: usize = 9;
 const FAR: Placement = Placement::Node { node: NodeId(MACHINES as u32 - 1), soft: false };
 const REPEATS: usize = 50;
+const LINKS: usize = 20;
 
 /// Of a script that repeats what `write` gives. That is told how many times it has been repeated.
 fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>) -> Duration {
@@ -48,6 +49,18 @@ fn a_task_on_another_node_and_its_get_take_two_round_trips() {
 }
 
 #[test]
+fn a_link_of_a_chain_that_hops_between_nodes_takes_a_round_trip_and_a_half() {
+    let trips = round_trips(|library, nth| {
+        let link = library.add(Function::default());
+        let on = |nth: usize| Placement::Node { node: NodeId((MACHINES - 1 - nth % 2) as u32), soft: false };
+        let links = (0..LINKS).map(|nth| Task(link.with(&Vec::from_iter(nth.checked_sub(1)), &[]), on(nth)));
+        let chain = [BeginBatch].into_iter().chain(links).chain([EndBatch, Get(vec![LINKS - 1])]);
+        vec![Task(library.add(Function::of(chain)).with(&[], &[]), Placement::Anywhere), Get(vec![nth])]
+    });
+    assert!(trips < 1.75 * LINKS as f64, "{trips}");
+}
+
+#[test]
 fn a_small_value_whose_ref_comes_in_a_result_is_read_without_asking_for_it() {
     let open = |library: &mut Library, nth| {
         let parent = Function { export: Some(0), ..Function::of([Put { large: false, export: None }]) };
@@ -70,5 +83,5 @@ fn a_large_result_reaches_a_regular_reader_while_its_letter_does() {
         let large = Function { large: true, ..Function::default() };
         vec![task_far_away(library, large), Get(vec![nth]), Release(nth)]
     });
-    assert!(trips < 2.4, "{trips}");
+    assert!(trips < 2.2, "{trips}");
 }
