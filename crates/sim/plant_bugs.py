@@ -113,11 +113,6 @@ BUGS = {
         "| true)",
     ),
     "report-an-entry-without-its-attachment": ("store/src/copies/copy.rs", "written.min(self.log.whole_tip())", "written"),
-    "promote-an-entry-without-its-attachment": (
-        "store/src/copies/log.rs",
-        "self.truncate(self.whole_tip().index);",
-        "",
-    ),
     "drop-an-attachment-before-its-seal": (
         "store/src/copies/primary/mod.rs",
         "if self.blobs.attachments.mark(blob, true) {",
