@@ -25,7 +25,7 @@ HOST, FIRST_PORT, FIRST_PROXY_PORT = "127.0.0.1", 7733, 8733
 CHUNK_BYTES = 4 << 20
 SETTLING_S = 5
 WARM_UPS, SAMPLES = 10, 15
-LINKS = CHILDREN = 20
+LINKS = CHILDREN = QUEUED_CALLS = 20
 MEDIUM_BYTES = 200_000
 
 
@@ -79,6 +79,11 @@ def echo(value):
     return value
 
 
+@upwell.remote(deterministic=True)
+def zeros(size):
+    return bytes(size)
+
+
 @upwell.remote
 def finished_children():
     with upwell.batch():
@@ -104,6 +109,12 @@ def chain(stages: list, value):
     return upwell.get(value)
 
 
+def queue_calls(maker, server):
+    with upwell.batch():
+        values = [maker.remote(MEDIUM_BYTES) for _ in range(QUEUED_CALLS)]
+        return upwell.get([server.exchange.remote(value) for value in values])
+
+
 def operations() -> dict[str, tuple[Callable, int]]:
     """Each with how many times it does what its name says."""
     here = upwell.get_runtime_context().get_node_id()
@@ -117,6 +128,7 @@ def operations() -> dict[str, tuple[Callable, int]]:
         "call elsewhere": (lambda: get(server.exchange.remote()), 1),
         "the same, 200 kB argument": (lambda: get(server.exchange.remote(medium)), 1),
         "the same, 200 kB reply": (lambda: get(server.exchange.remote(reply_bytes=MEDIUM_BYTES)), 1),
+        "20 queued calls, 200 kB each from a third node": (lambda: queue_calls(on(far[1], zeros), server), 1),
         "new actor elsewhere, and a call": (lambda: get(new_server.remote().exchange.remote()), 1),
         "put of 1 MB": (lambda: upwell.put(large), 1),
         "link of a chain here": (lambda: chain([echo_here], 1), LINKS),
@@ -139,6 +151,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.round_trips", description=__doc__)
     parser.add_argument("--nodes", type=int, default=4, help="at least 4, the default")
     parser.add_argument("--round-trip-ms", type=float, default=20, help="default: 20")
+    parser.add_argument("--only", default="", metavar="TEXT", help="the rows whose names have this in them")
     options = parser.parse_args()
     sandbox.enter("benchmarks.round_trips")
     sh("ip", "link", "set", "lo", "up")
@@ -149,6 +162,8 @@ def main() -> None:
         try:
             upwell.init(address=f"{HOST}:{FIRST_PROXY_PORT}")
             for name, (operation, count) in operations().items():
+                if options.only not in name:
+                    continue
                 print(f"{median_s(operation) / count / round_trip_s:5.1f}  {name}", flush=True)
             upwell.shutdown()
         finally:

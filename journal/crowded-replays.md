@@ -27,3 +27,13 @@ replay, and applies to the whole process, since a task's threads cannot be told 
 
 **Checkpoints are the other cost of a crowd.** They were due after 2.5 s of wall-clock time, which here is a dozen steps.
 They are now [paced](pacing-checkpoints.md), and the tasks that a replay submits are favoured too.
+
+## Arguments are read ahead
+
+On sixteen machines, with twenty simulators on each of 128 nodes, the learner made no update for 25 s after a machine died, and the longest stall was
+11.9 s (`benchmarks.full_size`, `ordinary`, one run). An actor fetched the large arguments of one call only when that call's turn came. A replay shard's
+calls each bring 100 kB from another node, so its replay, and then the backlog behind it, cost a loaded round trip or two for every call.
+
+An actor's node now fetches the arguments of up to 256 waiting calls, or 16 MB. Twenty queued calls with 200 kB each, and the tasks that make their
+arguments, took 53.5 round trips and now take 21.1, of which the calls are about six (measured, `benchmarks.round_trips --nodes 8 --only queued`).
+Simulated, sixteen such arguments add 0.7 round trips where they added 14.9.

@@ -85,3 +85,21 @@ fn a_large_result_reaches_a_regular_reader_while_its_letter_does() {
     });
     assert!(trips < 2.2, "{trips}");
 }
+
+#[test]
+fn the_large_arguments_of_queued_calls_are_fetched_side_by_side() {
+    const CALLS: usize = 16;
+    let queue = |has_arguments: bool| {
+        round_trips(move |library, nth| {
+            let (function, actor) = (library.add(Function::default()), nth * (1 + 2 * CALLS));
+            let (values, replies) = (actor + 1..=actor + CALLS, actor + CALLS + 1..=actor + 2 * CALLS);
+            let call = |value| Call(actor, function.with(&[value][..usize::from(has_arguments)], &[]));
+            let mut body = vec![Actor(function.with(&[], &[]), FAR, None)];
+            body.extend(values.clone().map(|_| Put { large: true, export: None }).chain([BeginBatch]));
+            body.extend(values.map(call).chain([EndBatch, Get(replies.collect())]));
+            body.into_iter().chain((actor..=actor + 2 * CALLS).map(Release)).collect()
+        })
+    };
+    let trips = queue(true) - queue(false);
+    assert!(trips < 3.0, "{trips}");
+}

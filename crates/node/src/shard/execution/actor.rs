@@ -8,6 +8,7 @@ use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
 use super::hotline::Hotline;
+use super::read_ahead::ReadAhead;
 use super::vitals::Vitals;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
@@ -34,6 +35,7 @@ pub(crate) struct Host {
     pub is_restoring: bool,
     /// The next step lacks something, and will be retried when that comes.
     pub stalled: bool,
+    read_ahead: ReadAhead,
     checkpoint: Checkpoint,
     /// The steps before this were covered by the last checkpoint, or by the last attempt at one.
     covered: u64,
@@ -108,6 +110,7 @@ impl Host {
             in_flight: VecDeque::new(),
             is_restoring: false,
             stalled: false,
+            read_ahead: ReadAhead::default(),
             checkpoint: Checkpoint::None,
             covered: 0,
             scripted: 0,
@@ -182,6 +185,13 @@ impl Host {
         }
         self.count_as_sent(id);
         Some((id, values))
+    }
+
+    pub fn read_ahead(&mut self, cx: &mut Context, ledger: &Ledger) {
+        let first = || Some(ledger.tables().job(self.job)?.indices().start);
+        if let Some(next) = self.next.or_else(first).filter(|_| !self.is_leaving) {
+            self.read_ahead.advance(cx, ledger, self.job, next);
+        }
     }
 
     pub fn count_as_sent(&mut self, step: StepId) {

@@ -311,6 +311,7 @@ impl Executor {
             cx.reply(session, Reply::Run(run));
         }
         let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
+        host.read_ahead(cx, ledger);
         if (host.stalled || host.in_flight.len() > 1)
             && !host.allows_overlap()
             && let Some(last) = ledger.tables().job(actor).and_then(|job| job.indices().next_back())

@@ -15,6 +15,7 @@ mod interruptions;
 mod lateness;
 mod outcome;
 mod pooling;
+mod read_ahead;
 mod staffing;
 mod streak;
 mod vitals;

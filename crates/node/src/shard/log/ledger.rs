@@ -235,10 +235,7 @@ impl Ledger {
         let mut absent = None;
         for value in &mut values {
             let Some(blob) = value.blob().map(|blob| blob.id) else { continue };
-            if !cx.blobs.obtain(cx.now, blob, cx.outbox) {
-                if cx.copies.limits().is_large(cx.view) {
-                    cx.blobs.use_trackers(blob, self.tables.objects().source(blob.object()));
-                }
+            if !self.obtain(cx, blob) {
                 absent = Some(blob);
             } else if let Some(failure) = cx.blobs.failure(blob) {
                 *value = failure.clone().into();
@@ -247,6 +244,15 @@ impl Ledger {
         let Some(blob) = absent else { return Ok(values) };
         self.park(blob.object(), waiter);
         Err(Lack::Blob)
+    }
+
+    /// Starts to fetch the blob if need be. Returns whether it is here, or is known to be gone.
+    pub fn obtain(&self, cx: &mut Context, blob: BlobId) -> bool {
+        let is_settled = cx.blobs.obtain(cx.now, blob, cx.outbox);
+        if !is_settled && cx.copies.limits().is_large(cx.view) {
+            cx.blobs.use_trackers(blob, self.tables.objects().source(blob.object()));
+        }
+        is_settled
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
