@@ -33,12 +33,12 @@ def run(host: Host, name: str, declared: bool, start_s: float, seconds: int, out
         for program, *flags in EXPERIMENTS[name]:
             command = [sys.executable, "-m", f"benchmarks.{program}", *common, *flags_of[program], *flags]
             programs[program] = subprocess.Popen(command + more * (not programs), stdout=subprocess.PIPE, stderr=log)
-    summaries = {program: _summary(process.communicate()[0]) for program, process in programs.items()}
+    summaries = {program: summary(process.communicate()[0]) for program, process in programs.items()}
     out.write_text(json.dumps({"experiment": name, "machines": len(host.names), **summaries}) + "\n")
     return all(process.returncode == 0 for process in programs.values())
 
 
-def _summary(output: bytes) -> dict | None:
+def summary(output: bytes) -> dict | None:
     lines = [line for line in output.splitlines() if line.startswith(b"{")]
     return json.loads(lines[-1]) if lines else None
 
@@ -57,9 +57,17 @@ def _whole_nodes(host: Host) -> int:
         engine = Engine("ray", declared=False)
         engine.api.init(address=host.address, ignore_reinit_error=True, logging_level="error")
         return len(engine.working_nodes())
-    command = [sys.executable, "-m", "upwell", "status", f"--address={host.address}", "--json"]
-    if not (answer := subprocess.run(command, capture_output=True).stdout):
-        return 0
-    shards = json.loads(answer)["shards"]
+    shards = _status(host.address).get("shards", [])
     copies = max([2, *(len(shard["backups"]) for shard in shards if shard["primary"] == shard["home"])])
     return sum(shard["primary"] == shard["home"] and len(shard["backups"]) >= min(copies, 3) for shard in shards)
+
+
+def tasks_started(host: Host) -> int:
+    """By this host's living nodes. A child that ran in its parent's process is not among them."""
+    counts = [node["counts"] for node in _status(host.own_nodes).get("nodes", []) if node["counts"]]
+    return sum(each["tasks_started_where_made"] + each["tasks_started_for_others"] for each in counts)
+
+
+def _status(address: str) -> dict:
+    command = [sys.executable, "-m", "upwell", "status", f"--address={address}", "--json"]
+    return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")

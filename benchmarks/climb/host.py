@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -42,12 +43,16 @@ class Host:
     def address(self) -> str:
         """The cluster's."""
         if self.engine == "ray":
-            return f"{self._ip(0)}:{RAY_PORT}"
-        return ",".join(f"{self._ip(index)}:{FIRST_PORT}" for index in range(min(SEED_HOSTS, len(self.names))))
+            return f"{self.ip(0)}:{RAY_PORT}"
+        return ",".join(f"{self.ip(index)}:{FIRST_PORT}" for index in range(min(SEED_HOSTS, len(self.names))))
 
     @property
     def own_address(self) -> str:
-        return f"{self._ip(self.index)}:{FIRST_PORT}"
+        return f"{self.ip(self.index)}:{FIRST_PORT}"
+
+    @property
+    def own_nodes(self) -> str:
+        return ",".join(f"{self.ip(self.index)}:{FIRST_PORT + slot}" for slot in range(self.nodes_each))
 
     def up(self) -> None:
         """Starts the nodes that are not running, on as many of the host's cores. Any others are left to the driver."""
@@ -64,16 +69,26 @@ class Host:
                 command = self._upwell_command(slot)
             self._start(f"node-{slot}", command, cores[: self.cores or self.nodes_each])
 
-    def signal_all(self, number: signal.Signals, at_s: float = 0) -> None:
-        """The nodes first, and then their workers."""
+    def signal_all(self, number: signal.Signals, at_s: float = 0, slots: Collection[int] = ()) -> None:
+        """The nodes first, or only those in `slots`, and then their workers."""
+        files = [self.dir / f"node-{slot}.pid" for slot in slots] or self.dir.glob("*.pid")
+        roots = [root for file in files if (root := _running(file))]
         time.sleep(max(0, at_s - time.time()))
-        roots = [root for file in self.dir.glob("*.pid") if (root := _running(file))]
-        workers = [worker for root in roots for worker in root.children(recursive=True)]
+        workers = []
+        for root in roots:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                root.suspend()  # Finding its workers takes a while on a busy host.
+        for root in roots:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                workers += root.children(recursive=True)
         for process in roots + workers:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.send_signal(number)
 
-    def _ip(self, index: int) -> str:
+    def nodes_down(self) -> int:
+        return sum(not _running(file) for file in self.dir.glob("node-*.pid"))
+
+    def ip(self, index: int) -> str:
         return socket.gethostbyname(self.names[index])
 
     def _upwell_command(self, slot: int) -> list[str]:
@@ -81,7 +96,7 @@ class Host:
         founds = self.index == slot == 0 and not folder.exists()
         return [
             *(sys.executable, "-m", "upwell", "node", f"--cpus={self.cpus_each}", f"--dir={folder}"),
-            f"--listen={self._ip(self.index)}:{FIRST_PORT + slot}",
+            f"--listen={self.ip(self.index)}:{FIRST_PORT + slot}",
             f"--key-file={os.environ['UPWELL_KEY_FILE']}",
             f"--machine={self.names[self.index]}",
             f"--rack=rack-{self.index % RACKS}",
@@ -93,7 +108,7 @@ class Host:
         first_port = 10_002 + 2_000 * slot
         return [
             *(sys.executable, "-m", "ray.scripts.scripts", "start", "--block", "--disable-usage-stats", *flags),
-            f"--node-ip-address={self._ip(self.index)}",
+            f"--node-ip-address={self.ip(self.index)}",
             f"--object-store-memory={RAY_STORE_BYTES * self.cpus_each}",
             f"--min-worker-port={first_port}",
             f"--max-worker-port={first_port + 1_999}",

@@ -1,6 +1,9 @@
 """A driver on a host that is about to be cut off. It keeps submitting, and afterwards accounts for every submission."""
 
+import concurrent.futures
+import multiprocessing
 import time
+from collections.abc import Callable
 
 GAP_S = 0.1
 PATIENCE_S = 120.0
@@ -38,3 +41,11 @@ def testify(address: str, start_s: float, seconds: float) -> dict:
     *answers, taped = upwell.get([*squares, *places, tape.read.remote()], timeout=PATIENCE_S)
     right = answers == [*map(square, numbers), *(number + 1 for number in numbers)] and taped == numbers
     return {"submitted": len(answers), "longest_delay_s": round(longest_s, 1), "right": right}
+
+
+def start(address: str, start_s: float, seconds: float) -> Callable[[], dict]:
+    """Testifies in a process of its own. What it returns waits for the testimony."""
+    pool = concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    future = pool.submit(testify, address, start_s, seconds)
+    pool.shutdown(wait=False)
+    return lambda: {"right": False, "error": repr(error)} if (error := future.exception()) else future.result()

@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--start-at", type=float, default=time.time() + 15, metavar="UNIX_TIME", help="(default: in 15 s)")
     add("--seconds", type=int, default=60, help="how long to measure (default: 60)")
     add("--expect-fault", action="store_true")
+    add("--fault-at", type=int, metavar="SECONDS", help="when the first is expected (default: half way)")
     add("--depth", type=int, default=5000, help="of each node's chain (default: 5000)")
     add("--hoard", type=int, default=200, help="independent results of 50 ms on each node (default: 200)")
     add("--seed", type=int, default=random.randrange(10**6))

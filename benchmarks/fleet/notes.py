@@ -32,7 +32,10 @@ class Notes(NamedTuple):
     def take(self, topic: str, dtype: np.dtype) -> np.ndarray:
         """All that was appended on this node. Nothing is left behind."""
         path = self._path(topic)
-        rows = np.fromfile(path, dtype) if path.exists() else np.empty(0, dtype)
+        try:
+            rows = np.fromfile(path, dtype)
+        except FileNotFoundError:  # A task that was meant for a lost node may have come here first.
+            return np.empty(0, dtype)
         path.unlink(missing_ok=True)
         with contextlib.suppress(OSError):  # other nodes of this machine may still have files there
             path.parent.rmdir()

@@ -25,15 +25,16 @@ class Plan:
     producers: int
     start_s: float
     seconds: int
-    # Machines are to be lost half way, so overheads and costs are of the first half.
+    # Machines are to be lost, so overheads and costs are of the time before.
     expects_fault: bool
+    fault_at: int | None
     depth: int
     hoard: int
     seed: int
 
     @property
     def calm_s(self) -> float:
-        return self.seconds // 2 - 1 if self.expects_fault else self.seconds
+        return (self.fault_at or self.seconds // 2) - 1 if self.expects_fault else self.seconds
 
 
 class Run:
@@ -145,15 +146,21 @@ class Run:
             return {"nodes_lost": 0, "right": True}
         inherited, lost = self._get(heirs), [estates[node][0] for node in heirs]
         runs = self._get(self._on_each(dict.fromkeys(survivors, (self._notes, "runs", lineage.RUN)), Notes.take))
-        shares = each_second / each_second[: int(plan.calm_s)].mean()
         detected = int(min(noticed_s.values()) - plan.start_s) + 1
         return {
             "nodes_lost": len(noticed_s),
             "noticed_at_s": [round(pick(noticed_s.values()) - plan.start_s, 2) for pick in (min, max)],
-            "work_lost_s": round(max(0, float((1 - shares[int(plan.calm_s) :]).cumsum().max())), 2),
-            "lowest_share_after_detection": round(float(shares[detected:].min()), 3),
+            **(_losses(each_second, int(plan.calm_s), detected) if plan.per_node else {}),
             "chains_back_s": round(max(inherited[node][1] - noticed_s[node] for node in heirs), 2),
             "hoards_back_s": round(max(inherited[node][2] - noticed_s[node] for node in heirs), 2),
             **lineage.audit(np.concatenate(list(runs.values())), lost),
             "right": all(inherited[e.home][0] == [e.expected_checksum(n) for n in e.wanted()] for e in lost),
         }
+
+
+def _losses(each_second: np.ndarray, calm_s: int, detected_s: int) -> dict:
+    shares = each_second / each_second[:calm_s].mean()
+    return {
+        "work_lost_s": round(max(0, float((1 - shares[calm_s:]).cumsum().max())), 2),
+        "lowest_share_after_detection": round(float(shares[detected_s:].min()), 3),
+    }

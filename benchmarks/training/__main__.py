@@ -41,9 +41,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
     add("--run-ahead", action="store_true", help="let the whole job run ahead of the log, which weakens the promises")
 
-    add = parser.add_argument_group("a fault, half way").add_mutually_exclusive_group().add_argument
+    add = parser.add_argument_group("a fault, half way unless it is said").add_mutually_exclusive_group().add_argument
     add("--kill", nargs="?", const="any", metavar="NODE", help="any, leader, driver, other (than those two), or an ID")
     add("--fault", metavar="COMMAND", help="run this shell command, say to cut a real machine's power")
+    add("--faults-at", nargs="+", type=float, default=[], metavar="SECONDS", help="they come from outside, then")
 
     add = parser.add_argument_group("output").add_argument
     add("--json", action="store_true", help="print the report as one line of JSON")
@@ -119,7 +120,7 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
 
     progress.say(f"training with {simulators} simulators for {args.seconds:g} s, seed {args.seed}")
     driver = Driver(engine, args.declared, args.seed, simulators, progress, args.section_nodes)
-    window = driver.run(args.seconds, fault, args.start_at)
+    window = driver.run(args.seconds, fault, args.start_at, faults_at_s=args.faults_at)
     if args.record:
         args.record.write_bytes(pickle.dumps(driver.records[0]))
     progress.say("replaying the schedule")

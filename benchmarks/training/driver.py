@@ -1,9 +1,10 @@
 """Starts the sections, paces the learner, and writes down what happens."""
 
+import itertools
 import secrets
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 
@@ -20,6 +21,8 @@ UPDATE_PERIOD_S = 0.5
 FETCH_PERIOD_S = 2.0
 POLL_PERIOD_S = 0.1
 BRANCH_POLL_PERIOD_S = 1.0
+# The survivors of one fault are counted this long before the next.
+STAGE_MARGIN_S = 1.0
 
 
 class Periodic:
@@ -95,8 +98,12 @@ class Driver:
         fault: Callable[[], float] | None,
         start_at_s: float | None = None,
         until: Callable[[], bool] = lambda: False,
+        faults_at_s: Sequence[float] = (),
     ) -> Window:
-        """`fault` strikes half way and returns when it did. `until` cuts the run short."""
+        """`fault` strikes half way and returns when it did. Others may come from outside, so long after the start.
+
+        `until` cuts the run short.
+        """
         failures = self.records[0].failures
         updates = Periodic(self._update, UPDATE_PERIOD_S, failures)
         fetches = Periodic(self._fetch_samples, FETCH_PERIOD_S, failures)
@@ -105,8 +112,9 @@ class Driver:
         else:
             self._follow("waiting for the start", start_at_s - time.time())
         start_s = time.time()
-        self._follow("running", seconds / 2, until)
-        fault_s = fault() if fault else None
+        self._follow("running", faults_at_s[0] if faults_at_s else seconds / 2, until)
+        stages = self._follow_stages(start_s, [*faults_at_s, seconds])
+        fault_s = stages[0].fault_s if stages else fault() if fault else None
         self._follow("running after the fault" if fault else "running", start_s + seconds - time.time(), until)
         end_s = time.time()
         surviving_share = self._surviving_share()
@@ -117,7 +125,7 @@ class Driver:
             failures.append(describe_failure("ending the run", error))
         fetches.stop()
         surviving_share = min(surviving_share, self._surviving_share())
-        return Window(start_s, end_s, fault_s, surviving_share, self._launched_s)
+        return Window(start_s, end_s, fault_s, surviving_share, self._launched_s, stages)
 
     def judge(self, window: Window, spared: Collection[str]) -> list[figures.Tally]:
         """Each section is checked on one of its own nodes, and the first one here."""
@@ -141,6 +149,13 @@ class Driver:
         with self._engine.batch():
             asked = [getattr(branch, method).remote(*args) for branch in self._branches]
         return [getattr(self._own, method)(*args), *self._get(asked)]
+
+    def _follow_stages(self, start_s: float, edges_s: list[float]) -> tuple[Window, ...]:
+        stages = []
+        for number, (from_s, to_s) in enumerate(itertools.pairwise(edges_s), start=1):
+            self._follow(f"running after fault {number}", start_s + to_s - STAGE_MARGIN_S - time.time())
+            stages.append(Window(start_s, start_s + to_s, start_s + from_s, self._surviving_share()))
+        return tuple(stages)
 
     def _surviving_share(self) -> float:
         return sum(self._engine.working_nodes().values()) / sum(self._nodes.values())

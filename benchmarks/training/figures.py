@@ -28,7 +28,7 @@ class Aftermath(NamedTuple):
 
 
 class Tally(NamedTuple):
-    """One section's part in the figures. With a fault, all but the last two are of the time before it."""
+    """One section's part in the figures. With a fault, all but the last three are of the time before it."""
 
     problems: list[str]
     episodes: int
@@ -43,6 +43,7 @@ class Tally(NamedTuple):
     tasks_local: np.ndarray
     steps_local: np.ndarray
     aftermath: Aftermath | None
+    stages: list[Aftermath]
     bystander_overheads_ms: np.ndarray | None
 
 
@@ -70,6 +71,7 @@ def tally(record: Record, verdict: Verdict, samples: np.ndarray, window: Window,
         tasks_local=_ran_locally(tasks, ran),
         steps_local=_ran_locally(steps, ran),
         aftermath=aftermath(useful, window, len(record.episodes)) if faulty else None,
+        stages=[aftermath(useful, stage, len(record.episodes)) for stage in window.stages],
         bystander_overheads_ms=bystanders(calls, ran, window, spared)["overhead_ms"].copy() if spared else None,
     )
 
@@ -98,6 +100,10 @@ def figures(tallies: list[Tally], window: Window, cores: int) -> dict:
         "tasks_placed_locally": _share(np.concatenate(all_of.tasks_local)),
         "steps_called_locally": _share(np.concatenate(all_of.steps_local)),
         "fault": None if window.fault_s is None else fault_figures(all_of.aftermath, window, busy_cores),
+        "stages": [
+            fault_figures([section[number] for section in all_of.stages], stage, busy_cores)
+            for number, stage in enumerate(window.stages)
+        ],
         "bystander_overhead": None
         if tallies[0].bystander_overheads_ms is None
         else summary(np.concatenate(all_of.bystander_overheads_ms), 0),

@@ -40,6 +40,8 @@ class Window(NamedTuple):
     fault_s: float | None
     surviving_share: float
     launched_s: float = 0.0
+    # If there were several faults: for each, the same window with that fault, and with its end at the next.
+    stages: tuple["Window", ...] = ()
 
     @property
     def calm_until_s(self) -> float:

@@ -1,0 +1,51 @@
+"""Takes the steps of the run at full size. Start it on every host at once: see README.md."""
+
+import argparse
+import socket
+from pathlib import Path
+
+from ..climb.host import Host
+from .faults import Timetable
+from .script import Script, Settings
+
+STEPS = ["network", "up", "declared", "up", "ordinary", "up", "rate", "skewed-rate", "logged-rate", "down"]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.full_size", description=__doc__)
+    add = parser.add_argument
+    add("steps", nargs="*", default=STEPS, metavar="STEP", help=f"(default: {' '.join(STEPS)})")
+    add("--hosts", type=Path, required=True, metavar="FILE", help="one name or address on each line")
+    add("--me", default=socket.gethostname(), help="this host's line in that file (default: its host name)")
+    add("--dir", type=Path, default=Path("/var/tmp/upwell-full-size"), help="for data and logs (default: %(default)s)")
+    add("--out", type=Path, required=True, metavar="FOLDER", help="for the first host's reports")
+    add("--engine", choices=["upwell", "ray"], default="upwell")
+    add("--nodes-each", type=int, default=8, help="on every host, each with one core (default: 8)")
+    add("--simulators-each", type=float, default=20, help="on every node (default: 20)")
+    add("--depth", type=int, default=5000, help="of each node's chain (default: 5000)")
+    add("--chains-s", type=float, default=20, help="allowed for making the chains (default: 20)")
+    add("--warm-up-s", type=float, default=45, help="from launching the main job to measuring it (default: 45)")
+    add("--pace", type=float, default=1, help="multiplies the times between faults (default: 1)")
+    add("--rate-s", type=int, default=60, help="of each rate, and four times the logged one's (default: 60)")
+    add("--logged-rate", type=float, default=300, help="ordinary tasks a second for each node (default: 300)")
+    add("--patience-s", type=float, default=90, help="for the cluster to be whole (default: 90)")
+    add("--seed", type=int, default=0, help="chooses the victims (default: 0)")
+    args = parser.parse_args()
+    if unknown := set(args.steps) - set(STEPS):
+        parser.error(f"there is no step {unknown.pop()}")
+    return args
+
+
+def main() -> None:
+    args = parse_arguments()
+    names = args.hosts.read_text().split()
+    args.out.mkdir(parents=True, exist_ok=True)
+    given = vars(args) | {"timetable": Timetable().scaled(args.pace)}
+    settings = Settings(**{name: given[name] for name in Settings.__dataclass_fields__})
+    script = Script(Host(args.engine, names, names.index(args.me), args.dir, args.nodes_each), settings)
+    for step in args.steps:
+        script.take(step)
+
+
+if __name__ == "__main__":
+    main()

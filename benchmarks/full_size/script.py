@@ -1,0 +1,146 @@
+"""The steps of the run. Every host takes the same steps in the same order, and the first starts the drivers."""
+
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..climb import experiments
+from ..climb.host import Host
+from ..fleet.run import WARM_UP_S
+from ..machines.barrier import Barrier
+from . import faults, network
+from .faults import Timetable, Victims
+
+LAUNCH_S = 8
+"""For a driver to start, and to reach every node."""
+OVERTIME_S = 150
+"""A driver that is still running this long after its timetable has ended is stopped."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    out: Path
+    seed: int
+    timetable: Timetable
+    simulators_each: float
+    depth: int
+    chains_s: float
+    warm_up_s: float
+    rate_s: int
+    logged_rate: float
+    patience_s: float
+
+
+class Script:
+    def __init__(self, host: Host, settings: Settings):
+        self._host, self._settings, self._is_first = host, settings, host.index == 0
+        self._addresses = [host.ip(index) for index in range(len(host.names))]
+        self._barrier = Barrier(self._addresses, host.index, Path(os.environ["UPWELL_KEY_FILE"]).read_bytes())
+        self._victims = Victims([], [], [])
+        self._runs = 0
+
+    @property
+    def steps(self) -> dict[str, Callable[[], dict]]:
+        return {
+            "network": self._network,
+            "up": self._up,
+            "declared": lambda: self._main_job("--declared"),
+            "ordinary": self._main_job,
+            "rate": lambda: self._rate(self._settings.rate_s, "--declared", "--producers=1"),
+            "skewed-rate": lambda: self._rate(self._settings.rate_s, "--declared", "--producers=1", "--skewed"),
+            "logged-rate": lambda: self._rate(self._settings.rate_s // 4, f"--per-node={self._settings.logged_rate}"),
+            "down": self._down,
+        }
+
+    def take(self, step: str) -> None:
+        """Its report is on disk before the next step begins."""
+        began_s, verdicts = time.time(), self._verdicts()
+        report = self.steps[step]()
+        declared_dead = self._barrier.gather(self._verdicts() - verdicts)
+        report |= {
+            "took_s": round(time.time() - began_s),
+            "false_deaths": sum(n for index, n in enumerate(declared_dead) if index not in self._victims.are_cut_off),
+        }
+        if self._is_first:
+            size = {"machines": len(self._addresses), "nodes": self._host.nodes}
+            with open(self._settings.out / "steps.jsonl", "a") as out:
+                print(json.dumps({"step": step, **size, **report}), file=out)
+
+    def _verdicts(self) -> int:
+        """How often this host's nodes have heard that they were taken for dead."""
+        return sum(log.read_bytes().count(b"was declared dead") for log in self._host.dir.glob("node-*.log"))
+
+    def _network(self) -> dict:
+        each = network.capacity_mbit(self._addresses, self._host.index, self._barrier)
+        return {"mbit": {"least": min(each), "median": statistics.median(each), "all": sum(each)}}
+
+    def _up(self) -> dict:
+        """Starts the cluster, or brings back the victims of the last run."""
+        faults.revive(self._host, self._victims)
+        self._victims = Victims([], [], [])
+        is_whole = self._is_first and experiments.await_whole(self._host, self._settings.patience_s)
+        self._barrier.gather()
+        return {"whole": is_whole, "nodes_exited": sum(self._barrier.gather(self._host.nodes_down()))}
+
+    def _down(self) -> dict:
+        self._host.signal_all(signal.SIGKILL)
+        return {}
+
+    def _main_job(self, *flags: str) -> dict:
+        """Each node first makes a deep chain, which a survivor reads once its node has died."""
+        settings, timetable, self._runs = self._settings, self._settings.timetable, self._runs + 1
+        self._victims = Victims.draw(len(self._addresses), self._host.nodes_each, settings.seed + self._runs)
+        launch_s = self._barrier.gather(time.time())[0] + settings.chains_s
+        start_s = launch_s + settings.warm_up_s
+        chains = self._drive(
+            "fleet",
+            start_s,
+            (timetable.machines_die + 2 * timetable.cut) // 3,
+            *("--per-node=0", "--expect-fault", f"--fault-at={timetable.nodes_die}"),
+            *(f"--depth={settings.depth}", "--hoard=2"),
+        )
+        time.sleep(max(0, launch_s - time.time()))
+        stages = timetable.nodes_die, timetable.machines_die, timetable.cut, timetable.heal
+        training = self._drive(
+            "training",
+            start_s,
+            timetable.end,
+            *("--json", f"--share={settings.simulators_each}", *flags, "--faults-at", *map(str, stages)),
+        )
+        testimony = faults.suffer(self._host, self._victims, timetable, start_s)
+        report = {"training": training(), "fleet": chains(), "victims": vars(self._victims)}
+        return report | {"witnesses": [each for each in self._barrier.gather(testimony) if each]}
+
+    def _rate(self, seconds: int, *flags: str) -> dict:
+        before = experiments.tasks_started(self._host)
+        fleet = self._drive("fleet", time.time() + 2 * LAUNCH_S, seconds, *flags)()
+        self._barrier.gather()
+        logged = sum(self._barrier.gather(experiments.tasks_started(self._host) - before))
+        made = fleet and fleet["offered_per_s"] * (seconds + WARM_UP_S)
+        return {"fleet": fleet, "share_logged": fleet and round(min(1, logged / made), 4)}
+
+    def _drive(self, program: str, start_s: float, seconds: int, *flags: str) -> Callable[[], dict | None]:
+        """Starts a driver if this is the first host. What it returns waits for the driver's report."""
+        if not self._is_first:
+            return lambda: None
+        common = f"--engine={self._host.engine}", f"--address={self._host.address}", f"--start-at={start_s}"
+        command = [sys.executable, "-m", f"benchmarks.{program}", *common, f"--seconds={seconds}", *flags]
+        with open(self._settings.out / f"{program}.log", "ab") as log:
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+
+        def report() -> dict | None:
+            left_s = max(1, start_s + seconds + OVERTIME_S - time.time())
+            try:
+                return experiments.summary(process.communicate(timeout=left_s)[0])
+            except subprocess.TimeoutExpired:
+                process.kill()
+                return None
+
+        return report

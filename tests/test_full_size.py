@@ -1,0 +1,42 @@
+"""The steps of the run at full size that need no root, on three addresses of this machine."""
+
+import json
+import secrets
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks.full_size.faults import Victims
+
+ROOT = Path(__file__).parent.parent
+
+
+def test_fifty_nodes_die_twice_and_no_host_is_struck_again():
+    victims = Victims.draw(hosts=250, nodes_each=8, seed=0)
+    assert (len(victims.lose_a_node), len(victims.die), len(victims.are_cut_off)) == (50, 7, 25)
+    assert len({0, *victims.lose_a_node, *victims.die, *victims.are_cut_off}) == 1 + 50 + 7 + 25
+
+
+@pytest.mark.timeout(600)
+def test_the_hosts_take_their_steps_together_and_every_ordinary_task_is_counted(tmp_path, monkeypatch):
+    network = f"127.{secrets.randbelow(200) + 20}.{secrets.randbelow(250)}"
+    hosts = [f"{network}.{number}" for number in range(1, 4)]
+    (tmp_path / "hosts").write_text("\n".join(hosts))
+    (tmp_path / "key").touch(0o600)
+    (tmp_path / "key").write_text(secrets.token_hex(32))
+    monkeypatch.setenv("UPWELL_KEY_FILE", str(tmp_path / "key"))
+
+    def take(*steps: str) -> list[int]:
+        flags = f"--hosts={tmp_path / 'hosts'}", f"--out={tmp_path}", "--nodes-each=1", "--rate-s=8", "--logged-rate=20"
+        command = [sys.executable, "-m", "benchmarks.full_size", *flags, *steps]
+        started = [subprocess.Popen([*command, f"--me={it}", f"--dir={tmp_path / it}"], cwd=ROOT) for it in hosts]
+        return [process.wait() for process in started]
+
+    try:
+        assert take("up", "logged-rate") == [0, 0, 0]
+    finally:
+        take("down")
+    up, rate, _ = map(json.loads, (tmp_path / "steps.jsonl").read_text().splitlines())
+    assert (up["whole"], rate["fleet"]["right"], rate["share_logged"]) == (True, True, 1)
