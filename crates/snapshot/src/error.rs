@@ -10,8 +10,8 @@ pub enum Declined {
     Platform(String),
     #[error("it uses a GPU ({0}), whose state is outside the process")]
     Gpu(String),
-    #[error("its thread {name:?} {why}")]
-    Thread { name: String, why: String },
+    #[error("its thread {0:?} does not stop for signals")]
+    DeafThread(String),
     #[error("its descriptor {number} ({target}) {why}")]
     Descriptor { number: RawFd, target: String, why: String },
     #[error("its mapping of {path} {why}")]

@@ -1,14 +1,16 @@
 //! What the kernel keeps for a process as a whole, besides its memory and descriptors.
 
 use std::ffi::c_int;
+use std::hint::black_box;
 use std::{fs, io};
 
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
-use crate::sys::{address, address_mut, syscall};
+use crate::sys::{address, address_mut, set_signal_mask, syscall};
 use crate::{Declined, arch};
 
+const ALLOCATOR_TIMEOUT_S: u32 = 5;
 const SIGNALS: usize = 64;
 const TIMERS: [c_int; 3] = [libc::ITIMER_REAL, libc::ITIMER_VIRTUAL, libc::ITIMER_PROF];
 
@@ -145,4 +147,17 @@ pub fn check_can_be_carried() -> Result<(), Declined> {
         return Err(Declined::Holds("a POSIX timer".into()));
     }
     Ok(())
+}
+
+/// Ends a fork soon, rather than let it hang, if another thread had an allocator's lock. It leaves signals blocked.
+pub fn probe_allocators() {
+    // SAFETY: the alarm has its default action, and the block is freed once.
+    unsafe {
+        SignalAction::default().install(libc::SIGALRM);
+        set_signal_mask(!(1 << (libc::SIGALRM - 1)));
+        libc::alarm(ALLOCATOR_TIMEOUT_S);
+        libc::free(black_box(libc::malloc(64 << 10)));
+        drop(black_box(Vec::<u8>::with_capacity(64 << 10)));
+        libc::alarm(0);
+    }
 }

@@ -145,3 +145,12 @@ pub fn die_with(parent: rustix::process::Pid) {
 pub fn describe_end(status: i32) -> String {
     <std::process::ExitStatus as std::os::unix::process::ExitStatusExt>::from_raw(status).to_string()
 }
+
+/// The value that follows a key in a file of `/proc`.
+pub fn field<'a>(info: &'a str, key: &str) -> Option<&'a str> {
+    info.split_once(key)?.1.split_whitespace().next()
+}
+
+pub fn hex_field(info: &str, key: &str) -> Option<u64> {
+    u64::from_str_radix(field(info, key)?, 16).ok()
+}

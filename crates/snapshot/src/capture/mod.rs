@@ -7,6 +7,7 @@ mod writer;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, ptr};
@@ -24,6 +25,13 @@ use crate::{Declined, maps, sys};
 
 /// Room in the list of mappings for each that was there just before the pause, and for as many again.
 const MAPS_BYTES_PER_LINE: usize = 512;
+
+static RESTORES: AtomicU32 = AtomicU32::new(0);
+
+/// Tells this process from its forks, and from those restored from it, which may happen to have its ID.
+fn incarnation() -> (u32, u32) {
+    (std::process::id(), RESTORES.load(SeqCst))
+}
 
 /// What the caller answers for itself. Anything else that cannot be carried is declined.
 #[derive(Clone, Debug, Default)]
@@ -109,6 +117,7 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
         }
     };
     if let Some(handover) = restored {
+        RESTORES.fetch_add(1, SeqCst);
         // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
         unsafe {
             or_die(settings.apply());
@@ -124,7 +133,7 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
         // SAFETY: `restore` gave that address, and nothing else takes it.
         Some(handover) => Captured::Resumed(unsafe { Handover::take(handover) }),
         None => {
-            let (child, parent) = (Some(forked?), std::process::id());
+            let (child, parent) = (Some(forked?), incarnation());
             Captured::Writing(Writer { child, parent, outcome: outcome.into(), pause: began.elapsed() })
         }
     })
@@ -135,7 +144,7 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
 pub struct Writer {
     child: Option<libc::pid_t>,
     /// A copy of this in a fork, or in a later image, has no child.
-    parent: u32,
+    parent: (u32, u32),
     outcome: File,
     pause: Duration,
 }
@@ -162,7 +171,7 @@ impl Writer {
     }
 
     fn own_child(&self) -> Option<libc::pid_t> {
-        self.child.filter(|_| self.parent == std::process::id())
+        self.child.filter(|_| self.parent == incarnation())
     }
 }
 

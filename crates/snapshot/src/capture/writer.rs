@@ -1,7 +1,6 @@
 //! The forked child that writes an image.
 
 use std::fs::File;
-use std::hint::black_box;
 use std::io::{self, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::{FromRawFd, RawFd};
@@ -14,11 +13,8 @@ use crate::arch::Context;
 use crate::descriptors::Inventory;
 use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements, outputs};
 use crate::maps::{self, Mapping};
-use crate::process::{self, Bounds, SignalAction};
+use crate::process::{self, Bounds};
 use crate::{Declined, Options, sys};
-
-/// Another thread may have been stopped with an allocator's lock, which in the writer nobody would ever release.
-const ALLOCATOR_TIMEOUT_S: u32 = 5;
 
 /// An image that is complete in its file.
 #[derive(Debug)]
@@ -63,7 +59,7 @@ impl Job<'_> {
         let heap_end = process::heap_end();
         let frozen = Frozen::fork()?;
         _ = rustix::thread::set_name(c"upwell-image");
-        probe_allocators();
+        process::probe_allocators();
         let mut open = sys::open_descriptors()?;
         open.retain(|number| !frozen.descriptors().contains(number));
         for &number in open.iter().filter(|number| ![self.out, self.report].contains(number)) {
@@ -117,18 +113,6 @@ impl Job<'_> {
         forked.extend(absent);
         forked.sort_by_key(|mapping| mapping.range.start);
         Ok(forked)
-    }
-}
-
-fn probe_allocators() {
-    // SAFETY: the alarm has its default action, and the block is freed once.
-    unsafe {
-        SignalAction::default().install(libc::SIGALRM);
-        sys::set_signal_mask(!(1 << (libc::SIGALRM - 1)));
-        libc::alarm(ALLOCATOR_TIMEOUT_S);
-        libc::free(black_box(libc::malloc(64 << 10)));
-        drop(black_box(Vec::<u8>::with_capacity(64 << 10)));
-        libc::alarm(0);
     }
 }
 

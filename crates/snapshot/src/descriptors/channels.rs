@@ -9,7 +9,7 @@ use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, getsockname
 use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, tee};
 use serde::{Deserialize, Serialize};
 
-use crate::sys::borrow;
+use crate::sys::{borrow, field, hex_field};
 
 /// A descriptor in an `epoll` set.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -18,15 +18,6 @@ pub struct Watch {
     pub events: u32,
     pub data: u64,
     pub inode: u64,
-}
-
-/// The value that follows a key in the text of `/proc/self/fdinfo`.
-pub fn field<'a>(info: &'a str, key: &str) -> Option<&'a str> {
-    info.split_once(key)?.1.split_whitespace().next()
-}
-
-pub fn hex_field(info: &str, key: &str) -> Option<u64> {
-    u64::from_str_radix(field(info, key)?, 16).ok()
 }
 
 pub fn watches(info: &str) -> Option<Vec<Watch>> {

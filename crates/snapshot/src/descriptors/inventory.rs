@@ -7,10 +7,10 @@ use std::{fs, io};
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, fstatfs, stat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 
-use super::channels::{self, field, hex_field};
+use super::channels;
 use super::{Descriptor, Target};
 use crate::image::FileCatalog;
-use crate::sys::{self, borrow};
+use crate::sys::{self, borrow, field, hex_field};
 use crate::{Declined, Options};
 
 const STATELESS_DEVICES: &[&str] = &["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];

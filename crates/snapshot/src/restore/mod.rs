@@ -7,13 +7,12 @@ mod vdso;
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::{Read, Write};
-use std::os::fd::RawFd;
+use std::io::{Read, Seek, Write};
+use std::os::fd::{AsRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use rustix::fs::{Mode, OFlags};
-use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 
 use self::handover::Draft;
 pub use self::handover::Handover;
@@ -21,7 +20,7 @@ use self::staging::Staging;
 use crate::descriptors::Reopened;
 use crate::image::{Index, OpenedFile, outputs, read_pages};
 use crate::threads::{Rseq, or_die};
-use crate::{Refused, sys};
+use crate::{Refused, process, sys};
 
 /// Turns this process into the one whose image is the first of `images`. The others must include those that it needs.
 /// Its `capture` returns with `note` and `pass`, and this returns only to refuse.
@@ -41,28 +40,24 @@ pub unsafe fn restore(images: &[&[u8]], note: &[u8], pass: &[RawFd]) -> Result<I
 /// # Safety
 /// The images must be trusted as a program is.
 pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
-    let (parent, (outcome, report)) = (rustix::process::getpid(), pipe_with(PipeFlags::CLOEXEC)?);
-    // SAFETY: the C library leaves its allocator usable in a fork, and the child never returns from here.
-    let child = match unsafe { libc::fork() } {
-        -1 => return Err(std::io::Error::last_os_error().into()),
-        0 => {
-            sys::die_with(parent);
-            let pass = [std::os::fd::AsRawFd::as_raw_fd(&report)];
-            // SAFETY: the caller's promise.
-            let attempt = || unsafe { replace_process(images, &[], &pass, true) };
-            if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
-                _ = File::from(report).write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
-            }
-            sys::exit(1)
+    let (parent, mut report) = (rustix::process::getpid(), File::from(memfd_create(c"trial", MemfdFlags::CLOEXEC)?));
+    Rseq::find();
+    // Libraries' fork handlers are side effects too: OpenBLAS's ends its pool, even while another thread is using it.
+    // SAFETY: the only locks that the child takes are the allocators', under an alarm, and it exits below.
+    let Some(child) = (unsafe { sys::fork_unseen() })? else {
+        sys::die_with(parent);
+        process::probe_allocators();
+        let pass = [report.as_raw_fd()];
+        // SAFETY: the caller's promise.
+        let attempt = || unsafe { replace_process(images, &[], &pass, true) };
+        if let Ok(Err(refused)) = catch_unwind(AssertUnwindSafe(attempt)) {
+            _ = report.write_all(&postcard::to_stdvec(&Some(refused)).unwrap_or_default());
         }
-        child => child,
+        sys::exit(1)
     };
-    drop(report);
-    let mut said = Vec::new();
-    let read = File::from(outcome).read_to_end(&mut said);
-    // A process that ignores its children's ends is told nothing of them.
-    let (status, cpu) = sys::reap(child).unwrap_or_default();
-    read?;
+    let ((status, cpu), mut said) = (sys::reap(child)?, Vec::new());
+    report.rewind()?;
+    report.read_to_end(&mut said)?;
     match postcard::from_bytes::<Option<Refused>>(&said) {
         Ok(None) => Ok(cpu),
         Ok(Some(refused)) => Err(refused),
@@ -70,6 +65,8 @@ pub unsafe fn try_restore(images: &[&[u8]]) -> Result<Duration, Refused> {
     }
 }
 
+/// # Safety
+/// As for [`restore`].
 unsafe fn replace_process(
     images: &[&[u8]],
     note: &[u8],

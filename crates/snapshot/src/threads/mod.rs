@@ -155,17 +155,14 @@ impl<'a> Stopped<'a> {
             let mut stopped = Stopped { asked, leave, glibc_action: None, clock_jump_ns: None };
             let Err(obstacle) = stopped.stop(deadline).and_then(|()| stopped.check(vdso)) else { return Ok(stopped) };
             drop(stopped);
-            let because = |id: i32, why: &str| {
-                let name = sys::read_line(format_args!("/proc/self/task/{id}/comm"), &mut [0; 32]).map(String::from);
-                Declined::Thread { name: name.unwrap_or_else(|| id.to_string()), why: why.into() }
-            };
             return Err(match obstacle {
                 Obstacle::Busy(_) if Instant::now() + STOP_TIMEOUT / 2 < deadline => {
                     thread::sleep(RETRY_AFTER);
                     continue;
                 }
-                Obstacle::Busy(id) => because(id, "was never found at rest"),
-                Obstacle::Unresponsive(id) => because(id, "does not stop for signals"),
+                Obstacle::Busy(id) => Declined::Failed(format!("its thread {:?} was never at rest", name_of(id))),
+                Obstacle::Unresponsive(id) if is_deaf(id) => Declined::DeafThread(name_of(id)),
+                Obstacle::Unresponsive(id) => Declined::Failed(format!("its thread {:?} did not stop", name_of(id))),
                 Obstacle::TooMany => Declined::Holds(format!("more than {MAX_THREADS} threads")),
                 Obstacle::NotGlibc => Declined::Holds("threads that the C library did not start".into()),
                 Obstacle::Failed(error) => error.into(),
@@ -296,4 +293,14 @@ impl Drop for Stopped<'_> {
             parked.set_state(RELEASED);
         }
     }
+}
+
+fn name_of(thread: i32) -> String {
+    sys::read_line(format_args!("/proc/self/task/{thread}/comm"), &mut [0; 32]).unwrap_or_default().into()
+}
+
+/// Or else it was only slow, as one is that waits for a disk.
+fn is_deaf(thread: i32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/self/task/{thread}/status")).unwrap_or_default();
+    sys::hex_field(&status, "SigBlk:").is_some_and(|blocked| blocked & (1 << (STOP_SIGNAL - 1)) != 0)
 }
