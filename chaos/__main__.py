@@ -27,6 +27,8 @@ def parse() -> argparse.Namespace:
     run.add_argument("--records", type=Path, help="a new folder; by default one that is kept only on failure")
     run.add_argument("--cpus", type=int, default=2, help="of each node; with one, brief tasks move in parcels")
     run.add_argument("--durability", choices=["disk", "memory"], default="disk")
+    run.add_argument("--run-ahead", action="store_true", help="every client runs ahead of the log, and not just one")
+    client.add_argument("--run-ahead", action="store_true")
     run.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="to narrow down a failure")
     client.add_argument("--name", required=True, help="unique in the run, without spaces")
     return parser.parse_args()
@@ -41,7 +43,7 @@ def main() -> bool:
         sandbox.enter("chaos")
         folder = (args.records or Path(tempfile.mkdtemp(prefix="upwell-chaos-"))).absolute()
         print(f"Seed {args.seed}, for {args.seconds:g} s. Records and logs are in {folder}", flush=True)
-        run.run(folder, args.seed, args.seconds, args.only, args.cpus, args.durability)
+        run.run(folder, args.seed, args.seconds, args.only, args.cpus, args.durability, args.run_ahead)
         passed = judge(folder)
         if passed and not args.records:
             shutil.rmtree(folder)
@@ -51,7 +53,7 @@ def main() -> bool:
     from chaos.clients import drivers
 
     if args.verb == "client":
-        drivers.make_load(args.address, args.records, args.name, args.seed, args.seconds, args.patience)
+        drivers.make_load(args.address, args.records, args.name, args.seed, args.seconds, args.patience, args.run_ahead)
     else:
         drivers.read_leftovers(args.address, args.records, args.patience)
     return True

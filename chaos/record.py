@@ -50,3 +50,22 @@ def read(path: Path) -> Iterator[dict]:
     with path.open() as lines:
         # A writer that was killed may have left half a line.
         yield from (json.loads(line) for line in lines if line.endswith("\n"))
+
+
+def read_settled(path: Path) -> list[dict]:
+    """As `read`. But if a client ran ahead and was killed, its last submissions are "provisional" in place of "ok".
+
+    Those that it made before it wrote an ID down still count, and so do all up to one whose result it has read.
+    """
+    lines = list(read(path))
+    if not any(line.get("runs_ahead") for line in lines) or any(line["is"] == "end" for line in lines):
+        return lines
+    asked = {line["op"]: line | {"at": at} for at, line in enumerate(lines) if line["is"] == "invoke"}
+    submissions = {it["name"]: it for it in asked.values() if it["f"] == "submit"}
+    answered = [asked[line["op"]] for line in lines if line["is"] in ("ok", "fail")]
+    were_read = [submissions[it["name"]] for it in answered if it["f"] == "read" and it["name"] in submissions]
+    vouchers = {it["op"]: it["at"] for it in were_read + [it for it in answered if it["f"] == "publish"]}
+    for line in lines[max(vouchers.values(), default=0) :]:
+        if line["is"] == "ok" and asked[line["op"]]["f"] == "submit" and line["op"] not in vouchers:
+            line["is"] = "provisional"
+    return lines

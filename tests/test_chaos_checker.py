@@ -18,6 +18,7 @@ class Run:
     def __init__(self):
         self.ops, self.faults, self.shown, self.log = [], [], [], ""
         self.entries, self.chain, self.warnings = [], "", {"diverged:rollout": ""}
+        self.driver, self.runs_ahead = "1", False
         self.task("put", "put", digest("put"))
         self.task("draw", "unseeded", "1234")
         self.submit("link", "seeded", size=0, inputs=["put"], dropped=True)
@@ -96,7 +97,7 @@ class Run:
         self.answer("fragile").update({"is": "fail", "error": "WorkerCrashedError", "message": ""})
 
     def broken_rules(self, folder, killed=False):
-        lines = []
+        lines = [{"is": "connected", "driver": self.driver, "runs_ahead": self.runs_ahead}]
         for op, (asked, answer) in enumerate(self.ops):
             lines += [{"op": op, "is": "invoke", **asked}, *([{"op": op, **answer}] if answer else [])]
         ending = [] if killed else [{"is": "end"}, {"is": "warned", "warnings": self.warnings}]
@@ -184,6 +185,41 @@ def test_the_last_call_of_a_killed_driver_may_or_may_not_be_applied(applied, tmp
     if applied:
         run.apply("driver", 3, "a")
     assert run.broken_rules(tmp_path, killed=True) == set()
+
+
+def test_a_killed_driver_that_ran_ahead_may_lose_only_what_nothing_vouches_for(tmp_path):
+    def lose_a_call(runs_ahead=True, killed=True, then=lambda run: None):
+        run = Run()
+        run.runs_ahead = runs_ahead
+        run.submit("call3", "call", ledger="shared", caller="driver", step=3, action="a")
+        then(run)
+        return run.broken_rules(tmp_path, killed)
+
+    lost = {"an acknowledged call was lost", "acknowledged, but never produced"}
+    assert lose_a_call() == lose_a_call(then=lambda run: run.read("put", run.answer("put")["value"])) == set()
+    assert lose_a_call(runs_ahead=False) == lose_a_call(killed=False) == lost
+    assert lose_a_call(then=lambda run: run.task("later", "put", digest("later"))) == lost
+    assert lose_a_call(then=lambda run: run.op({"f": "publish", "name": "put"}, id="put")) == lost
+
+
+def test_what_ran_ahead_may_differ_only_from_another_life_and_only_for_its_own_actor(tmp_path):
+    def see_another_reply(cohorts, driver="1"):
+        run = Run()
+        run.driver, run.shown[0]["reply"][1] = driver, "0000"
+        run.shown[0]["cohort"], run.shown[2]["cohort"] = cohorts
+        return run.broken_rules(tmp_path)
+
+    assert see_another_reply(["died", "lived"]) == set()
+    assert "two attempts were shown different replies" in see_another_reply(["same", "same"])
+    assert "the state forgot what a reply showed" in see_another_reply(["died", "lived"], driver="another")
+
+
+def test_sightings_of_what_ran_ahead_must_agree_within_a_life(tmp_path):
+    run = Run()
+    run.sight("0000", "task", cohort="died")
+    assert run.broken_rules(tmp_path) == set()
+    run.sight("1111", "task", cohort="died")
+    assert run.broken_rules(tmp_path) == {"a value changed after it had escaped"}
 
 
 def test_a_reply_that_only_a_dead_attempt_saw_must_be_in_the_history(tmp_path):

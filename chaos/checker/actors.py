@@ -6,11 +6,13 @@ A ledger's entry is "caller step action draw", and a reply is [position, hash of
 from collections import defaultdict
 from collections.abc import Iterator
 
-from chaos.checker.history import History, Op, Violation, digest
+from chaos.checker.history import History, Op, Violation, by_cohort, digest
 
 # What one caller got applied, in order: (step, action).
 Applied = list[tuple[int, str]]
 
+# An ID begins with that of the process that made it.
+DRIVER_DIGITS = 24
 REFUSALS = {"claim-taken-name": "ActorAlreadyExistsError", "call-killed-actor": "ActorDiedError"}
 
 
@@ -19,17 +21,24 @@ def check(history: History) -> Iterator[Violation]:
     for op in history.submissions.values():
         if "ledger" in op.asked:
             by_ledger[op.asked["ledger"]][op.asked["kind"]].append(op)
+    opened = (op for op in history.ops if op.asked["f"] == "open" and op.outcome == "ok")
+    makers = {op.asked["actor"]: op.answer["id"][:DRIVER_DIGITS] for op in opened}
     for ledger, ops in by_ledger.items():
         replies = []
         for op in ops["call"] + ops["rollout"]:
             for value in history.values(op.asked["name"])[:1]:
                 yield from _replies_answer_the_questions(op, value)
                 replies += [value] if op.asked["kind"] == "call" else value["replies"]
+        by_readers = defaultdict(list, {None: replies})
         for op in ops["rollout"]:
             shown = history.shown.get(op.asked["name"], [])
-            yield from _attempts_were_shown_the_same(op, shown)
-            replies += [note["reply"] for note in shown]
-        yield from _replies_agree(ledger, replies)
+            # Another program's actor shows nothing unsaved, whether or not its caller runs ahead.
+            is_foreign = ledger in makers and makers[ledger] != history.driver_of(op.client)
+            for cohort, notes in ({None: shown} if is_foreign else by_cohort(shown)).items():
+                yield from _attempts_were_shown_the_same(op, notes)
+                by_readers[cohort] += [note["reply"] for note in notes]
+        for alike in by_readers.values():
+            yield from _replies_agree(ledger, alike)
         finals = [entries for op in ops["history"] for entries in history.values(op.asked["name"])]
         # A private ledger's driver may have been killed before it asked.
         if not finals and ledger.startswith("shared"):

@@ -46,7 +46,7 @@ class History:
     def load(folder: Path) -> "History":
         history = History()
         for path in sorted(folder.rglob(f"*{record.SUFFIX}")):
-            history._add(path.stem, record.read(path))
+            history._add(path.stem, record.read_settled(path))
         return history
 
     def _add(self, client: str, lines) -> None:
@@ -75,8 +75,21 @@ class History:
     def noted(self, what: str) -> list[dict]:
         return [note for notes in self.notes.values() for note in notes if note["is"] == what]
 
+    def driver_of(self, client: str) -> str | None:
+        """Its ID, with which the ID of all that it makes begins."""
+        return next((note.get("driver") for note in self.notes[client] if note["is"] == "connected"), None)
+
     def values(self, name: str) -> list:
         return [op.answer["value"] for op in self.reads.get(name, []) if op.outcome == "ok"]
+
+
+def by_cohort(notes: list[dict]) -> dict[str | None, list[dict]]:
+    """What a program that runs ahead has seen may be lost with its node, so it need agree only with what the same
+    *cohort* saw: that program, in that life of that node. All that must stand for good is under None."""
+    cohorts = defaultdict(list)
+    for note in notes:
+        cohorts[note.get("cohort")].append(note)
+    return cohorts
 
 
 def digest(*parts) -> str:

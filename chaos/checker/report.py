@@ -40,12 +40,20 @@ def _figures(history: History) -> dict[str, Counter]:
         "Ordinary programs": Counter(_programs(history)),
         "Children that ran inside their parents": Counter(kept=sum(note["kept"] for note in history.noted("litter"))),
         "Sightings of values shown unsaved": Counter(note["by"] for note in history.noted("saw")),
+        "Reads by programs that run ahead": Counter(_reads_ahead(history)),
         "Restored with calls behind them": Counter(note["kind"] for note in history.noted("restored") if note["calls"]),
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
         "Rollouts that forked": Counter(unseeded=len(set(forked_rollouts(history)))),
     }
+
+
+def _reads_ahead(history: History):
+    """A run has tried that mode's promises only if some of its reads were lost."""
+    for shown in history.shown.values():
+        latest = {note["step"]: note["reply"] for note in sorted(shown, key=lambda note: note["t"])}
+        yield from ("stood" if latest[it["step"]] == it["reply"] else "changed" for it in shown if it.get("cohort"))
 
 
 def _extras(history: History):

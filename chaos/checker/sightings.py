@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from chaos.checker.history import History, Op, Violation, digest
+from chaos.checker.history import History, Op, Violation, by_cohort, digest
 
 FAILING_TWISTS = {"raises": "RayTaskError(KeyError)", "crashes": "WorkerCrashedError"}
 
@@ -13,7 +13,8 @@ def check(history: History) -> Iterator[Violation]:
     for note in history.noted("saw"):
         by_name[note["name"]].append(note)
     for name, sightings in by_name.items():
-        yield from _sightings_agree(name, sightings)
+        for alike in by_cohort(sightings).values():
+            yield from _sightings_agree(name, alike)
     for note in history.noted("litter"):
         if note["wrong"]:
             yield Violation("P2", "a parent was shown a wrong value", str(note))
@@ -28,7 +29,7 @@ def _escaped_replies_stand(history: History) -> Iterator[Violation]:
     """A cancelled rollout's actor keeps each step whose reply reached another task or actor."""
     ended = (op for op in history.ops if op.asked["f"] == "end-a-sprint" and op.outcome == "ok")
     histories = {op.asked["name"]: op.answer["entries"] for op in ended if op.asked["how"] != "kill"}
-    for note in history.noted("saw"):
+    for note in by_cohort(history.noted("saw"))[None]:
         entries = histories.get(note["name"].partition("#")[0])
         if entries is not None and note["by"] in ("task", "actor"):
             position, _, entry = note["value"]

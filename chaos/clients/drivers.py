@@ -21,7 +21,9 @@ READER_THREADS = 8
 TICK_S = 0.2
 
 
-def make_load(address: str, folder: Path, name: str, seed: int, seconds: float, patience_s: float) -> None:
+def make_load(
+    address: str, folder: Path, name: str, seed: int, seconds: float, patience_s: float, runs_ahead: bool
+) -> None:
     """SIGTERM ends the load early. Scenarios that have begun are finished either way."""
     writer, stop = record.Writer(folder, name), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
@@ -32,7 +34,7 @@ def make_load(address: str, folder: Path, name: str, seed: int, seconds: float, 
         while not stop.is_set():
             workload.step()
 
-    _connect(writer, address, seconds + patience_s)
+    _connect(writer, address, seconds + patience_s, runs_ahead)
     threads = [_start(writer, lambda number=number: lane(number)) for number in range(THREADS)]
     while time.monotonic() < deadline and not stop.is_set():
         _report_progress(writer, folder / f"{name}.progress")
@@ -63,7 +65,7 @@ def read_leftovers(address: str, folder: Path, patience_s: float) -> None:
         for name in SHARED_LEDGERS:
             read_history(recorder, f"reader.{name}", name, open_shared_ledger(recorder, name))
 
-    _connect(writer, address, patience_s)
+    _connect(writer, address, patience_s, runs_ahead=False)
     _finish(writer, [_start(writer, read_all)], patience_s)
 
 
@@ -71,7 +73,7 @@ def _leftovers(folder: Path) -> dict[str, str]:
     unread, published = {}, {}
     for path in sorted(folder.rglob(f"*{record.SUFFIX}")):
         invoked = {}
-        for line in record.read(path):
+        for line in record.read_settled(path):
             if line["is"] == "invoke":
                 invoked[line["op"]] = line
             elif "op" in line:
@@ -90,12 +92,13 @@ def _written_by_tasks(folder: Path) -> dict[str, str]:
     return {line["id"]: line["name"] for line in lines if line["is"] == "saw" and "id" in line}
 
 
-def _connect(writer: record.Writer, address: str, patience_s: float) -> None:
+def _connect(writer: record.Writer, address: str, patience_s: float, runs_ahead: bool) -> None:
     """A cluster in the middle of a fault may turn a new driver away."""
     deadline = time.monotonic() + patience_s
     while True:
         try:
-            return writer.note("connected", node=upwell.init(address, namespace=NAMESPACE)["node_id"])
+            node = upwell.init(address, namespace=NAMESPACE, run_ahead=runs_ahead)["node_id"]
+            return writer.note("connected", node=node, driver=attached().session.caller_id, runs_ahead=runs_ahead)
         except ConnectionError as error:
             if time.monotonic() > deadline:
                 raise

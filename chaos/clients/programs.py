@@ -11,12 +11,15 @@ import numpy as np
 
 import upwell
 from chaos import record
+from upwell._process import attached, process
 
 # The faults kill workers as often as they like, which must not be taken for a bug in the code that they ran.
 task = upwell.remote(max_retries=-1)
 actor = upwell.remote(max_restarts=-1, max_task_retries=-1)
 
 TREE_WIDTH = 3
+# An ID begins with the shard and the epoch of the process that made it.
+LIFE_DIGITS = 16
 
 
 def digest(*parts) -> str:
@@ -87,10 +90,21 @@ def diary(folder: Path) -> record.Writer:
     return record.Writer(folder, f"worker-{noise()}")
 
 
+def cohort() -> str | None:
+    """This worker's program and the life of its node, if that program runs ahead, and so reads what may be lost."""
+    context = upwell.get_runtime_context()
+    is_ahead = process.is_worker and context.runs_ahead
+    return f"{attached().session.caller_id[:LIFE_DIGITS]} {context.get_job_id()}" if is_ahead else None
+
+
+def show(folder: Path, rollout: str, step: int, action: str, reply: list) -> None:
+    diary(folder).note("shown", rollout=rollout, step=step, action=action, reply=reply, cohort=cohort())
+
+
 @task
 def seated(name, size, group_name, folder):
     """A seeded task that writes down when it had its bundle, and in which life of which node."""
-    began, life = time.monotonic(), upwell.get_runtime_context().get_worker_id()[:16]
+    began, life = time.monotonic(), upwell.get_runtime_context().get_worker_id()[:LIFE_DIGITS]
     time.sleep(0.02)
     found = {"life": life, "variable": os.environ.get("GROUP"), "began": began, "ended": time.monotonic()}
     diary(folder).note("stayed", task=name, group=group_name, **found)
@@ -114,7 +128,7 @@ def rollout(name, size, ledger, folder, steps, seeded_steps, races):
         else:
             action = digest(name, chain)
         reply = upwell.get(ledger.apply.remote(name, step, action))
-        diary(folder).note("shown", rollout=name, step=step, action=action, reply=reply)
+        show(folder, name, step, action, reply)
         actions.append(action)
         replies.append(reply)
         chain = reply[1]

@@ -8,7 +8,7 @@ import time
 import numpy as np
 
 import upwell
-from chaos.clients.programs import Ledger, actor, diary, digest, make, noise, task
+from chaos.clients.programs import Ledger, actor, cohort, diary, digest, make, noise, show, task
 from chaos.clients.shortcuts import child, declared, sight, take_cue
 from upwell.exceptions import RayError
 
@@ -45,10 +45,6 @@ def outrun_a_straggler(name):
     return {"raised": raised}
 
 
-def _show(folder, name, step, action, reply) -> None:
-    diary(folder).note("shown", rollout=name, step=step, action=action, reply=reply)
-
-
 def _miss_a_file(folder) -> None:
     """No attempt may be told that it moved a file that was never there."""
     with contextlib.suppress(FileNotFoundError):
@@ -68,7 +64,7 @@ def gambler(name, size, ledger, folder, steps):
         take_cue(folder)
         _miss_a_file(folder)
         replies.append(upwell.get(ledger.apply.remote(name, step, actions[-1])))
-        _show(folder, name, step, actions[-1], replies[-1])
+        show(folder, name, step, actions[-1], replies[-1])
     return make(name, digest(name, replies[-1][1]), size, actions=actions, replies=replies)
 
 
@@ -83,7 +79,7 @@ def episode(name, ledger, folder, first, steps, previous):
             successor = episode.remote(name, ledger, folder, end, steps, ref)
             take_cue(folder)
         reply = upwell.get(ref)
-        _show(folder, name, step, action, reply)
+        show(folder, name, step, action, reply)
         turns.append((action, reply))
         chain = reply[1]
     return turns, successor
@@ -151,7 +147,7 @@ def swarm(name, size, folder, count, pause_s):
         values = upwell.get(refs)
         wrong = [value for index, value in enumerate(values) if value.split()[0] != str(index)]
         diary(folder).note("litter", kept=0, wrong=wrong)
-        sight(folder, name, digest(*values), "swarm")
+        sight(folder, name, digest(*values), "swarm", cohort=cohort())
         time.sleep(pause_s)
     sample = {f"{name}/{index}": (values[index], refs[index]) for index in range(0, count, count // 5)}
     return make(name, digest(name), size, children=sample)

@@ -1,7 +1,7 @@
 """Code that takes the engine's shortcuts, so is shown values before they are saved, and lets those values escape.
 
 Whoever sees such a value writes down a *sighting*: any attempt of a task, another task, an actor, a driver, or the
-reader of an ID. All sightings of one name must agree.
+reader of an ID. All sightings of one name must agree, but those that name a cohort need agree only within it.
 """
 
 import collections
@@ -18,7 +18,7 @@ import psutil
 
 import upwell
 from chaos import record
-from chaos.clients.programs import Ledger, actor, diary, digest, make, noise, task
+from chaos.clients.programs import LIFE_DIGITS, Ledger, actor, cohort, diary, digest, make, noise, show, task
 from upwell.exceptions import ActorDiedError, RayError
 
 declared = upwell.remote(max_retries=-1, deterministic=True)
@@ -64,15 +64,22 @@ def take_cue(folder: Path) -> None:
         (folder / record.TAKEN_CUE).unlink()
 
 
+def _cohort_shared_with(job: str) -> str | None:
+    """An argument must have been saved, unless this call was made by the same program in this life of this node."""
+    sender = f"{upwell.get_runtime_context().get_task_id()[:LIFE_DIGITS]} {job}"
+    return sender if sender == cohort() else None
+
+
 @task
-def witness(folder, name, value):
-    sight(folder, name, value, "task")
+def witness(folder, name, value, job=None):
+    """With no `job`, the value came by its ref, and may have been made here since."""
+    sight(folder, name, value, "task", cohort=_cohort_shared_with(job) if job else cohort())
 
 
 @actor
 class Witness:
-    def see(self, folder, name, value):
-        sight(folder, name, value, "actor")
+    def see(self, folder, name, value, job):
+        sight(folder, name, value, "actor", cohort=_cohort_shared_with(job))
 
 
 def open_onlooker():
@@ -83,18 +90,18 @@ class Escapes:
     """The ways for a value to get out of the task that was shown it."""
 
     def __init__(self, folder: Path) -> None:
-        self.folder, self.returned = folder, {}
+        self.folder, self.job, self.returned = folder, upwell.get_runtime_context().get_job_id(), {}
 
     def let_out(self, how: str, name: str, ref, value) -> None:
         if how == "id":
             sight(self.folder, name, value, "writer", id=ref.hex())
         elif how == "task":
-            witness.remote(self.folder, name, value)
+            witness.remote(self.folder, name, value, self.job)
         elif how == "task-by-ref":
             witness.remote(self.folder, name, ref)
         elif how == "actor":
             # It is found by name, since a task that was given its handle might follow that away from the ledger's node.
-            upwell.get_actor(ONLOOKER).see.remote(self.folder, name, value)
+            upwell.get_actor(ONLOOKER).see.remote(self.folder, name, value, self.job)
         else:
             self.returned[name] = value, upwell.put(value) if how == "put" else ref
 
@@ -148,7 +155,7 @@ def brood(name, size, folder, litters):
         # A lie may change for as long as nothing outside this attempt knows of the child, so only its ref may escape.
         how = dice.choice(ways if twist is None else ["id", "result"])
         if twist != "lies":
-            sight(folder, names[star], values[star], "parent", twist=twist)
+            sight(folder, names[star], values[star], "parent", twist=twist, cohort=cohort())
         escapes.let_out(how, names[star], refs[star], values[star])
     return make(name, digest(name), size, children=escapes.returned)
 
@@ -175,12 +182,12 @@ def sprint(name, size, ledger, folder, steps, may_end):
         except ActorDiedError:
             break
         if not may_end:
-            diary(folder).note("shown", rollout=name, step=step, action=action, reply=reply)
+            show(folder, name, step, action, reply)
         latest = {f"{name}#{step}": (reply, ref)}
         if dice.random() < 0.03:
             escapes.let_out(dice.choice(ESCAPES), f"{name}#{step}", ref, reply)
             escapes.let_out(dice.choice(["task-by-ref", "result"]), f"{name}/{step}", reward, digest(f"{name}/{step}"))
-            sight(folder, f"{name}#{step}", reply, "parent")
+            sight(folder, f"{name}#{step}", reply, "parent", cohort=cohort())
         if step % 16 == 15:
             take_cue(folder)
         actions.append(action)

@@ -100,13 +100,13 @@ class Node:
 class Client:
     """A place where one driver after another runs."""
 
-    def __init__(self, name: str, host: Host, cluster: "Cluster") -> None:
-        self.host, self._cluster = host, cluster
+    def __init__(self, name: str, host: Host, cluster: "Cluster", runs_ahead: bool) -> None:
+        self.host, self._cluster, self._runs_ahead = host, cluster, runs_ahead
         self._names = (f"{name}-{life}" for life in itertools.count())
 
     def start(self) -> None:
         self.name, cluster = next(self._names), self._cluster
-        flags = ["--name", self.name, "--seed", cluster.seed, "--seconds", "inf"]
+        flags = ["--name", self.name, "--seed", cluster.seed, "--seconds", "inf", *["--run-ahead"] * self._runs_ahead]
         self.process = _spawn(self.host.command(*cluster.driver("client"), *flags), cluster.folder / f"{self.name}.log")
 
     def kill(self) -> None:
@@ -125,7 +125,7 @@ class Client:
 
 
 class Cluster:
-    def __init__(self, folder: Path, seed: int, cpus: int, durability: str) -> None:
+    def __init__(self, folder: Path, seed: int, cpus: int, durability: str, all_ahead: bool) -> None:
         self.folder, self.seed, self.durability = folder, seed, durability
         self.notes = record.Writer(folder, record.FAULTS)
         self.network = Network()
@@ -133,7 +133,9 @@ class Cluster:
         self.address = ",".join(f"{node.host.ip}:{PORT}" for node in self.nodes)
         # Two share a node's host, and so its memory. Two have only TCP.
         hosts = [self.nodes[1].host, self.nodes[-1].host, self.network.add_host("far1"), self.network.add_host("far2")]
-        self.clients = [Client(f"c{number + 1}", host, self) for number, host in enumerate(hosts)]
+        self.clients = [Client(f"c{number + 1}", host, self, all_ahead) for number, host in enumerate(hosts)]
+        # It shares its node with another program, which must see nothing of it unsaved.
+        self.clients.append(Client("ahead", hosts[0], self, runs_ahead=True))
         self.last_status: dict = {"nodes": [], "shards": []}
         KEY_FILE.touch(0o600)
         KEY_FILE.write_text(os.urandom(32).hex())

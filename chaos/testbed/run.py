@@ -18,8 +18,8 @@ END_LIMIT_S = 300
 POLL_S = 0.25
 
 
-def run(folder: Path, seed: int, seconds: float, only: list[str], cpus: int, durability: str) -> None:
-    cluster, rng = Cluster(folder, seed, cpus, durability), random.Random(seed)
+def run(folder: Path, seed: int, seconds: float, only: list[str], cpus: int, durability: str, all_ahead: bool) -> None:
+    cluster, rng = Cluster(folder, seed, cpus, durability, all_ahead), random.Random(seed)
     cluster.notes.note("began", seed=seed, seconds=seconds)
     cluster.found()
     for client in cluster.clients:

@@ -230,7 +230,7 @@ AHEAD_BUGS = {
     "show-a-driver-what-ran-ahead": (
         "node/src/shard/log/sight.rs",
         "        match self {\n            Sight::Ahead(own)",
-        "match self { Sight::Driver if marks.program.is_some_and(|it| it != task.caller) => Lsn(0), Sight::Ahead(own)",
+        "match self { Sight::Driver if marks.program.is_some() => Lsn(0), Sight::Ahead(own)",
     ),
     "show-another-program-what-ran-ahead": (
         "node/src/shard/log/sight.rs",
@@ -238,6 +238,7 @@ AHEAD_BUGS = {
         "marks.program.is_some()",
     ),
     "call-another-program-unsaved": ("node/src/shard/execution/actor.rs", "(is_from_ahead && ", "(false && "),
+    "keep-step-with-another-program": ("store/src/tables/booking.rs", " && is_same_program;", ";"),
     "drop-what-a-driver-sends-again": (
         "node/src/shard/sessions/requests.rs",
         "let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);",

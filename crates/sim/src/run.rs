@@ -61,7 +61,11 @@ pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
 fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) -> Report {
     let seed = setup.seed;
     let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));
-    let Workload { library, scripts } = Workload::draw(seed, nodes, nemesis.crashes_workers());
+    let mut workload = Workload::draw(seed, nodes, nemesis.crashes_workers());
+    if setup.ahead_percent > 0 {
+        workload.add_neighbours(seed, nodes);
+    }
+    let Workload { library, scripts } = workload;
     let mut simulation = Simulation::new(setup, library, trace);
     let verdict = catching_panics(|| {
         simulation.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;

@@ -77,6 +77,15 @@ struct Generator {
 }
 
 impl Workload {
+    /// Programs that share an actor and its node, where only a save may come between them.
+    pub fn add_neighbours(&mut self, seed: u64, nodes: usize) {
+        let mut rng = Rng::new(seed, "neighbours");
+        let placement = Placement::Node { node: NodeId(rng.below(nodes) as u32), soft: true };
+        let (steps, declared, pause) = (rng.within(10..=80), rng.percent(40), rng.span_ms(1..=40));
+        let script = scenes::neighbour(&mut self.library, steps, declared, pause, placement).script;
+        self.scripts.extend(std::iter::repeat_n(script, rng.pick(&[0, 2, 3])));
+    }
+
     /// Unless `workers_crash`, nothing is allowed a retry, since losing a machine must never use one up.
     pub fn draw(seed: u64, nodes: usize, workers_crash: bool) -> Self {
         use Move::*;

@@ -113,6 +113,18 @@ pub fn named_actor(library: &mut Library, name: &str, pause: Duration, kill: boo
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// For several drivers at once. Each has a task step the same named actor, all on one node. The star is the method.
+pub fn neighbour(library: &mut Library, steps: usize, declared: bool, pause: Duration, placement: Placement) -> Scene {
+    let name = || "neighbour".to_owned();
+    let mut add = |body: Vec<Instruction>| library.add(Function { declared, ..Function::of(body) });
+    let (class, star) = (add(vec![]), add(vec![]));
+    let step = |nth| [Call(0, star.with(&[], &[])), Get(vec![nth]), Compute(pause)];
+    let stepper = add((1..=steps).flat_map(step).collect());
+    let find = [Actor(class.with(&[], &[]), placement, Some(name())), Get(vec![1]), Lookup(name()), Open(2)];
+    let body = find.into_iter().chain([Task(stepper.with(&[], &[3]), placement), Get(vec![4])]);
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// More tasks wait for one result than a node will start processes for, so they share workers. The star is the waiter.
 pub fn crowd(library: &mut Library, size: usize, declared: bool, placement: Placement, pause: Duration) -> Scene {
     let slow = library.add(Function::of([Compute(pause), Unseeded]));
