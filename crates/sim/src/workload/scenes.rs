@@ -116,8 +116,9 @@ pub fn named_actor(library: &mut Library, name: &str, pause: Duration, kill: boo
 /// For several drivers at once. Each has a task step the same named actor, all on one node. The star is the method.
 pub fn neighbour(library: &mut Library, steps: usize, declared: bool, pause: Duration, placement: Placement) -> Scene {
     let name = || "neighbour".to_owned();
+    let draw = Task(library.add(Function::of([Unseeded])).with(&[], &[]), placement);
     let mut add = |body: Vec<Instruction>| library.add(Function { declared, ..Function::of(body) });
-    let (class, star) = (add(vec![]), add(vec![]));
+    let (class, star) = (add(vec![]), add(vec![draw, Get(vec![1])]));
     let step = |nth| [Call(0, star.with(&[], &[])), Get(vec![nth]), Compute(pause)];
     let stepper = add((1..=steps).flat_map(step).collect());
     let find = [Actor(class.with(&[], &[]), placement, Some(name())), Get(vec![1]), Lookup(name()), Open(2)];
