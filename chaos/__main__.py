@@ -29,6 +29,7 @@ def parse() -> argparse.Namespace:
     run.add_argument("--durability", choices=["disk", "memory"], default="disk")
     run.add_argument("--run-ahead", action="store_true", help="every client runs ahead of the log, and not just one")
     client.add_argument("--run-ahead", action="store_true")
+    client.add_argument("--threads", type=int, default=3)
     run.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="to narrow down a failure")
     client.add_argument("--name", required=True, help="unique in the run, without spaces")
     return parser.parse_args()
@@ -53,7 +54,8 @@ def main() -> bool:
     from chaos.clients import drivers
 
     if args.verb == "client":
-        drivers.make_load(args.address, args.records, args.name, args.seed, args.seconds, args.patience, args.run_ahead)
+        load = drivers.Load(args.seed, args.seconds, args.threads, args.run_ahead)
+        drivers.make_load(args.address, args.records, args.name, load, args.patience)
     else:
         drivers.read_leftovers(args.address, args.records, args.patience)
     return True

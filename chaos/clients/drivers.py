@@ -8,6 +8,7 @@ import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import upwell
 from chaos import record
@@ -16,26 +17,30 @@ from chaos.clients.recorder import Recorder, describe
 from chaos.clients.workload import NAMESPACE, SHARED_LEDGERS, Workload, open_shared_ledger, read_history
 from upwell._process import attached
 
-THREADS = 3
 READER_THREADS = 8
 TICK_S = 0.2
 
 
-def make_load(
-    address: str, folder: Path, name: str, seed: int, seconds: float, patience_s: float, runs_ahead: bool
-) -> None:
+class Load(NamedTuple):
+    seed: int
+    seconds: float
+    threads: int
+    runs_ahead: bool
+
+
+def make_load(address: str, folder: Path, name: str, load: Load, patience_s: float) -> None:
     """SIGTERM ends the load early. Scenarios that have begun are finished either way."""
     writer, stop = record.Writer(folder, name), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    deadline = time.monotonic() + seconds
+    deadline = time.monotonic() + load.seconds
 
     def lane(number: int) -> None:
-        workload = Workload(Recorder(writer), f"{name}.{number}", seed)
+        workload = Workload(Recorder(writer), f"{name}.{number}", load.seed)
         while not stop.is_set():
             workload.step()
 
-    _connect(writer, address, seconds + patience_s, runs_ahead)
-    threads = [_start(writer, lambda number=number: lane(number)) for number in range(THREADS)]
+    _connect(writer, address, load.seconds + patience_s, load.runs_ahead)
+    threads = [_start(writer, lambda number=number: lane(number)) for number in range(load.threads)]
     while time.monotonic() < deadline and not stop.is_set():
         _report_progress(writer, folder / f"{name}.progress")
         time.sleep(TICK_S)

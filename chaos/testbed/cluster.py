@@ -100,13 +100,13 @@ class Node:
 class Client:
     """A place where one driver after another runs."""
 
-    def __init__(self, name: str, host: Host, cluster: "Cluster", runs_ahead: bool) -> None:
-        self.host, self._cluster, self._runs_ahead = host, cluster, runs_ahead
+    def __init__(self, name: str, host: Host, cluster: "Cluster", *flags: str) -> None:
+        self.host, self._cluster, self._flags = host, cluster, flags
         self._names = (f"{name}-{life}" for life in itertools.count())
 
     def start(self) -> None:
         self.name, cluster = next(self._names), self._cluster
-        flags = ["--name", self.name, "--seed", cluster.seed, "--seconds", "inf", *["--run-ahead"] * self._runs_ahead]
+        flags = ["--name", self.name, "--seed", cluster.seed, "--seconds", "inf", *self._flags]
         self.process = _spawn(self.host.command(*cluster.driver("client"), *flags), cluster.folder / f"{self.name}.log")
 
     def kill(self) -> None:
@@ -133,9 +133,10 @@ class Cluster:
         self.address = ",".join(f"{node.host.ip}:{PORT}" for node in self.nodes)
         # Two share a node's host, and so its memory. Two have only TCP.
         hosts = [self.nodes[1].host, self.nodes[-1].host, self.network.add_host("far1"), self.network.add_host("far2")]
-        self.clients = [Client(f"c{number + 1}", host, self, all_ahead) for number, host in enumerate(hosts)]
+        flags = ["--run-ahead"] * all_ahead
+        self.clients = [Client(f"c{number + 1}", host, self, *flags) for number, host in enumerate(hosts)]
         # It shares its node with another program, which must see nothing of it unsaved.
-        self.clients.append(Client("ahead", hosts[0], self, runs_ahead=True))
+        self.clients.append(Client("ahead", hosts[0], self, "--run-ahead", "--threads=1"))
         self.last_status: dict = {"nodes": [], "shards": []}
         KEY_FILE.touch(0o600)
         KEY_FILE.write_text(os.urandom(32).hex())
