@@ -172,6 +172,7 @@ impl Shard {
         match effect {
             Effect::Sealed(object) => {
                 self.pairing.handle_sealed(ledger, object);
+                self.reads.handle_sealed(cx, ledger, object);
                 ledger.wake(object)
             }
             Effect::Returned(task) => executor.staffing.local.handle_result(cx.now, task),

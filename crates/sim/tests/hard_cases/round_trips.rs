@@ -61,6 +61,26 @@ fn a_link_of_a_chain_that_hops_between_nodes_takes_a_round_trip_and_a_half() {
 }
 
 #[test]
+fn values_that_finish_after_their_refs_have_left_are_asked_for_together() {
+    const PARENTS: usize = 8;
+    let read_by = |per_get: usize| {
+        round_trips(|library, nth| {
+            let child = task_far_away(library, Function::of([Compute(Duration::from_millis(8))]));
+            let parent = task_far_away(library, Function { export: Some(0), ..Function::of([child]) });
+            let parents = Vec::from_iter(2 * PARENTS * nth..2 * PARENTS * nth + PARENTS);
+            let read = |some: &[usize]| {
+                let children = Get(some.iter().map(|parent| parent + PARENTS).collect());
+                some.iter().copied().map(Open).chain([children]).collect::<Vec<_>>()
+            };
+            let submit = [vec![BeginBatch], vec![parent; PARENTS], vec![EndBatch]].concat();
+            submit.into_iter().chain(parents.chunks(per_get).flat_map(read)).collect()
+        })
+    };
+    let (singly, at_once) = (read_by(1), read_by(PARENTS));
+    assert!(singly < at_once + 1.0, "{singly} and {at_once}");
+}
+
+#[test]
 fn a_small_value_whose_ref_comes_in_a_result_is_read_without_asking_for_it() {
     let open = |library: &mut Library, nth| {
         let parent = Function { export: Some(0), ..Function::of([Put { large: false, export: None }]) };

@@ -7,6 +7,7 @@ mod census;
 mod errors;
 mod long_history;
 mod pairing;
+mod prefetch;
 mod quota;
 mod read_ahead;
 mod reads;

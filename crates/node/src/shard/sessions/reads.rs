@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::ErrorWatch;
 use super::long_history::warn_if_long;
+use super::prefetch::Prefetch;
 use super::read_ahead::ReadAhead;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost};
@@ -36,6 +37,7 @@ pub(crate) struct Reads {
     crowded: BTreeSet<(u64, ReadId)>,
     errors: ErrorWatch,
     read_ahead: ReadAhead,
+    prefetch: Prefetch,
 }
 
 struct Read {
@@ -90,6 +92,7 @@ impl Reads {
         reader: Reader,
         objects: Vec<ObjectId>,
     ) {
+        self.prefetch.handle_get(ledger, &objects);
         ledger.ask_for(cx, objects.iter().copied());
         self.open.insert(id, Read { objects, reader, blocked: false, kind: Kind::Get { sealed: 0 } });
         self.advance(cx, ledger, executor, id);
@@ -153,6 +156,10 @@ impl Reads {
         let kind = Kind::Room { below, timeout_at };
         self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, kind });
         self.advance(cx, ledger, executor, id);
+    }
+
+    pub fn handle_sealed(&mut self, cx: &mut Context, ledger: &mut Ledger, object: ObjectId) {
+        self.prefetch.handle_sealed(cx, ledger, object);
     }
 
     /// One thing that the read was parked on has come.
