@@ -23,6 +23,17 @@ or a refused connection. The leader pings the suspect, and declares it dead afte
 
 [crowds](crowds.md) has the figures for 2,000 nodes.
 
+## A leader that starts again at once
+
+A node that is fenced starts its next incarnation in the same process, and keeps listening, so nothing is refused. If it was the leader, the
+other voters waited for its silence while it knocked at their doors. After several nodes had paused, which looks like congestion, that took up to
+10 s. Storms aimed at the voters found it (`voter_restarts.rs`, seed 224). Now a message from the leader's address, by another incarnation that
+knows the present council, counts as a refusal. Simulated, a leader of three that restarts is a member again after 25 ms, not 1,305 ms
+(`cargo test -p upwell-coordinator starts_again_at_once -- --nocapture`). Of 24,000 storms, 13 took over 3 s to settle before, and 3 after.
+
+We first required 10 s of every storm. Seed 14862 took 13 s: a bare majority was left, with much patience earned, and its first election failed.
+That is the price described below, so the test requires the 20 s that it states.
+
 ## Slow is not dead
 
 **The problem.** A [first remedy](congestion.md) had the leader wait longer once eight nodes had answered late. It learnt only from nodes that

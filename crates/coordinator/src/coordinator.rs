@@ -202,6 +202,9 @@ impl Coordinator {
         if let Some(recovery) = &mut self.office.recovery {
             recovery.note_sender(now, from, position);
         }
+        if same_council {
+            self.office.note_sender(now, from);
+        }
         let is_worth_following = match (&mut self.life, &body) {
             (Life::Joining(joining), Body::Referral { known_as, .. }) => joining.should_pull(*known_as),
             _ => true,

@@ -56,6 +56,16 @@ impl Office {
         }
     }
 
+    /// For a sender that knows of this council. If it has the leader's address and is not the leader, it came later.
+    /// A node that starts again at once refuses no connection, so this may be the only sign that the leader is gone.
+    pub fn note_sender(&mut self, now: Time, from: Peer) {
+        if let Some(seat) = &mut self.seat
+            && let Some(leader) = seat.leader().filter(|leader| leader.address == from.address && *leader != from)
+        {
+            seat.handle_gone(now, leader);
+        }
+    }
+
     pub fn handle_raft(&mut self, now: Time, from: Peer, message: RaftMessage) {
         if let Some(seat) = &mut self.seat {
             seat.handle_message(now, from, message);

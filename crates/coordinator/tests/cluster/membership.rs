@@ -55,6 +55,18 @@ fn a_killed_node_is_found_out_sooner_than_a_silent_one() {
 }
 
 #[test]
+fn a_leader_that_starts_again_at_once_is_replaced_without_waiting_for_its_silence() {
+    for size in [3, 4, 12] {
+        let mut cluster = Cluster::of(size, 1);
+        let leader = cluster.leader();
+        cluster.restart(leader);
+        let took = cluster.run_until(|cluster| cluster.is_listed(leader));
+        println!("the leader of {size}: {took:?}");
+        assert!(took < cluster.timeouts.leader_silence() / 2);
+    }
+}
+
+#[test]
 fn a_frozen_node_is_expelled_when_it_wakes_and_takes_nobody_with_it() {
     for victim in [0, 3, 6] {
         let mut cluster = Cluster::of(7, 2);
