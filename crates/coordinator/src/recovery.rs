@@ -110,8 +110,11 @@ impl Recovery {
                 let promise = RecoveryMessage::Promise { ballot, info: Box::new(self.info.clone()), accepted };
                 outbox.send(from.address, Body::Recovery(promise));
             }
-            RecoveryMessage::Accept { ballot, delta } => {
-                if self.promised == Some(ballot) && delta.base == ledger.position() {
+            RecoveryMessage::Accept { ballot, promiser, delta } => {
+                if promiser == self.info.peer.incarnation
+                    && self.promised == Some(ballot)
+                    && delta.base == ledger.position()
+                {
                     ledger.accept(Proposal { rank: Rank::Ballot(ballot), delta }, outbox);
                     outbox.send_when_synced(from.address, Body::Recovery(RecoveryMessage::Accepted(ballot)));
                 }
@@ -210,8 +213,10 @@ impl Attempt {
     /// Repeats the first phase along with the second, since its answer is what reveals another restart.
     fn ask(&self, peer: Peer, outbox: &mut Outbox) {
         outbox.send(peer.address, Body::Recovery(RecoveryMessage::Prepare(self.ballot)));
-        if let Some(delta) = self.delta.clone() {
-            outbox.send(peer.address, Body::Recovery(RecoveryMessage::Accept { ballot: self.ballot, delta }));
+        if let Some((delta, promise)) = self.delta.clone().zip(self.promises.get(&peer.node)) {
+            let accept =
+                RecoveryMessage::Accept { ballot: self.ballot, promiser: promise.info.peer.incarnation, delta };
+            outbox.send(peer.address, Body::Recovery(accept));
         }
     }
 }

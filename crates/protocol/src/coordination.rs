@@ -197,8 +197,10 @@ pub enum RecoveryMessage {
         info: Box<NodeInfo>,
         accepted: Option<Proposal>,
     },
+    /// Only for the incarnation whose promise was counted. A later one may since have taken part in a lower ballot.
     Accept {
         ballot: Ballot,
+        promiser: Incarnation,
         delta: Arc<Delta>,
     },
     Accepted(Ballot),

@@ -7,3 +7,4 @@ mod harness;
 mod membership;
 mod random_faults;
 mod shards;
+mod voter_restarts;
