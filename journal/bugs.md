@@ -484,7 +484,12 @@ re-run, and one node. Its records were not kept, so that is an inference.
 `test_a_rerun_tells_a_move_that_it_had_made_from_one_that_fails` fails without it.
 
 **Why the simulator missed it.** It could not have found it: it runs no Python, and its tasks have no files. The commit was an hour old, and
-its own test tried only the case that it cured.
+its own test tried only the case that it cured. The wrong guess was followed up all the same, with storms aimed at the voters and a model of their
+recovery. Those found [a slow election](failure-detection.md#a-leader-that-starts-again-at-once) and
+[a way to decide twice](model-checking.md#what-it-taught), but no way to stay stuck.
+
+**The audit changed too.** It now takes its cue unrecorded, since even a right replay may be told that its rename succeeded. The same rollout tries
+a file that never exists instead. With the bug put back, that failed 2 of 20 runs of the first storm, and named the cause.
 
 ## A helper's window went below zero, and its shard panicked
 

@@ -15,7 +15,10 @@ to it. The model follows both function by function, but it checks the design, an
 Raft or snapshots, and one blob at most. An entry or a receipt passes in one step, and a node's next view is
 always the latest. Each module's documentation has the full list.
 
-Both also check that a run cannot come to rest unfinished. That is weaker than progress: it does not rule out a loop.
+**The voters' recovery round is written by hand too.** It decides one version, with Raft reduced to what it allows, and with the convener's
+messages in flight for ever. It leaves out how the convener learns who has restarted. The coordinator's own random tests cover that, on the real code.
+
+All three also check that a run cannot come to rest unfinished. That is weaker than progress: it does not rule out a loop.
 
 ## Bounds and states
 
@@ -50,13 +53,22 @@ Actor calls have one actor, one driver and one task.
 | 3 | 2 | a failover, a move of the task | 7,289 |
 | 3 | 3 | three moves of the task | 73,608 |
 
+Recovery has up to two proposals by Raft. Two voters were also searched once with five restarts and no such proposal, and with four restarts and a
+bad disk (7.6 million states between them). Four voters with three restarts did not end in two minutes.
+
+| Voters | Restarts | Bad disks | States |
+|---|---|---|---|
+| 2 | 4 | 0 | 1,229,155 |
+| 3 | 3 | 1 | 1,260,924 |
+| 4 | 2 | 1 | 682,706 |
+
 Two wider searches of calls were run once and passed, with 1,987,526 and 488,036 states. They took a minute between
 them, and were not kept. Depth-first search took 11 s on the largest model where breadth-first took 21 s, on four cores
 of a busy machine, so only the searches that are meant to fail go breadth-first, for a short trace.
 
 ## Would it notice?
 
-Seventeen tests each take away one defence, and pass only if the checker finds the promise broken. Three more changes
+Twenty-two tests each take away one defence, and pass only if the checker finds the promise broken. Three more changes
 were made by hand to a copy of the real tables, and each was caught: ignoring turns, and undoing each of the two fixes
 to barriers (a waiting call did not hold its barrier; a job that passed through a shard again got an older one). Those
 two were fixed before the model first ran. It has found one bug of its own, on the day that it was given a blob: a
@@ -68,6 +80,9 @@ as well as an eviction, which the budget did not allow.
 
 ## What it taught
 
+- Recovery could decide two deltas for one version. A voter that had restarted would take a dead convener's late `Prepare` and `Accept`, after it
+  had accepted a later convener's lower ballot, and so hide that decision from the next round. It takes four restarts and messages that outlive
+  two conveners, and no random test had met it. An `Accept` now names the incarnation whose promise was counted.
 - A wrong guess: that a backup always has every saved record *on disk*. A node that returns with an empty disk can be
   promoted on an offer of what it has only in memory, hand the shard home, and be a backup before its first sync. The
   home node has the records on disk by then, so a loss would take a second bad disk. The check is now of memory.

@@ -1,12 +1,14 @@
-//! Model checks of the two protocols that keep answers right. Nothing here is shipped.
+//! Model checks of the three protocols that keep answers right. Nothing here is shipped.
 //!
 //! - [`replication`] is written by hand after `store::copies` and the coordinator's `plan::shards`.
 //! - [`calls`] drives the real `store::tables`, under a small stand-in for the node.
+//! - [`recovery`] is written by hand after the coordinator's round for a council that has lost its majority.
 //!
 //! Each says what it leaves out. A check visits every state within the bounds that its test gives, and says nothing
 //! of larger clusters or longer runs. The second model assumes what the first shows: that a saved record stays.
 
 pub mod calls;
+pub mod recovery;
 pub mod replication;
 
 use std::{fmt::Debug, hash::Hash, sync::Mutex};
@@ -25,6 +27,7 @@ pub trait Checkable:
 }
 
 impl Checkable for calls::Calls {}
+impl Checkable for recovery::Recovery {}
 impl Checkable for replication::Replication {}
 
 /// Visits every state. Panics with the steps to one that breaks a promise, or if none shows one of the `situations`.

@@ -1,0 +1,107 @@
+//! One council decides one version, by Raft or, once most of its voters have restarted, by the round of recovery.
+//!
+//! This is a model of `coordinator::recovery`, kept in step with the code by hand. It leaves out:
+//!
+//! - Raft's messages. A majority of seats that lack the last proposal may replace it, each seat may log the latest, and
+//!   one that a majority has logged may be committed. That is all that Raft allows a leader with nothing uncommitted.
+//! - Answers in flight. A promise or an acceptance arrives at once or never. What the convener sends stays in flight for
+//!   ever, and reaches any later incarnation too.
+//! - Syncs. A delta is on disk as soon as it is accepted, and a decision never is, so a restart forgets it.
+//! - How the convener finds out who has restarted, and which council a voter with an empty disk belongs to.
+
+mod council;
+
+use stateright::{Model, Property};
+
+use self::council::{Council, Rank, Step};
+
+pub const ONE_DECISION: &str = "no two deltas are decided for one version";
+pub const DECIDES: &str = "once nothing more can happen, every voter knows the decision";
+
+pub const RESEATS: &str = "recovery has decided on a new council";
+pub const DECIDES_AGAIN: &str = "recovery has decided again what Raft had committed";
+pub const OUTLIVES_CONVENER: &str = "a convener has decided what an earlier one proposed";
+pub const STARTS_OVER: &str = "a convener has given up a ballot for a higher one";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery {
+    pub voters: usize,
+    pub budget: Budget,
+    pub defect: Option<Defect>,
+}
+
+/// How often each may happen in one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub raft_proposals: u8,
+    pub restarts: u8,
+    /// Of the restarts, those that find the disk empty, or as it was at any earlier time.
+    pub bad_disks: u8,
+}
+
+/// A defence to take away, to show that the checker would notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    IgnoresWhatIsInDoubt,
+    SettlesForAMajority,
+    KeepsItsSeatAfterPromising,
+    MissesASecondRestart,
+    AcceptsForAnEarlierIncarnation,
+}
+
+impl Recovery {
+    fn has(&self, defect: Defect) -> bool {
+        self.defect == Some(defect)
+    }
+
+    fn majority(&self) -> usize {
+        self.voters / 2 + 1
+    }
+
+    /// Rounds only grow, and a round is given up only for a restart, so a run that never rests would be a search that
+    /// never ends.
+    fn is_at_rest(&self, council: &Council) -> bool {
+        council.routine_steps(self).into_iter().all(|step| council.after(self, step) == *council)
+    }
+}
+
+impl Model for Recovery {
+    type State = Council;
+    type Action = Step;
+
+    /// Incarnations are random, so of two ballots in one round either the earlier or the later may be the higher.
+    fn init_states(&self) -> Vec<Council> {
+        [1, -1].map(|order| Council::new(self, order)).into()
+    }
+
+    fn actions(&self, council: &Council, steps: &mut Vec<Step>) {
+        steps.extend(council.routine_steps(self));
+        council.budgeted_steps(self, steps);
+    }
+
+    fn next_state(&self, council: &Council, step: Step) -> Option<Council> {
+        Some(council.after(self, step)).filter(|next| next != council)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_DECISION, |_, council: &Council| council.decisions.len() <= 1),
+            Property::always(DECIDES, |model: &Recovery, council: &Council| {
+                council.voters.iter().all(|voter| voter.decision.is_some())
+                    || council.raft_can_act(model)
+                    || !model.is_at_rest(council)
+            }),
+            Property::sometimes(RESEATS, |model: &Recovery, council: &Council| {
+                council.recovered(model).is_some_and(|(ballot, delta)| delta.0 == Rank::Ballot(ballot))
+            }),
+            Property::sometimes(DECIDES_AGAIN, |model: &Recovery, council: &Council| {
+                council.recovered(model).is_some_and(|(_, delta)| council.raft_has_committed(model, delta))
+            }),
+            Property::sometimes(OUTLIVES_CONVENER, |model: &Recovery, council: &Council| {
+                let is_earlier = |(now, delta): (council::Ballot, council::Delta)| matches!(delta.0, Rank::Ballot(then) if then.convener != now.convener);
+                council.recovered(model).is_some_and(is_earlier)
+            }),
+            Property::sometimes(STARTS_OVER, |_, council: &Council| council.last_round > 1),
+        ]
+    }
+}
