@@ -497,3 +497,12 @@ Two of the first fourteen `make chaos` runs on real four-core machines failed wi
 A task that is answered late, or passed on, narrows its helper's window, and more can be away than the window holds. The helper is forgotten in
 the next turn, but credit that came in the same turn met the negative sum, cast to four billion. The shard started again and no answer was wrong.
 A window now stops at zero. `a_helper_that_passes_on_more_than_its_window_in_one_turn_is_left_with_none` gives the same panic without that.
+
+## An argument that equalled a PID made a re-run fork
+
+Three `make chaos` runs on real machines said that a task which submits `crumb(0)` to `crumb(6999)` had made a different call the second time, once
+at number 1,571 and once at 6,442. We first suspected the client, which had just been rewritten. But the numbers grew with the age of the run, as PIDs
+do in its namespace. A cold worker had asked for its PID while it imported a library that lay outside `site-packages`, and so counted as the user's
+code. The argument that equalled that PID was left out of the comparison. The re-run, on a warm worker, never asked, and so left nothing out.
+A re-run now looks each value up by its content, whether or not it has asked.
+`test_a_number_that_equals_a_pid_by_chance_is_no_divergence_though_only_a_cold_worker_asked` gives the same warning without that.

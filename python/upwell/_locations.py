@@ -9,7 +9,7 @@ from __future__ import annotations
 import collections
 import itertools
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 from upwell._canonical.forms import Reduced, compared_as
@@ -22,12 +22,15 @@ T = TypeVar("T")
 
 _MAX_PARTS = 256
 """Of one value. A location is seldom found any deeper in."""
+_MAX_CHARACTERS = 4096
 _SITE = site_of("location") >> 1
 
 told: dict[Any, Callable[[], Any] | None] = {}
 """Each location that this process's code has learnt, and how to ask again. With None it is an earlier process's."""
 readers: dict[bytes, collections.Counter[int]] = {}
 """For each step that may know one, how many values each of its branches has sent since."""
+reruns: set[bytes] = set()
+"""The steps under way that an earlier attempt began. That may have known one."""
 
 
 def tell(ask: Callable[[], T]) -> T:
@@ -40,24 +43,56 @@ def tell(ask: Callable[[], T]) -> T:
 
 
 def masked(value: Any) -> Any:
-    """What to pickle in the value's place. Call it only if anything has been `told`."""
+    """What to pickle in the value's place. Call it only if anything has been `told`, or there are `reruns`."""
     branch = Recorder.branch()
-    if not branch or not (process.actor or branch.step in readers):
+    if not branch:
         return value
-    sent = readers.setdefault(branch.step, collections.Counter())
-    sent[branch.id] += 1
-    # A number may equal a PID by chance, and in only one of two attempts. So a replay masks what the first run did.
-    site = _SITE + sent[branch.id]
-    places: list[int]
-    if past := recall(site):
-        (places,) = past
-    elif Recorder.is_replaying():
-        return value
-    elif places := [place for place, part in zip(range(_MAX_PARTS), _parts(value), strict=False) if _is_location(part)]:
-        record(site, places)
+    # A number may equal a PID by chance, and in only one of two attempts. So a replay masks what the first run did. It
+    # need not have asked at the same point, or at all, if what asked was an import or filled a cache.
+    if Recorder.is_replaying() and (past := recall(_site_by_content(value))):
+        ((number, places, known),) = past
+        readers.setdefault(branch.step, collections.Counter())[branch.id] = number
+        recall(_SITE + number)
+    elif told and (process.actor or branch.step in readers):
+        sent = readers.setdefault(branch.step, collections.Counter())
+        sent[branch.id] += 1
+        places, known = _places_to_mask(value, sent[branch.id]), told
     else:
         return value
-    return Reduced(compared_as(stand_in(dumps(_without(value, set(places), itertools.count()))), value))
+    if not places:
+        return value
+    rest = _without(value, set(places), _pattern(known), itertools.count())
+    return Reduced(compared_as(stand_in(dumps(rest)), value))
+
+
+def _places_to_mask(value: Any, number: int) -> list[int]:
+    """For the value of this number among those that a branch has sent since it learnt of a location."""
+    past = recall(_SITE + number)
+    if not past and Recorder.is_replaying():
+        return []
+    places = [place for place, part in enumerate(_first_parts(value)) if _is_location(part)]
+    if past:
+        return list(past[0]) if set(places).intersection(past[0]) else []
+    if places:
+        record(_SITE + number, places)
+        record(_site_by_content(value), (number, places, list(told)))
+    return places
+
+
+def _site_by_content(value: Any) -> int:
+    """Only numbers and text can be taken for a location. An integer's own hash is quick, whatever its size."""
+    parts = [
+        hash(part) if type(part) is int else part if _is_short_text(part) else None for part in _first_parts(value)
+    ]
+    return site_of("location", parts)
+
+
+def _first_parts(value: Any) -> Iterator[Any]:
+    return itertools.islice(_parts(value), _MAX_PARTS)
+
+
+def _is_short_text(part: Any) -> bool:
+    return isinstance(part, str) and len(part) < _MAX_CHARACTERS
 
 
 def _members(value: Any) -> list[Any] | None:
@@ -78,20 +113,18 @@ def _parts(value: Any) -> Iterator[Any]:
         yield from _parts(member)
 
 
-def _without(value: Any, places: set[int], numbers: Iterator[int]) -> Any:
+def _without(value: Any, places: set[int], pattern: re.Pattern[str], numbers: Iterator[int]) -> Any:
     place = next(numbers)
     if place in places:
-        return re.sub(r"\d+", "", _pattern().sub("", value)) if isinstance(value, str) else None
+        return re.sub(r"\d+", "", pattern.sub("", value)) if isinstance(value, str) else None
     members = _members(value) if place < _MAX_PARTS else None
-    return value if members is None else [_without(member, places, numbers) for member in members]
+    return value if members is None else [_without(member, places, pattern, numbers) for member in members]
 
 
 def _is_location(part: Any) -> bool:
-    if isinstance(part, str):
-        return len(part) < 4096 and bool(_pattern().search(part))
-    return type(part) is int and part in told
+    return bool(_pattern(told).search(part)) if _is_short_text(part) else type(part) is int and part in told
 
 
-def _pattern() -> re.Pattern[str]:
-    names = "|".join(re.escape(str(location)) for location in told)
+def _pattern(locations: Iterable[Any]) -> re.Pattern[str]:
+    names = "|".join(re.escape(str(location)) for location in locations)
     return re.compile(rf"(?<![0-9A-Za-z])({names})(?![0-9A-Za-z])")

@@ -25,7 +25,7 @@ def put(value: T, *, _owner: object = None) -> ObjectRef[T]:
         raise TypeError("Calling put() on an ObjectRef is not allowed. To store the ref itself, wrap it in a list.")
     session = attached().session
     try:
-        payload = dumps(_locations.masked(value) if _locations.told else value)
+        payload = dumps(_locations.masked(value) if _locations.told or _locations.reruns else value)
     except Exception as error:
         raise unpicklable(f"the {type(value).__name__} passed to put()", error) from error
     return session.put(payload)

@@ -24,7 +24,8 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
     that the refs' values fill.
     """
     needs: list[ObjectRef[Any]] = []
-    if not kwargs and not _locations.told and (simple := pickle_simple(args)):
+    may_mask = _locations.told or _locations.reruns
+    if not kwargs and not may_mask and (simple := pickle_simple(args)):
         return simple, needs
     for value in args:
         if type(value) is ObjectRef:
@@ -38,7 +39,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
             values[place] = None
         call = [values, list(kwargs), places]
     try:
-        return dumps(_locations.masked(call) if _locations.told else call), needs
+        return dumps(_locations.masked(call) if may_mask else call), needs
     except Exception as error:
         raise unpicklable(f"an argument of {label}", error) from error
 

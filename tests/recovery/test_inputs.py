@@ -428,6 +428,28 @@ def test_where_an_actor_runs_is_no_divergence_and_is_never_stale(testbed):
     assert len(upwell.get(sink.read.remote())) == 2
 
 
+@pytest.mark.parametrize("asks_again", [False, True])
+def test_a_number_that_equals_a_pid_by_chance_is_no_divergence_though_only_a_cold_worker_asked(testbed, asks_again):
+    cache = pathlib.Path(testbed.cluster.directory, "pid")
+
+    def program(sink):
+        with upwell.unrecorded():
+            is_cold = not cache.exists()
+        pid = os.getpid() if is_cold else None
+        with upwell.unrecorded():
+            if is_cold:
+                cache.write_text(str(pid))
+            number = int(cache.read_text())
+        upwell.get(sink.add.remote("first"))
+        if asks_again:
+            os.getpid()
+        upwell.get([sink.add.remote(each) for each in (number - 1, number, number + 1)])
+
+    _, sent = run_through_a_death(testbed, 4, program)
+    number = int(cache.read_text())
+    assert sent == ["first", number - 1, number, number + 1] and not testbed.warnings()
+
+
 def test_an_unrecorded_secret_reaches_no_disk(testbed):
     def program(sink):
         recorded = os.urandom(16)

@@ -171,6 +171,8 @@ class Worker:
                     function = thread.function = loaded.target
                     thread.attachment = loaded.attachment
                     self._output.driver = run.driver
+                    if run.replaying and not run.deterministic:
+                        _locations.reruns.add(run.id)
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
@@ -224,8 +226,9 @@ class Worker:
         elif drawers and run.id in drawers:
             drawers.remove(run.id)
             randomness.end_task(run.id)
-        if _locations.readers:
+        if _locations.readers or _locations.reruns:
             _locations.readers.pop(run.id, None)
+            _locations.reruns.discard(run.id)
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
