@@ -77,8 +77,9 @@ within one boot. Carry values of up to 128 kB in the log, or mirror blobs too.
   started. What drivers and other shards' steps have read still stands, and so do the kills and names that follow from it.
 - **Four planted bugs** (`MEMORY_BUGS` in `crates/sim/plant_bugs.py`) were each caught within 100 seeds: a driver shown what is only
   mirrored, a letter posted then, a driver told that it is saved, and a mirror that dies with its process.
-- **Real processes:** `make chaos CHAOS_FLAGS="--durability memory"` deals every fault but a power cut everywhere, since its checker
-  has no excuse for a changed read. So only the simulator and the model have cut the power to every copy in this mode. One run of 150 s
+- **Real processes:** `make chaos CHAOS_FLAGS="--durability memory"` now deals every fault. Its checker has no excuse for a changed
+  read, and has needed none: three runs with `--only power_loss_everywhere`, one of them with kills too, passed. Its disks are in memory, so the
+  marks are close together, and we did not count how often a cut fell between them. Before that fault was dealt, one run of 150 s
   with seed 1 passed, and so did one of 60 s with seed 2 and `--only kill_everything power_loss kill_machine`. An earlier run failed
   with 241 violations. The checker's own witness had diverged, as it then did with `disk` too, and the rest were not traced one by one.
 

@@ -40,9 +40,7 @@ class Faults:
         """One at a time, and only once every shard has all its copies, so that no last copy is destroyed."""
         return [
             *(self.empty_disk, self.old_disk, self.torn_tails, self.flipped_bits, self.full_disk, self.failing_disk),
-            self.power_loss,
-            # With `memory` durability this may change what a task has read, for which the checker knows no excuse.
-            *([self.power_loss_everywhere] if self.cluster.durability == "disk" else []),
+            *(self.power_loss, self.power_loss_everywhere),
         ]
 
     def needing_calm(self) -> list:
