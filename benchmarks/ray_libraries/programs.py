@@ -20,6 +20,7 @@ from ray.cluster_utils import Cluster
 NODES, CPUS = 3, 2
 SEED = 7
 STEP_S = 0.1
+POLL_S = 0.02
 
 
 class Machines:
@@ -32,15 +33,26 @@ class Machines:
         self._nodes = {
             node.node_id: node for node in (self._cluster.add_node(num_cpus=CPUS, **size) for _ in range(NODES))
         }
-        self.loses_one = loses_one
+        self._loses_one = loses_one
         self.lost = None
         ray.init(self._cluster.address)
 
     def lose(self, node_id):
         """Only the first time that it is called."""
-        if self.loses_one and self.lost is None:
+        if self._loses_one and self.lost is None:
             self.lost = node_id
             self._nodes[node_id].kill_all_processes(check_alive=False, allow_graceful=False)
+
+    def lose_when_waiting(self, count, folder):
+        """Once that many are in `wait_for_loss`, loses the node of one of them, and lets the others go on."""
+
+        def watch():
+            while len(waiting := sorted(Path(folder).glob("waiting-*"))) < count:
+                time.sleep(POLL_S)
+            self.lose(waiting[0].name.split("-")[1])
+            Path(folder, "go").touch()
+
+        threading.Thread(target=watch, daemon=True).start()
 
     def close(self):
         ray.shutdown()
@@ -63,14 +75,14 @@ def here(*_ignored):
     return ray.get_runtime_context().get_node_id()
 
 
-def run_config(machines, storage, iteration, **others):
-    return tune.RunConfig(
-        storage_path=storage,
-        callbacks=[LoseNodeOfTrial(machines, iteration)],
-        failure_config=tune.FailureConfig(max_failures=2),
-        verbose=0,
-        **others,
-    )
+def wait_for_loss(folder):
+    Path(folder, f"waiting-{here()}-{os.getpid()}").touch()
+    while not Path(folder, "go").exists():
+        time.sleep(POLL_S)
+
+
+def run_config(storage, **others):
+    return tune.RunConfig(storage_path=storage, failure_config=tune.FailureConfig(max_failures=2), verbose=0, **others)
 
 
 def failures_of(grid):
@@ -98,7 +110,7 @@ def asha(machines, storage, length):
         tune.with_parameters(climb, steps=length),
         param_space={"rate": tune.grid_search([8, 7, 6, 5, 4, 3, 2, 1])},
         tune_config=tune.TuneConfig(metric="score", mode="max", scheduler=tune.schedulers.ASHAScheduler(max_t=length)),
-        run_config=run_config(machines, storage, length // 2),
+        run_config=run_config(storage, callbacks=[LoseNodeOfTrial(machines, length // 2)]),
     ).fit()
     best = grid.get_best_result()
     checkpoints = [pair for result in grid for pair in result.best_checkpoints]
@@ -123,9 +135,20 @@ class Walker(tune.Trainable):
         self.rates = []
 
     def step(self):
+        if len(self.rates) == 4:
+            wait_for_loss(self.config["folder"])
+        if len(self.rates) in (7, self.config["length"] - 1):
+            self._meet_the_others()
         time.sleep(STEP_S)
         self.rates.append(self.config["rate"])
         return {"score": sum(self.rates), "rates": list(self.rates), "node": here()}
+
+    def _meet_the_others(self):
+        """So that the worst trial finds a better one to copy, however slowly any of them starts."""
+        folder, name = Path(self.config["folder"]), f"met-{len(self.rates)}"
+        (folder / f"{name}-{self.trial_id}").touch()
+        while len(list(folder.glob(f"{name}-*"))) < 4:
+            time.sleep(POLL_S)
 
     def save_checkpoint(self, checkpoint_dir):
         return {"rates": self.rates}
@@ -139,22 +162,23 @@ class Walker(tune.Trainable):
 
 
 def pbt(machines, storage, length):
+    """Not with `synch=True`, in which Tune may end a trial that it exploits in the middle of a save."""
+    machines.lose_when_waiting(4, storage)
     scheduler = tune.schedulers.PopulationBasedTraining(
         time_attr="training_iteration",
         perturbation_interval=3,
         hyperparam_mutations={"rate": lambda: random.uniform(1, 2)},
-        synch=True,
     )
     every_step = tune.CheckpointConfig(checkpoint_frequency=1)
     grid = tune.Tuner(
         Walker,
-        param_space={"rate": tune.grid_search([0.001, 0.01, 0.1, 1.0])},
+        param_space={"rate": tune.grid_search([0.001, 0.01, 0.1, 1.0]), "folder": storage, "length": length},
         tune_config=tune.TuneConfig(metric="score", mode="max", scheduler=scheduler, reuse_actors=True),
-        run_config=run_config(machines, storage, 5, stop={"training_iteration": length}, checkpoint_config=every_step),
+        run_config=run_config(storage, stop={"training_iteration": length}, checkpoint_config=every_step),
     ).fit()
     return {
         "steps": [len(result.metrics["rates"]) for result in grid],
-        "exploited": sum(result.metrics["rates"][0] == 1 for result in grid) - 1,
+        "exploited": sum(len(set(result.metrics["rates"])) > 1 for result in grid),
         "failures": failures_of(grid),
         "errors": grid.num_errors,
     }
@@ -203,7 +227,12 @@ def ppo_under_tune(machines, storage, length):
     grid = tune.Tuner(
         "PPO",
         param_space=config,
-        run_config=run_config(machines, storage, 2, stop={"training_iteration": length}, checkpoint_config=every_step),
+        run_config=run_config(
+            storage,
+            callbacks=[LoseNodeOfTrial(machines, 2)],
+            stop={"training_iteration": length},
+            checkpoint_config=every_step,
+        ),
     ).fit()
     return {
         "iterations": [result.metrics["training_iteration"] for result in grid],
@@ -235,26 +264,18 @@ def fit_line(config):
             torch.save((step, line.state_dict()), Path(folder, "line.pt"))
             metrics = {"step": step, "slope": line.weight.item(), "began_at": done}
             train.report(metrics, checkpoint=None if rank else train.Checkpoint.from_directory(folder))
-        if config["loses_one"] and rank == 1 and not done and step == config["steps"] // 2:
-            Path(config["victim"]).write_text(here())
-            time.sleep(600)
+        if step == config["steps"] // 2:
+            wait_for_loss(config["folder"])
 
 
 def torch_trainer(machines, storage, length):
     from ray import train
     from ray.train.torch import TorchTrainer
 
-    victim = Path(storage, "victim")
-
-    def lose_victim():
-        while not (victim.exists() and victim.read_text()):
-            time.sleep(STEP_S)
-        machines.lose(victim.read_text())
-
-    threading.Thread(target=lose_victim, daemon=True).start()
+    machines.lose_when_waiting(2, storage)
     result = TorchTrainer(
         fit_line,
-        train_loop_config={"steps": length, "victim": str(victim), "loses_one": machines.loses_one},
+        train_loop_config={"steps": length, "folder": storage},
         scaling_config=train.ScalingConfig(num_workers=2),
         run_config=train.RunConfig(storage_path=storage, failure_config=train.FailureConfig(max_failures=2)),
     ).fit()

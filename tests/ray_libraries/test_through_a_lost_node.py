@@ -10,7 +10,7 @@ VERSION = "{}.{}.0".format(*NEWEST)
 
 @pytest.mark.timeout(660)
 @pytest.mark.parametrize(
-    ("program", "length"), [("ppo_under_tune", 3), ("torch_trainer", 6), ("ppo", 6), ("asha", 12), ("pbt", 9)]
+    ("program", "length"), [("ppo_under_tune", 3), ("torch_trainer", 6), ("ppo", 6), ("asha", 12), ("pbt", 12)]
 )
 def test_it_recovers_in_its_own_way_and_ends_right(program, length):
     check(program, length, run("upwell", VERSION, program, length, loses_node=True))
