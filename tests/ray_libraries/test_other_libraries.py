@@ -1,16 +1,20 @@
 """Libraries that reach a little way into Ray, and the parts of Ray that are refused although they are installed."""
 
+import os
 import textwrap
+from unittest import mock
 
 from benchmarks.ray_libraries.running import variables
 from support import run_upwell
 from upwell._as_ray.installed import NEWEST
 
+VERSION = "{}.{}.0".format(*NEWEST)
+
 
 def run(source, folder):
     """From a file, since Hamilton reads its functions' source."""
     (folder / "program.py").write_text(textwrap.dedent(source))
-    done = run_upwell("run", folder / "program.py", env=variables("{}.{}.0".format(*NEWEST)) | {"RAY_TMPDIR": folder})
+    done = run_upwell("run", folder / "program.py", env=variables(VERSION) | {"RAY_TMPDIR": folder})
     assert done.returncode == 0, done.stderr
     return done
 
@@ -107,6 +111,26 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
         assert "No trial resources are available" in str(result.error)
     """
     run(source, tmp_path)
+
+
+def test_a_submitted_search_that_loses_its_process_says_how_to_go_on(own_cluster, tmp_path):
+    source = f"""
+        import os
+
+        from ray import tune
+
+        class Crash(tune.Callback):
+            def on_trial_result(self, **_info):
+                os.kill(os.getpid(), 9)
+
+        settings = tune.RunConfig(storage_path={str(tmp_path)!r}, callbacks=[Crash()])
+        tune.Tuner(lambda config: {{"score": 1}}, run_config=settings).fit()
+    """
+    (tmp_path / "search.py").write_text(textwrap.dedent(source))
+    with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
+        own_cluster.up(1, 2)
+        done = run_upwell("submit", "--wait", "--dir", own_cluster.directory, tmp_path / "search.py")
+    assert done.returncode == 1 and "Tuner.restore()" in done.stderr, done.stderr
 
 
 def test_whatever_is_missing_names_upwell(tmp_path):

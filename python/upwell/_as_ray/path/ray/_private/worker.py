@@ -8,6 +8,7 @@ from typing import Any
 import upwell
 from upwell import _driver
 from upwell._as_ray import absent
+from upwell._native import Recorder
 from upwell._process import process
 from upwell._serialization import custom_reducers
 
@@ -26,9 +27,19 @@ class SerializationContext(absent.Partial):
         custom_reducers.pop(cls, None)
 
 
+def _refuse_replay() -> None:
+    """A run goes by the files that it finds, which its first attempt has changed. So no replay of it is faithful."""
+    if Recorder.is_replaying() and process.actor and not process.actor.settings.keeps_no_history:
+        raise RuntimeError(
+            "Upwell cannot replay a run of Tune or Train, and the script or actor that began this one has lost its "
+            "process. Start it again, and go on from its checkpoints with Tuner.restore() or the same run name."
+        )
+
+
 class Node(absent.Partial):
     def get_session_dir_path(self) -> str:
         """Where a program's trials keep their files on each machine, until they are copied to its storage."""
+        _refuse_replay()  # Tune and Train ask this as a run begins.
         parent = os.path.join(os.environ.get("RAY_TMPDIR") or tempfile.gettempdir(), f"upwell-ray-{os.getuid()}")
         os.makedirs(parent, mode=0o700, exist_ok=True)
         folder = os.path.join(parent, upwell.get_runtime_context().get_session_name())
