@@ -45,7 +45,7 @@ NEWEST_RAY := 2.61.0
 test-libraries: build .venv/dev-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
 	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) tests/ray_libraries
 
-# The same programs at length, on Upwell and on Ray, at both ends of the range. It needs root, and about half an hour.
+# The same programs at length, on Upwell and on Ray, at both ends of the range. It needs root, and about twenty minutes.
 bench-libraries: build .venv/dev-tools $(patsubst %,build/ray/%/.done,common $(OLDEST_RAY) $(NEWEST_RAY))
 	$(BIN)/python -m benchmarks.ray_libraries $(OLDEST_RAY) $(NEWEST_RAY)
 
