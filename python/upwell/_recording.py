@@ -5,29 +5,43 @@ Inputs are kept by *site*: a number for a place in the code and for what is read
 
 from __future__ import annotations
 
-import contextlib
+import functools
 import hashlib
 import pickle
-from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from collections.abc import Callable
+from typing import Any, ParamSpec, TypeVar
 
 from upwell._native import Recorder
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 
-@contextlib.contextmanager
-def unrecorded() -> Iterator[None]:
+def unrecorded() -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
 
     Use it for secrets, and for timings that a replay must not repeat. A replay reads these afresh, so it differs if
     they decide a call or an actor's reply.
     """
-    was_paused = Recorder.set_paused(True)
-    try:
-        yield
-    finally:
-        Recorder.set_paused(was_paused)
+    return _Unrecorded()
+
+
+class _Unrecorded:
+    """Not a generator, which would keep a function that it decorates from being pickled."""
+
+    def __enter__(self) -> None:
+        self._was_paused = Recorder.set_paused(True)
+
+    def __exit__(self, *_: object) -> None:
+        Recorder.set_paused(self._was_paused)
+
+    def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
+        @functools.wraps(function)
+        def call(*args: P.args, **keywords: P.kwargs) -> T:
+            with _Unrecorded():
+                return function(*args, **keywords)
+
+        return call
 
 
 def site_of(*parts: object) -> int:

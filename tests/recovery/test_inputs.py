@@ -450,6 +450,23 @@ def test_a_number_that_equals_a_pid_by_chance_is_no_divergence_though_only_a_col
     assert sent == ["first", number - 1, number, number + 1] and not testbed.warnings()
 
 
+def test_a_function_that_is_decorated_as_unrecorded_can_travel_by_value(testbed):
+    @upwell.unrecorded()
+    def draw():
+        return os.urandom(8)
+
+    draws = pathlib.Path(testbed.cluster.directory, "draws")
+
+    def program(sink):
+        drawn = draw()
+        with upwell.unrecorded(), draws.open("ab") as file:
+            file.write(drawn)
+        upwell.get(sink.add.remote(None))
+
+    run_through_a_death(testbed, 1, program)
+    assert draws.read_bytes()[:8] != draws.read_bytes()[8:] != b""
+
+
 def test_an_unrecorded_secret_reaches_no_disk(testbed):
     def program(sink):
         recorded = os.urandom(16)
