@@ -506,3 +506,11 @@ do in its namespace. A cold worker had asked for its PID while it imported a lib
 code. The argument that equalled that PID was left out of the comparison. The re-run, on a warm worker, never asked, and so left nothing out.
 A re-run now looks each value up by its content, whether or not it has asked.
 `test_a_number_that_equals_a_pid_by_chance_is_no_divergence_though_only_a_cold_worker_asked` gives the same warning without that.
+
+## Cached code outlived the modules that it was loaded with
+
+One `make chaos` run had a task fail with `cannot pickle 'generator' object`, for a function that it had submitted many times. A worker sets the user's
+modules aside when it changes to another program or `runtime_env`, and keeps eight such sets. Its cache of loaded functions is far larger. So a cached
+function could use a copy of a module that imports no longer gave. Its classes then failed `isinstance`, and its helpers were pickled by value. The
+cache now forgets a function with its modules. The generator was a second bug: `upwell.unrecorded()` kept one in each function that it decorated, so
+such a function could never be sent from a script. Each has a test, in `test_environments.py` and `test_inputs.py`.

@@ -3,6 +3,8 @@
 import importlib
 import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -158,3 +160,22 @@ def test_libraries_are_told_how_many_cores_their_task_has(monkeypatch):
     monkeypatch.delenv("OMP_NUM_THREADS", raising=False)
     upwell.init(num_cpus=3)
     assert upwell.get(threads.options(num_cpus=2.5).remote("and a child's")) == ["2", "1"]
+
+
+def test_a_function_keeps_one_copy_of_a_module_however_many_environments_its_worker_has_seen(tmp_path):
+    (tmp_path / "things.py").write_text("class Thing: pass")
+    (tmp_path / "program.py").write_text(
+        """
+import importlib, upwell
+from things import Thing
+
+@upwell.remote
+def is_current():
+    return Thing is importlib.import_module("things").Thing
+
+upwell.init(num_cpus=1)
+others = [is_current.options(runtime_env={"env_vars": {"NUMBER": str(number)}}) for number in range(20)]
+assert all(upwell.get(task.remote()) for task in [is_current, *others, is_current])
+"""
+    )
+    subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=120)

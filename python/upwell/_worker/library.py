@@ -67,6 +67,7 @@ class Library:
         return self.load(payload), used
 
     def _enter(self, attachment: Attachment, path: list[str]) -> None:
+        is_new = not self._surroundings.has_modules_of(attachment)
         try:
             self._surroundings.enter(attachment, path)
         except Outdated:
@@ -75,6 +76,15 @@ class Library:
                 with contextlib.suppress(KeyboardInterrupt):
                     signal.pause()
         process.attachment = attachment
+        if is_new:
+            self._forget_what_lost_its_modules()
+
+    def _forget_what_lost_its_modules(self) -> None:
+        """Such code would use one copy of a module while its imports, and pickle, found another."""
+        for cache in self._by_id, self._by_content:
+            for key, loaded in list(cache.items()):
+                if not self._surroundings.has_modules_of(loaded.attachment):
+                    cache.pop(key, None)
 
 
 def _remember(cache: dict[bytes, Loaded], key: bytes, loaded: Loaded) -> None:

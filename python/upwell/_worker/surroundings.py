@@ -37,8 +37,8 @@ class Surroundings:
 
     def enter(self, attachment: Attachment, path: list[str]) -> None:
         program = attachment.program
-        job, environment = program.job, program.environment
-        if (setting := f"{job}/{environment.key}") == self._setting:
+        environment = program.environment
+        if (setting := _setting_of(attachment)) == self._setting:
             sys.path[:] = dict.fromkeys([*sys.path, *path])
         else:
             folders = _unpack([environment.working_dir, *environment.modules], attachment)
@@ -53,6 +53,11 @@ class Surroundings:
         if _THREADS not in environment.env_vars:
             os.environ[_THREADS] = _NODES_THREADS or str(program.cores)
         self.token = program.token
+
+    def has_modules_of(self, attachment: Attachment) -> bool:
+        """Whether the modules that were imported for this program are still those that it would be given."""
+        setting = _setting_of(attachment)
+        return setting == self._setting or setting in self._modules_by_setting
 
     def _check_modules(self) -> None:
         if self.preloaded.are_outdated():
@@ -101,6 +106,10 @@ class Surroundings:
                 (fixed if file.startswith(installed) or file.endswith(".so") else own).add(name.partition(".")[0])
         own -= fixed
         return [name for name in names if name.partition(".")[0] in own]
+
+
+def _setting_of(attachment: Attachment) -> str:
+    return f"{attachment.program.job}/{attachment.program.environment.key}"
 
 
 def _unpack(packages: list[Package | None], attachment: Attachment) -> list[str]:
