@@ -112,7 +112,11 @@ BUGS = {
         "|| self.attach(cx, blob))",
         "| true)",
     ),
-    "report-an-entry-without-its-attachment": ("store/src/copies/copy.rs", "written.min(self.log.whole_tip())", "written"),
+    "report-an-entry-without-its-attachment": (
+        "store/src/copies/copy.rs",
+        "written.min(self.log.whole_tip())",
+        "written",
+    ),
     "drop-an-attachment-before-its-seal": (
         "store/src/copies/primary/mod.rs",
         "if self.blobs.attachments.mark(blob, true) {",
