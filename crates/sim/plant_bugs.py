@@ -242,7 +242,11 @@ AHEAD_BUGS = {
         "marks.program.is_some()",
     ),
     "call-another-program-unsaved": ("node/src/shard/execution/actor.rs", "(is_from_ahead && ", "(false && "),
-    "keep-step-with-another-program": ("store/src/tables/booking.rs", " && is_same_program;", ";"),
+    "close-an-entry-without-its-provisional-blobs": (
+        "node/src/shard/log/provisional.rs",
+        "shard, blobs.into_keys());",
+        "shard, blobs.into_keys().take(0));",
+    ),
     "drop-what-a-driver-sends-again": (
         "node/src/shard/sessions/requests.rs",
         "let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);",

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 
-use upwell_protocol::{BlobId, BlobMessage, Durability, Message, Peer, Purpose, ShardConfig, Time, View};
+use upwell_protocol::{BlobId, BlobMessage, Durability, Message, Peer, Purpose, ShardConfig, ShardId, Time, View};
 
 use super::entry::Entry;
 use super::pulls::Pull;
 use super::{BlobEvent, Blobs};
 use crate::Output;
 use crate::context::Outbox;
+use crate::transfer::Path;
 
 impl Blobs {
     /// The primary has begun to have the blob copied.
@@ -26,6 +27,12 @@ impl Blobs {
     /// as long to write it as this node has taken.
     pub fn is_nearly_copied(&self, blob: BlobId) -> bool {
         self.entries.get(&blob).is_some_and(|entry| entry.is_pushed && entry.persisted)
+    }
+
+    /// Of the narrowest link to any of the shard's backups.
+    pub fn window_to_replicas_bytes(&self, me: Peer, shard: ShardId, view: &View) -> u64 {
+        let backups = view.shards.get(&shard).into_iter().flat_map(|config| &config.backups);
+        backups.map(|backup| self.uploads.window_bytes(Path::new(me, *backup, view))).min().unwrap_or(0)
     }
 
     /// Somebody has begun to wait for the blob's replicas to have it.

@@ -211,6 +211,7 @@ impl Shard {
                 ledger.defer(Mark::Saved, ledger.appended(), Deferred::Post(to, count))
             }
             Effect::BlobMentioned(blob, to) => {
+                ledger.provisional.handle_mentioned(blob);
                 if let Some(reader) = cx.view.primary(to) {
                     cx.blobs.handle_mentioned(cx.now, blob, reader, cx.view, cx.outbox);
                 }
@@ -400,7 +401,7 @@ impl Shard {
     }
 
     pub fn handle_snapshot(&mut self, cx: &mut Context, epoch: Epoch, at: Position, tables: Bytes) {
-        self.ledger.snapshots.handle_made(cx, self.ledger.shard, epoch, at, tables);
+        self.ledger.handle_snapshot(cx, epoch, at, tables);
     }
 
     pub fn handle_failed_snapshot(&mut self, cx: &mut Context, epoch: Epoch) {

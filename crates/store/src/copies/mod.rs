@@ -258,6 +258,25 @@ impl Copies {
         leading.is_some_and(|(primary, ..)| primary.attach_blob(blob))
     }
 
+    /// Lets records name a blob that is not being kept yet, if the shard is in a state to take it as an attachment.
+    /// The open entry then takes every record, and nothing may flush it, until [`Self::release_entry`].
+    pub fn hold_entry_open_for(&mut self, blob: BlobId) -> bool {
+        let leading = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading);
+        leading.is_some_and(|(primary, ..)| primary.hold_entry_open_for(blob))
+    }
+
+    pub fn is_entry_full(&mut self, shard: ShardId) -> bool {
+        self.copies.get_mut(&shard).and_then(ShardCopy::leading).is_some_and(|(primary, ..)| primary.is_entry_full())
+    }
+
+    /// Attaches those of the blobs for which the entry was held open that its records have not freed. They are kept.
+    pub fn release_entry(&mut self, now: Time, shard: ShardId, attachments: impl Iterator<Item = BlobId>) {
+        if let Some((primary, ..)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
+            primary.release_entry(attachments);
+            self.due = Some(now);
+        }
+    }
+
     /// Call only once the record that freed the blob is saved.
     pub fn drop_blob(&mut self, now: Time, blob: BlobId) {
         if let Some((primary, _, holdings)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {

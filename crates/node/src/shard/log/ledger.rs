@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+use upwell_protocol::replication::Position;
 use upwell_protocol::session::Reply;
 use upwell_protocol::{BlobId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Effect, Record, Tables};
@@ -9,6 +11,7 @@ use upwell_store::tables::{Effect, Record, Tables};
 use super::flush::{AT_ONCE, FlushTimer, LAZY_FLUSH};
 use super::gate::{Gate, Mark, Reached};
 use super::private::PrivateChildren;
+use super::provisional::ProvisionalBlobs;
 use super::sight::Sight;
 use super::snapshots::Snapshots;
 use super::stopwatch::Stopwatch;
@@ -30,6 +33,7 @@ pub(crate) struct Ledger {
     /// The end of the log when a caller was last refused.
     pub last_refusal: Lsn,
     pub private: PrivateChildren,
+    pub provisional: ProvisionalBlobs,
     pub snapshots: Snapshots,
     pub stopwatch: Stopwatch,
     gate: Gate<Deferred>,
@@ -83,6 +87,7 @@ impl Ledger {
             awaited: end,
             last_refusal: Lsn(0),
             private: PrivateChildren::default(),
+            provisional: ProvisionalBlobs::default(),
             snapshots,
             stopwatch: Stopwatch::default(),
             gate: Gate::new(),
@@ -128,6 +133,7 @@ impl Ledger {
         }
         self.tables.apply(record, self.appended, &mut self.effects);
         self.agenda.extend(self.effects.drain(..).map(Deferred::Effect));
+        self.provisional.attach_if_entry_is_full(cx, self.shard, self.appended);
     }
 
     /// Sees to it that the values of these objects come here.
@@ -162,6 +168,7 @@ impl Ledger {
 
     pub fn handle_saved(&mut self, reached: Reached) {
         self.reached = Some(reached);
+        self.provisional.handle_mirrored(reached.mirrored);
         self.agenda.extend(std::iter::from_fn(|| self.gate.release(reached)));
     }
 
@@ -259,7 +266,12 @@ impl Ledger {
         if let Some(took) = self.stopwatch.poll(cx.now, self.reached.map(|reached| reached.mirrored)) {
             cx.chronicle.totals.saves.note(took);
         }
-        if self.flush_timer.poll_flush(cx.now, self.appended) {
+        let is_due = |deadline: Option<Time>| deadline.is_some_and(|at| at <= cx.now);
+        let is_snapshot_due = is_due(self.snapshots.deadline());
+        let is_delayed =
+            is_due(self.flush_timer.deadline()) && self.provisional.delays_flush(cx.now, self.flush_timer.flushed());
+        if !is_delayed && self.flush_timer.poll_flush(cx.now, self.appended) {
+            self.attach_provisional_blobs(cx);
             cx.copies.flush(cx.now, self.shard);
             self.stopwatch.handle_flushed(cx.now, self.appended);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);
@@ -267,14 +279,34 @@ impl Ledger {
         if self.flush_timer.poll_sync() {
             cx.copies.hasten_sync(cx.now, self.shard);
         }
-        self.snapshots.poll(cx, self.shard, &self.tables);
+        if is_snapshot_due {
+            self.attach_provisional_blobs(cx);
+            self.snapshots.poll(cx, self.shard, &self.tables);
+        }
+    }
+
+    /// The log may be flushed only after this, and taking a snapshot flushes it.
+    fn attach_provisional_blobs(&mut self, cx: &mut Context) {
+        self.provisional.attach(cx, self.shard, self.appended);
+        // No save need follow, if no record has named them yet.
+        self.provisional.handle_mirrored(self.reached.map_or(Lsn(0), |reached| reached.mirrored));
+    }
+
+    pub fn handle_snapshot(&mut self, cx: &mut Context, epoch: Epoch, at: Position, tables: Bytes) {
+        self.attach_provisional_blobs(cx);
+        self.snapshots.handle_made(cx, self.shard, epoch, at, tables);
     }
 
     pub fn handle_failed_snapshot(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.attach_provisional_blobs(cx);
         self.snapshots.handle_failed(cx, self.shard, epoch, &self.tables);
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.flush_timer.deadline(), self.snapshots.deadline()])
+        let flush_at = match self.provisional.is_delaying() {
+            true => self.provisional.flush_at(self.flush_timer.flushed()),
+            false => self.flush_timer.deadline(),
+        };
+        earliest([flush_at, self.snapshots.deadline()])
     }
 }

@@ -18,6 +18,8 @@ pub(crate) struct Callers {
 pub(crate) struct Caller {
     pub id: CallerId,
     pub driver: bool,
+    /// Its latest submission was part of a program that runs ahead.
+    pub runs_ahead: bool,
     /// Its welcome, which nothing may overtake, waits for the log to be saved this far.
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
@@ -30,7 +32,15 @@ pub(crate) struct Caller {
 
 impl Caller {
     fn new(id: CallerId) -> Self {
-        Caller { id, driver: false, welcomed_at: Lsn(0), backlog: VecDeque::new(), closed: None, short_since: None }
+        Caller {
+            id,
+            driver: false,
+            runs_ahead: false,
+            welcomed_at: Lsn(0),
+            backlog: VecDeque::new(),
+            closed: None,
+            short_since: None,
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use super::requests::{Desk, is_repeat};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::{Standing, hotline};
-use crate::shard::log::{Deferred, Mark, Waiter, retention};
+use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
 
 pub(crate) struct Reception<'a> {
@@ -40,6 +40,10 @@ fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
 
 fn blobs_of(request: &Request) -> Vec<BlobId> {
     values_of(request).filter_map(Value::blob).map(|blob| blob.id).collect()
+}
+
+fn may_be_provisional(cx: &Context, caller: CallerId, value: &Value) -> bool {
+    value.blob().is_some_and(|blob| blob.size_bytes <= ProvisionalBlobs::limit_bytes(cx, caller.shard))
 }
 
 /// A kept child may be submitted long after it was named, and its ID may have leaked meanwhile.
@@ -95,8 +99,12 @@ impl Reception<'_> {
         if let Err(invalid) = request.validate(caller.id, caller.driver) {
             return self.refuse(cx, session, request.number, &invalid);
         }
+        if let Op::Submit { spec, .. } = &request.op {
+            caller.runs_ahead = spec.runs_ahead;
+        }
         if let Op::Put { value, .. } = &request.op
             && !caller.backlog.is_empty()
+            && !(caller.runs_ahead && may_be_provisional(cx, caller.id, value))
             && !cx.disks.may_lack(value.blob().map_or(0, |blob| blob.size_bytes))
         {
             self.desk.keeper.copy_ahead(cx, self.desk.ledger, value);
@@ -152,7 +160,16 @@ impl Reception<'_> {
                 Ruling::Wait => return self.quota_timer.set(cx.now),
                 Ruling::Refuse(failure) => Some(failure),
             };
-            let (Desk { ledger, keeper, .. }, request) = (&mut self.desk, &caller.backlog[0]);
+            let (Desk { ledger, executor, keeper, .. }, request) = (&mut self.desk, &caller.backlog[0]);
+            let runs_ahead =
+                || if caller.driver { caller.runs_ahead } else { executor.sight_of(ledger, session).is_ahead() };
+            if !blobs.is_empty()
+                && !is_repeat
+                && runs_ahead()
+                && !keeper.put_off_copying(cx, ledger, Waiter::Session(session), values_of(request))
+            {
+                return;
+            }
             // Every value is tried, so that their copies are made side by side.
             let uncopied = values_of(request)
                 .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));

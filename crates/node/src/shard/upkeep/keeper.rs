@@ -1,13 +1,13 @@
 //! Sees to it that a shard's blobs can be had again: by copying them before their records are saved, or by rebuilding them.
 
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Map, Purpose, Value};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Lsn, Map, Purpose, Value};
 use upwell_store::tables::{Custody, Record};
 
 use super::reruns::Reruns;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
+use crate::shard::log::{Deferred, Ledger, Mark, ProvisionalBlobs, Sight, Waiter};
 
 pub(crate) struct Keeper {
     /// Blobs on their way to the shard's copies that no record names yet, and whether one may.
@@ -44,6 +44,39 @@ impl Keeper {
             && cx.copies.attach_blob(cx.now, blob.id);
         self.copying.insert(blob.id, is_attached);
         is_attached
+    }
+
+    /// For the values of one request of a program that runs ahead. Lets its record name them without copying them yet,
+    /// if it can. Returns false if the request had better wait for earlier ones to be copied.
+    pub fn put_off_copying<'a>(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        waiter: Waiter,
+        values: impl Iterator<Item = &'a Value>,
+    ) -> bool {
+        let is_new = |blob: &&Blob| {
+            blob.rebuild_us == 0
+                && !self.copying.contains_key(&blob.id)
+                && !ledger.tables().objects().contains(blob.id.object())
+        };
+        let blobs: Vec<_> = values.filter_map(Value::blob).filter(is_new).collect();
+        let size_bytes: u64 = blobs.iter().map(|blob| blob.size_bytes).sum();
+        let (limit_bytes, used_bytes) =
+            (ProvisionalBlobs::limit_bytes(cx, ledger.shard), ledger.provisional.used_bytes());
+        if blobs.is_empty() || size_bytes > limit_bytes || cx.disks.may_lack(used_bytes + size_bytes) {
+            return true;
+        }
+        if used_bytes + size_bytes > limit_bytes && !ledger.has_reached(Mark::Mirrored, ledger.appended()) {
+            ledger.wait_for(Mark::Mirrored, ledger.appended(), Deferred::Retry(waiter));
+            return false;
+        }
+        for blob in blobs {
+            if !self.copying.contains_key(&blob.id) && ledger.provisional.add(cx, blob) {
+                self.copying.insert(blob.id, true);
+            }
+        }
+        true
     }
 
     /// The request that names this value must wait its turn, but its blob need not. [`Keeper::let_go`] must follow.
@@ -112,10 +145,12 @@ impl Keeper {
         }
     }
 
-    /// Until the record that freed it is saved, a new primary would still need the blob.
+    /// Until the record that freed it is saved, a new primary would still need the blob, unless it was provisional.
     pub fn handle_freed(&mut self, ledger: &mut Ledger, blob: BlobId) {
         ledger.wake(blob.object());
-        ledger.defer(Mark::Saved, ledger.appended(), Deferred::DropBlob(blob));
+        let is_unused = !ledger.tables().objects().contains(blob.object()) && !self.copying.contains_key(&blob);
+        let needed_until = if is_unused && ledger.provisional.remove(blob) { Lsn(0) } else { ledger.appended() };
+        ledger.defer(Mark::Saved, needed_until, Deferred::DropBlob(blob));
     }
 
     pub fn drop_blob(&mut self, cx: &mut Context, ledger: &Ledger, blob: BlobId) {

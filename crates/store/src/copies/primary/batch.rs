@@ -15,6 +15,8 @@ pub struct Batch {
     /// Reused, so that an entry costs one allocation of just its size.
     open: Vec<u8>,
     attachments: Vec<BlobId>,
+    /// The open entry may name blobs that it has yet to be given, so it must not close.
+    is_held_open: bool,
     closed: Vec<Entry>,
     /// What each entry says of the log before it.
     pub saved_index: u64,
@@ -28,6 +30,7 @@ impl Batch {
             lsn: after.lsn,
             open: Vec::new(),
             attachments: Vec::new(),
+            is_held_open: false,
             closed: Vec::new(),
             saved_index,
         }
@@ -39,11 +42,30 @@ impl Batch {
         if will_be_read {
             codec::encode_into(record, &mut self.open);
         }
-        if self.open.len() >= self.entry_bytes {
+        if !self.is_held_open {
+            self.close_entry_if_full();
+        }
+        self.lsn
+    }
+
+    pub fn is_entry_full(&self) -> bool {
+        self.open.len() >= self.entry_bytes
+    }
+
+    pub fn hold_entry_open(&mut self) {
+        self.is_held_open = true;
+    }
+
+    pub fn release_entry(&mut self) {
+        self.is_held_open = false;
+        self.close_entry_if_full();
+    }
+
+    fn close_entry_if_full(&mut self) {
+        if self.is_entry_full() {
             self.close_entry();
             self.open.shrink_to(2 * self.entry_bytes);
         }
-        self.lsn
     }
 
     /// Returns the index of the entry that will carry the blob.
@@ -71,6 +93,7 @@ impl Batch {
     }
 
     fn close_entry(&mut self) {
+        assert!(!self.is_held_open || self.lsn == self.closed_at.lsn, "an entry closes only with its attachments");
         self.closed_at = Position { index: self.closed_at.index + 1, lsn: self.lsn, ..self.closed_at };
         let (records, attachments) = (Bytes::copy_from_slice(&self.open), std::mem::take(&mut self.attachments));
         self.closed.push(Entry { at: self.closed_at, records, attachments, saved_index: self.saved_index });

@@ -207,18 +207,36 @@ impl Primary {
         self.blobs.handle_lacking(from, blob);
     }
 
-    /// Not while there are learners: one that had to catch up with each new attachment might never be proven.
     pub fn attach_blob(&mut self, blob: BlobId) -> bool {
-        let is_steady = self.saved.is_some() && !self.links.is_empty() && self.config.learners.is_empty();
-        let may_drop_it = |link: &mut Link| link.orders().is_none_or(|orders| orders.may_drop(blob));
-        let may_attach = is_steady
-            && !self.links.iter_mut().any(may_drop_it)
-            && self.blobs.is_needed(blob)
-            && !self.blobs.is_missing(blob);
+        let may_attach = self.could_attach(blob) && self.blobs.is_needed(blob) && !self.blobs.is_missing(blob);
         if may_attach {
             self.blobs.attach(blob, self.batch.attach(blob));
         }
         may_attach
+    }
+
+    /// Not while there are learners: one that had to catch up with each new attachment might never be proven.
+    fn could_attach(&mut self, blob: BlobId) -> bool {
+        let is_steady = self.saved.is_some() && !self.links.is_empty() && self.config.learners.is_empty();
+        is_steady && !self.links.iter_mut().any(|link| link.orders().is_none_or(|orders| orders.may_drop(blob)))
+    }
+
+    /// No follower has such a blob, or will be told anything of it, so it is as fit to attach later as it is now.
+    pub fn hold_entry_open_for(&mut self, blob: BlobId) -> bool {
+        let may_attach = self.could_attach(blob) && !self.blobs.is_needed(blob);
+        if may_attach {
+            self.batch.hold_entry_open();
+        }
+        may_attach
+    }
+
+    pub fn is_entry_full(&self) -> bool {
+        self.batch.is_entry_full()
+    }
+
+    pub fn release_entry(&mut self, attachments: impl Iterator<Item = BlobId>) {
+        attachments.for_each(|blob| self.blobs.attach(blob, self.batch.attach(blob)));
+        self.batch.release_entry();
     }
 
     pub fn drop_blob(&mut self, blob: BlobId, holdings: &mut Holdings, events: &mut Vec<Event>) {
