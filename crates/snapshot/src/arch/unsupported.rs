@@ -34,6 +34,7 @@ never_called! {
     unsafe fn switch(usize, &[Call], usize, usize) -> !;
     fn switch_code() -> &'static [u8];
     fn thread_pointer() -> usize;
+    fn prefetch_page(usize) -> ();
     fn set_thread_pointer(usize) -> Call;
     fn interruption(&libc::ucontext_t) -> Interruption;
     fn restart_call(&mut libc::ucontext_t, c_long) -> ();

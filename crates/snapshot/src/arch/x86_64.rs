@@ -1,10 +1,10 @@
-use std::arch::x86_64::{__cpuid, __cpuid_count, _xgetbv};
+use std::arch::x86_64::{__cpuid, __cpuid_count, _MM_HINT_T1, _mm_prefetch, _xgetbv};
 use std::arch::{asm, global_asm};
 use std::ffi::c_long;
 use std::{io, slice};
 
 use super::{Call, Context, Interruption, SWITCH_FAILED};
-use crate::sys::{address_mut, syscall};
+use crate::sys::{PAGE_BYTES, address_mut, syscall};
 
 pub const ADDRESS_SPACE_END: usize = 0x7fff_ffff_f000;
 /// The one with which glibc registers each thread's restartable sequences.
@@ -19,6 +19,7 @@ const ARCH_GET_XCOMP_PERM: usize = 0x1022;
 const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
 const ARCH_SHSTK_STATUS: usize = 0x5005;
 const TILE_DATA: usize = 18;
+const CACHE_LINE_BYTES: usize = 64;
 const SYSCALL_INSTRUCTION_BYTES: i64 = 2;
 
 // `suspend` is `setjmp` made safe for a compiler: in each process it returns exactly once, with all that a callee must
@@ -194,5 +195,13 @@ pub fn register_layout(in_signal_frames: bool) -> String {
     match in_signal_frames {
         true => format!("XSAVE components {enabled:#x} in {} bytes", __cpuid_count(0xd, 0).ebx),
         false => format!("XSAVE components {:#x}", enabled & VECTOR_STATE),
+    }
+}
+
+/// The processor's own prefetching stops at the end of each page.
+pub fn prefetch_page(address: usize) {
+    for line in (address..address + PAGE_BYTES).step_by(CACHE_LINE_BYTES) {
+        // SAFETY: it is only a hint, and never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line as *const i8) };
     }
 }

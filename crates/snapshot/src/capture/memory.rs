@@ -14,6 +14,7 @@ use std::{ptr, slice};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::layout::Contents;
+use crate::arch;
 use crate::image::{Digest, PageWriter, Region, digest};
 use crate::maps::{self, Mapping};
 use crate::sys::{self, PAGE_BYTES};
@@ -25,6 +26,7 @@ const PAGEMAP_READ_PAGES: usize = 8192;
 const DIGEST_BATCH: usize = 256;
 /// It uses no more of the stack than this.
 const OWN_STACK_BYTES: usize = 64 << 10;
+const PREFETCH_BYTES: usize = 2 * PAGE_BYTES;
 
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
@@ -132,6 +134,7 @@ fn hash_on_request(mut requests: UnixStream, mut digests: &File) -> io::Result<(
     while requests.read_exact(request.as_flattened_mut()).is_ok() {
         let [start, end] = request.map(usize::from_ne_bytes);
         for address in (start..end).step_by(PAGE_BYTES) {
+            arch::prefetch_page(address + PREFETCH_BYTES);
             batch[count] = match address.abs_diff(sys::address(&request)) < OWN_STACK_BYTES {
                 // No page has this digest, so the writer will read it.
                 true => Digest::default(),
