@@ -33,6 +33,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const STOP_POLL: Duration = Duration::from_micros(50);
 /// How long threads run between attempts to find them all in a fit place.
 const RETRY_AFTER: Duration = Duration::from_millis(1);
+/// A thread that is running may hold a lock in its old name, or be on its way to wait for a deadline of the old clock.
+/// One that is really at work is carried all the same, after this many attempts to find it waiting.
+const ATTEMPTS_FOR_REST: u32 = 2;
 
 const CLOSED: *mut Parked = ptr::dangling_mut();
 /// The threads that have stopped, as a list through their own stacks.
@@ -149,14 +152,19 @@ impl<'a> Stopped<'a> {
     /// Only one thread may do this at a time. Threads whose names begin with any of `leave` will not be restored, so
     /// they must be caught waiting. None may be caught in the vDSO, whose code is the kernel's.
     pub fn all(leave: &'a [String], vdso: &Range<usize>) -> Result<Self, Declined> {
-        let deadline = Instant::now() + STOP_TIMEOUT;
+        let (deadline, mut attempts) = (Instant::now() + STOP_TIMEOUT, 0);
         loop {
+            attempts += 1;
             let asked = Vec::with_capacity(MAX_THREADS);
             let mut stopped = Stopped { asked, leave, glibc_action: None, clock_jump_ns: None };
-            let Err(obstacle) = stopped.stop(deadline).and_then(|()| stopped.check(vdso)) else { return Ok(stopped) };
+            let Err(obstacle) =
+                stopped.stop(deadline).and_then(|()| stopped.check(vdso, attempts <= ATTEMPTS_FOR_REST))
+            else {
+                return Ok(stopped);
+            };
             drop(stopped);
             return Err(match obstacle {
-                Obstacle::Busy(_) if Instant::now() + STOP_TIMEOUT / 2 < deadline => {
+                Obstacle::Busy(_) if attempts <= ATTEMPTS_FOR_REST || Instant::now() + STOP_TIMEOUT / 2 < deadline => {
                     thread::sleep(RETRY_AFTER);
                     continue;
                 }
@@ -222,8 +230,8 @@ impl<'a> Stopped<'a> {
         Ok(())
     }
 
-    fn check(&self, vdso: &Range<usize>) -> Result<(), Obstacle> {
-        let is_fit = |parked: &Parked| match self.is_left(parked) {
+    fn check(&self, vdso: &Range<usize>, must_all_rest: bool) -> Result<(), Obstacle> {
+        let is_fit = |parked: &Parked| match must_all_rest || self.is_left(parked) {
             true => self.wait_of(parked).is_some(),
             // SAFETY: the frame is on the stack of a thread that is stopped.
             false => !vdso.contains(&arch::interruption(unsafe { &*parked.frame }).instruction),
