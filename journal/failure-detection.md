@@ -63,3 +63,16 @@ beats, and so made its healthy neighbours suspect it.
 seconds, looks just like one that is cut off, and is treated so.
 
 `crates/coordinator/tests/cluster/congestion.rs` fills every link at once, with round trips of up to 11 s, and nobody dies.
+
+## A neighbour is not a suspect
+
+**The problem.** On 60 machines of eight nodes, at full load, nine living nodes were declared dead within three seconds of twelve real deaths, and seven
+in another run just after a partition began (`benchmarks.full_size`). Sixteen machines had shown none. The verdicts came in a chain, over five views.
+
+When a suspect stays silent the leader also asks after its two neighbours, since nobody may be left to report them. Those were given the same 600 ms as a
+suspect, though a suspect has already been silent for a second. The leader has no connection to them, and at that moment every node that has lost a
+backup is connecting to it. Handshakes ran on a thread of ordinary priority, which had waited for a core nine times as long as it had run. Each neighbour
+that missed the 600 ms had its own neighbours asked in turn. We inferred this from the times and the code, as the leader did not log its cases.
+
+**What we do.** A node that nobody has reported gets the whole timeout, and the thread that shakes hands is as urgent as the node's own. A node that
+dies together with both of its neighbours is now found a second later.

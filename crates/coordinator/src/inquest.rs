@@ -28,6 +28,8 @@ const VOUCH_FOR: Duration = Duration::from_millis(1000);
 
 struct Case {
     opened: Time,
+    /// When the node was reported as silent. One that is asked as a precaution may never be.
+    accused: Option<Time>,
     next_ping: Time,
     widened: bool,
     convicted: Option<Time>,
@@ -61,9 +63,19 @@ impl Inquest {
         Inquest { timeouts, cases, answered, closed, controls }
     }
 
+    /// For a node that has been silent for a while already.
     pub fn open(&mut self, now: Time, peer: Peer) {
-        let case = Case { opened: now, next_ping: now, widened: false, convicted: None, controls: BTreeMap::new() };
-        self.cases.entry(peer).or_insert(case);
+        self.case(now, peer).accused.get_or_insert(now);
+    }
+
+    /// For one of which nothing is known. It has the whole timeout, and may need it: the leader has no connection to it.
+    pub fn check(&mut self, now: Time, peer: Peer) {
+        self.case(now, peer);
+    }
+
+    fn case(&mut self, now: Time, peer: Peer) -> &mut Case {
+        let (accused, widened, convicted, controls) = Default::default();
+        self.cases.entry(peer).or_insert(Case { opened: now, accused, next_ping: now, widened, convicted, controls })
     }
 
     pub fn dismiss(&mut self, peer: Peer) {
@@ -115,7 +127,8 @@ impl Inquest {
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
             let patience = patience_with(peer, case.control_time(me, council).unwrap_or(timeouts.longest));
-            if now - case.opened >= patience {
+            let as_if_accused = case.opened + timeouts.suspicion();
+            if now >= case.accused.map_or(as_if_accused, |at| at.min(as_if_accused)) + patience {
                 case.convicted.get_or_insert(now);
             }
             if !case.widened && (case.convicted.is_some() || now - case.opened >= patience / WIDEN_AFTER_ONE_IN) {
@@ -123,7 +136,7 @@ impl Inquest {
                 unwatched.extend(topology::neighbours(state, peer.node));
             }
         }
-        unwatched.into_iter().for_each(|peer| self.open(now, peer));
+        unwatched.into_iter().for_each(|peer| self.check(now, peer));
         let over = self.cases.extract_if(.., |peer, _| *peer == me || !topology::is_living(&state.view, *peer));
         self.closed.extend(over.map(|(peer, case)| (peer, case.opened)));
         let mut pinged = BTreeSet::new();

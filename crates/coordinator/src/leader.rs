@@ -180,7 +180,7 @@ impl Leader {
         let seats = plan::choose_voters(view, present, self.me, seated, is_present);
         self.candidates = plan::choose_voters(view, staying, self.me, &seats, is_present);
         self.candidates.retain(|peer| !is_present(*peer));
-        self.candidates.iter().for_each(|peer| self.inquest.open(now, *peer));
+        self.candidates.iter().for_each(|peer| self.inquest.check(now, *peer));
         seats
     }
 }

@@ -87,3 +87,25 @@ fn an_operator_can_allow_a_longer_silence() {
         assert!((ms(9000)..ms(12_500)).contains(&cluster.run_until(|cluster| !cluster.is_listed(victim))));
     }
 }
+
+/// The leader asks after a dead node's neighbours just when hundreds of nodes are connecting to it.
+#[test]
+fn a_dead_nodes_neighbour_lives_although_its_connection_to_the_leader_is_slow_to_open() {
+    const SIZE: usize = 16;
+    let survives = |slow: usize, has_victim: bool| {
+        let mut cluster = Cluster::of(SIZE, 1);
+        let leader = cluster.leader();
+        cluster.cuts.extend([(leader, slow), (slow, leader)]);
+        if has_victim {
+            cluster.nodes[SIZE - 1].frozen_until = cluster.now + ms(60_000);
+        }
+        cluster.run_for(ms(2200));
+        cluster.cuts.clear();
+        cluster.run_for(ms(5000));
+        assert_eq!(cluster.is_listed(SIZE - 1), !has_victim);
+        cluster.nodes[slow].expulsions == 0
+    };
+    for slow in (0..SIZE - 1).filter(|slow| survives(*slow, false)) {
+        assert!(survives(slow, true), "{slow} died with its neighbour");
+    }
+}

@@ -49,7 +49,7 @@ impl Door {
         }
         let lines = Switchboard::new(poll.registry(), LINES)?;
         let mut porter = Porter { listener, tls, me, mailbox, lines, complaints: Throttle::default() };
-        let thread = threads::spawn("door", Priority::Normal, move || {
+        let thread = threads::spawn("door", Priority::Urgent, move || {
             if let Err(error) = porter.run(poll, queue) {
                 porter.mailbox.post(Event::Failed(error.into()));
             }
