@@ -5,14 +5,18 @@ from __future__ import annotations
 import collections
 import contextlib
 import os
+import re
 import sys
 import threading
+import time
 
 from upwell._as_ray import bars
 
 _WINDOW_S = 5.0
 _REPEATS_SHOWN = 5
 """How often one line is shown in a window. The rest are counted, and the count is shown at its end."""
+_WARNING_CALM_S = 60.0
+_NODE_ID = re.compile(r"\b[0-9a-f]{8}\b")
 
 
 class Printer:
@@ -21,15 +25,29 @@ class Printer:
         self._folds = "0" not in (os.environ.get("UPWELL_FOLD_PRINTS"), os.environ.get("RAY_DEDUP_LOGS"))
         self._lock = threading.Lock()
         self._seen: collections.Counter[tuple[str, str]] = collections.Counter()
+        self._warnings: dict[str, tuple[int, float]] = {}
+        """By their words without the nodes' IDs: how many have come, and when the last did."""
         self._window: threading.Timer | None = None
 
     def show(self, stream: str, source: str, text: str) -> None:
         if stream == "warning":
-            _write(stream, "upwell: warning: ", text.splitlines())
+            self._warn(text)
         elif self._shows_output:
             text = bars.draw(text)
             with self._lock:
                 _write(stream, f"({source}) ", [line for line in text.splitlines() if self._admits(stream, line)])
+
+    def _warn(self, text: str) -> None:
+        """Each of thousands of nodes may have the same to say of itself."""
+        shape, now_s = _NODE_ID.sub("", text), time.monotonic()
+        with self._lock:
+            self._warnings = {it: seen for it, seen in self._warnings.items() if now_s - seen[1] < _WARNING_CALM_S}
+            count = self._warnings.get(shape, (0, 0))[0] + 1
+            self._warnings[shape] = count, now_s
+        if count <= _REPEATS_SHOWN or shape == text or not self._folds:
+            _write("warning", "upwell: warning: ", text.splitlines())
+        elif count.bit_count() == 1:
+            _write("warning", f"upwell: warning ({count} like this so far): ", text.splitlines())
 
     def _admits(self, stream: str, line: str) -> bool:
         if not self._folds or not line.strip():
