@@ -514,3 +514,11 @@ modules aside when it changes to another program or `runtime_env`, and keeps eig
 function could use a copy of a module that imports no longer gave. Its classes then failed `isinstance`, and its helpers were pickled by value. The
 cache now forgets a function with its modules. The generator was a second bug: `upwell.unrecorded()` kept one in each function that it decorated, so
 such a function could never be sent from a script. Each has a test, in `test_environments.py` and `test_inputs.py`.
+
+## Found on sixty machines
+
+| What went wrong | Cause | Cure |
+|---|---|---|
+| One rollout of 74,000 raised `RuntimeError: dictionary changed size during iteration` | Most likely the table of the places that a worker has been told of, which one thread read while another added to it. The run kept no traceback. With threads switched each microsecond that table raised the same in 18 of 180 threads | It is copied first, and so are four other shared tables |
+| Living nodes were declared dead beside real deaths | [They had 600 ms to answer over a new connection](failure-detection.md#a-neighbour-is-not-a-suspect) | They have the whole timeout |
+| The driver printed a thousand warnings | Each node said the same of itself | Those that differ only in their nodes are counted |

@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 from .model import Offer, Receipt
 
+FAILURE_LINES = 8
+
 
 class Episode(NamedTuple):
     # The schedule: all that the seed does not decide.
@@ -89,5 +91,5 @@ class Record:
 
 
 def describe_failure(what: str, error: Exception) -> str:
-    last_line = str(error).strip().rpartition("\n")[2]
-    return f"{what} raised {type(error).__name__}: {last_line}"
+    last_lines = " | ".join(line.strip() for line in str(error).strip().splitlines()[-FAILURE_LINES:])
+    return f"{what} raised {type(error).__name__}: {last_lines}"

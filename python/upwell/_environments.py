@@ -58,7 +58,7 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
     from upwell import _archives  # Its imports are slow, and few programs need them.
 
     path, job = _archives.path_of(source), attachment.program.job
-    for stale in [key for key in _uploaded if key[0] != job]:
+    for stale in [key for key in list(_uploaded) if key[0] != job]:
         _uploaded.pop(stale, None)
     key = job, path, is_module, excludes
     if key not in _uploaded:

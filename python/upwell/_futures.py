@@ -40,7 +40,7 @@ def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
 
 
 def are_any_awaited() -> bool:
-    return any(resolver.is_busy() for resolver in _resolvers.values())
+    return any(resolver.is_busy() for resolver in list(_resolvers.values()))
 
 
 def payload_future_of(ref: ObjectRef[Any]) -> Future[Incoming]:

@@ -7,6 +7,7 @@ give another in a call or a reply, and the parts of a value that held one are le
 from __future__ import annotations
 
 import collections
+import functools
 import itertools
 import re
 from collections.abc import Callable, Iterable, Iterator
@@ -26,7 +27,9 @@ _MAX_CHARACTERS = 4096
 _SITE = site_of("location") >> 1
 
 told: dict[Any, Callable[[], Any] | None] = {}
-"""Each location that this process's code has learnt, and how to ask again. With None it is an earlier process's."""
+"""Each location that this process's code has learnt, and how to ask again. With None it is an earlier process's.
+
+Any thread may add to it, so copy it before going through it."""
 readers: dict[bytes, collections.Counter[int]] = {}
 """For each step that may know one, how many values each of its branches has sent since."""
 reruns: set[bytes] = set()
@@ -37,7 +40,7 @@ def tell(ask: Callable[[], T]) -> T:
     location = ask()
     if branch := Recorder.branch():
         readers.setdefault(branch.step, collections.Counter())
-        location = next((known for known in told if known == location), location)
+        location = next((known for known in list(told) if known == location), location)
         told[location] = ask
     return location
 
@@ -56,12 +59,12 @@ def masked(value: Any) -> Any:
     elif told and (process.actor or branch.step in readers):
         sent = readers.setdefault(branch.step, collections.Counter())
         sent[branch.id] += 1
-        places, known = _places_to_mask(value, sent[branch.id]), told
+        places, known = _places_to_mask(value, sent[branch.id]), tuple(told)
     else:
         return value
     if not places:
         return value
-    rest = _without(value, set(places), _pattern(known), itertools.count())
+    rest = _without(value, set(places), _pattern(tuple(known)), itertools.count())
     return Reduced(compared_as(stand_in(dumps(rest)), value))
 
 
@@ -122,9 +125,10 @@ def _without(value: Any, places: set[int], pattern: re.Pattern[str], numbers: It
 
 
 def _is_location(part: Any) -> bool:
-    return bool(_pattern(told).search(part)) if _is_short_text(part) else type(part) is int and part in told
+    return bool(_pattern(tuple(told)).search(part)) if _is_short_text(part) else type(part) is int and part in told
 
 
+@functools.lru_cache(16)
 def _pattern(locations: Iterable[Any]) -> re.Pattern[str]:
     names = "|".join(re.escape(str(location)) for location in locations)
     return re.compile(rf"(?<![0-9A-Za-z])({names})(?![0-9A-Za-z])")

@@ -72,7 +72,7 @@ class ActorMethod(Remote):
         raise TypeError(f"Actor methods cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "_recipe"}
+        return {name: value for name, value in vars(self).copy().items() if name != "_recipe"}
 
 
 class PendingCalls:

@@ -89,7 +89,7 @@ class RemoteFunction(Remote):
         raise TypeError(f"Remote functions cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "_prepared"}
+        return {name: value for name, value in vars(self).copy().items() if name != "_prepared"}
 
     def __repr__(self) -> str:
         return f"RemoteFunction({self.__name__})"

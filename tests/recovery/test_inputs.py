@@ -555,6 +555,19 @@ def test_a_call_that_leaves_a_marker_and_crashes_finds_it_on_its_next_attempt(te
     assert upwell.get(Flaky.remote().call.remote()) == datetime.datetime.now
 
 
+def test_a_thread_may_learn_where_it_runs_while_others_send_values(testbed):
+    @upwell.remote(max_calls=1)
+    def race():
+        sys.setswitchinterval(1e-6)
+        os.getpid()
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            puts = pool.map(lambda _: len([upwell.put(["name"] * 50) for _ in range(10)]), range(3))
+            upwell.get_runtime_context().get_node_id(), socket.gethostname(), os.getppid()
+            return sum(puts)
+
+    assert upwell.get([race.remote() for _ in range(20)]) == [30] * 20
+
+
 def test_a_task_does_not_stumble_on_a_file_that_it_had_just_moved(testbed):
     inbox = pathlib.Path(testbed.cluster.directory, "inbox")
     inbox.mkdir()

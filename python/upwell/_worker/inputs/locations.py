@@ -60,8 +60,8 @@ def save(instance: Any) -> Any:
         return None
     attributes = {
         name: ask
-        for name, value in getattr(instance, "__dict__", {}).items()
-        for location, ask in _locations.told.items()
+        for name, value in list(getattr(instance, "__dict__", {}).items())
+        for location, ask in _locations.told.copy().items()
         if value is location and ask and (type(value) is str or value not in _SHARED_INTS or "pid" in name.lower())
     }
     return dict(_locations.told), attributes
@@ -74,4 +74,4 @@ def restore(instance: Any, saved: Any) -> None:
         _locations.told.pop(present := ask(), None)
         _locations.told[present] = ask
     for name, ask in attributes.items():
-        vars(instance)[name] = next(location for location in _locations.told if location == ask())
+        vars(instance)[name] = next(location for location in list(_locations.told) if location == ask())

@@ -69,7 +69,7 @@ def begin_step() -> None:
 
 
 def end_task(step: bytes) -> None:
-    for generator in _generators.values():
+    for generator in list(_generators.values()):
         generator.forget(step)
 
 
