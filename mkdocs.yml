@@ -28,6 +28,7 @@ nav:
       - Guarantees: docs/guarantees.md
       - Inputs in a replay: docs/inputs.md
       - docs/checkpoints.md
+      - docs/snapshots.md
       - Threads and coroutines: docs/threads.md
       - docs/divergence.md
       - Audit: docs/audit.md

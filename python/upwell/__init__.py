@@ -22,6 +22,7 @@ from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID, Worker
 from upwell._native import ObjectRef
 from upwell._objects import get, put, wait
 from upwell._recording import unrecorded
+from upwell._savepoint import savepoint
 from upwell._submission import batch
 from upwell._watching import export_spans, progress, timeline
 from upwell.actor import get_actor, kill, method
@@ -77,6 +78,7 @@ __all__ = [
     "remote_function",
     "runtime_context",
     "runtime_env",
+    "savepoint",
     "shutdown",
     "timeline",
     "unrecorded",

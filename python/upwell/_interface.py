@@ -127,7 +127,7 @@ class ActorSettings(NamedTuple):
     interface: bytes
     deterministic: bool
     name: str | None
-    checkpoint_every_call: bool
+    checkpoint: str
     concurrency: _extras.Concurrency | None
     restarts_after_exit: bool
     """It was given `max_restarts`, so `sys.exit()` counts as a crash."""

@@ -255,6 +255,9 @@ class Run:
     def deterministic(self) -> bool: ...
     @property
     def finished(self) -> bool: ...
+    def go_on_as(self, again: Run) -> None:
+        """In a restored process, where this is the order that the step was begun by."""
+
     @property
     def replaying(self) -> bool:
         """As it was when the order came."""
@@ -444,6 +447,58 @@ class Caller:
         """Returns a ticket, which `next_arrivals` gives back with the value."""
 
     def next_arrivals(self) -> list[tuple[int, Incoming | BaseException]]: ...
+
+@final
+class Capturer:
+    """A worker's side of savepoints and of images of its process. See `client::Capturer`."""
+
+    def __new__(cls, session: Session) -> Capturer: ...
+    @property
+    def saves(self) -> bool:
+        """Whether the cluster saves anything."""
+
+    @property
+    def made(self) -> int:
+        """How many things the session has named."""
+
+    def on_long_step(self, listener: Callable[[], None]) -> None:
+        """It is called between two of the main thread's bytecodes, now and then, while an undeclared step is long."""
+
+    def cursor(self) -> bytes | None:
+        """Where the inputs of the thread's step stand. None while it has yet to get past its history."""
+
+    def begin(self, *, is_in_step: bool) -> None:
+        """The state has just been captured. `end` must follow, and nothing may be under way."""
+
+    def name_base(self) -> ObjectRef[Any]: ...
+    def end(self, state: Outgoing | None, base: tuple[ObjectRef[Any], Outgoing] | None) -> None: ...
+    def is_under_way(self) -> bool: ...
+    def was_kept(self) -> bool: ...
+    def report_unfit(self) -> None: ...
+    def await_resumed(self, step: bytes, cursor: bytes) -> Run | None:
+        """Says that a savepoint has been loaded, and takes the next order if it is to go on with that step."""
+
+    def suspend(self) -> Holdings:
+        """Before an image is taken. `carry_on` must follow, or in a restored process `take_over`."""
+
+    def carry_on(self) -> None: ...
+    def hand_over(self) -> tuple[bytes, list[int]]:
+        """Before an image is restored. If that fails, `carry_on` must follow."""
+
+    def take_over(self, handover: bytes, descriptors: list[int]) -> None: ...
+
+@final
+class Holdings:
+    """What an image must know of the session. All that it refers to is kept for as long as this is."""
+
+    @property
+    def descriptors(self) -> list[int]: ...
+    @property
+    def ranges(self) -> list[tuple[int, int]]: ...
+    def refs(self) -> list[ObjectRef[Any]]: ...
+
+def continue_cpu_clocks(process_ns: int, thread_ns: int) -> None:
+    """Has `time.process_time` and the main thread's `time.thread_time` go on from these."""
 
 @final
 class Performer:

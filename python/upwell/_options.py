@@ -163,7 +163,7 @@ ACTOR = Vocabulary(
     "actors",
     _PLACED
     | {
-        "checkpoint": _one_of("auto", "every_call"),
+        "checkpoint": _one_of("auto", "every_call", "pickle", "snapshot"),
         "get_if_exists": _instance(bool),
         "lifetime": _one_of("detached", "non_detached"),
         "max_restarts": _at_least(-1),

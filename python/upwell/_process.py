@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from upwell import _native
 
@@ -80,6 +80,15 @@ class Attachment(NamedTuple):
     program: Program
 
 
+class SnapshotHook(Protocol):
+    """A part of a worker that has something which an image of its process cannot hold."""
+
+    def before_snapshot(self) -> list[int]:
+        """Returns the descriptors that it will replace in a restored process."""
+
+    def after_snapshot(self, *, is_restored: bool) -> None: ...
+
+
 class Engine:
     """The classes that go with a session. The debugging mode has its own."""
 
@@ -101,6 +110,7 @@ class Process:
         """This worker runs a submitted script, whose `init()` finds it connected already."""
         self.actor: HostedActor | None = None
         self.gpu_ids: list[int | str] = []
+        self.snapshot_hooks: list[SnapshotHook] = []
 
 
 class Thread(threading.local):

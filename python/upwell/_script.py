@@ -9,6 +9,7 @@ import sys
 import tempfile
 import threading
 import types
+from collections.abc import Sequence
 from typing import IO, NamedTuple
 
 from upwell._errors import user_traceback
@@ -36,24 +37,56 @@ class SubmittedScript:
 
     def run(self, path: str, source: str, argv: list[str]) -> Ending:
         process.is_script = True
-        with tempfile.TemporaryFile() as stdout, tempfile.TemporaryFile() as stderr:
-            streams = _divert(1, stdout), _divert(2, stderr)
-            sys.stdout, sys.stderr = streams
-            relay = _Relay(os.path.basename(path), [stdout, stderr])
-            status = _execute(path, source, argv)
-            for stream in streams:
-                if not stream.closed:
-                    stream.flush()
-            relay.stop()
-            return Ending(status, _tail(stdout), _tail(stderr))
+        output = _Output(os.path.basename(path))
+        process.snapshot_hooks.append(output)
+        sys.stdout, sys.stderr = streams = _stream(1), _stream(2)
+        status = _execute(path, source, argv)
+        for stream in streams:
+            if not stream.closed:
+                stream.flush()
+        process.snapshot_hooks.remove(output)
+        return Ending(status, *output.stop())
+
+
+class _Output:
+    """Takes the descriptors, so that what extensions and child processes print is kept too."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._tails = [b"", b""]
+        self._divert()
+        self._relay = _Relay(name, self._files)
+
+    def _divert(self) -> None:
+        self._files = [tempfile.TemporaryFile(buffering=0) for _ in self._tails]  # noqa: SIM115
+        for descriptor, file, tail in zip((1, 2), self._files, self._tails, strict=True):
+            file.write(tail)
+            os.dup2(file.fileno(), descriptor)
+
+    def stop(self) -> list[bytes]:
+        self._relay.stop()
+        return [_tail(file) for file in self._files]
+
+    def before_snapshot(self) -> list[int]:
+        self._tails = self.stop()
+        return [1, 2, *(file.fileno() for file in self._files)]
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored:
+            for file in self._files:
+                file.close()
+            self._divert()
+        self._tails, self._relay = [], _Relay(self._name, self._files, None if is_restored else self._relay)
 
 
 class _Relay:
     """Tells the node what the script prints, for `upwell logs`, and frees the disk of what is too old to be kept."""
 
-    def __init__(self, name: str, files: list[IO[bytes]]) -> None:
+    def __init__(self, name: str, files: Sequence[IO[bytes]], earlier: _Relay | None = None) -> None:
         self._session, self._source = attached().session, f"{name} pid={os.getpid()}"
-        self._relayed_bytes = {file.fileno(): 0 for file in files}
+        self._relayed_bytes: dict[int, int] = (
+            earlier._relayed_bytes if earlier else {file.fileno(): file.tell() for file in files}
+        )
         self._is_over = threading.Event()
         self._thread = threading.Thread(target=self._run, name="upwell-relay", daemon=True)
         self._thread.start()
@@ -81,9 +114,7 @@ class _Relay:
             ctypes.CDLL(None).fallocate(descriptor, _PUNCH_HOLE, ctypes.c_long(0), ctypes.c_long(stale_bytes))
 
 
-def _divert(descriptor: int, file: IO[bytes]) -> IO[str]:
-    """By the descriptor, so that what extensions and child processes print is kept too."""
-    os.dup2(file.fileno(), descriptor)
+def _stream(descriptor: int) -> IO[str]:
     return open(descriptor, "w", buffering=1, encoding="utf-8", errors="backslashreplace", closefd=False)
 
 
@@ -107,6 +138,7 @@ def _execute(path: str, source: str, argv: list[str]) -> int:
 
 
 def _tail(file: IO[bytes]) -> bytes:
-    skipped_bytes = max(0, file.seek(0, os.SEEK_END) - _OUTPUT_LIMIT_BYTES)
-    file.seek(skipped_bytes)
-    return (f"[{skipped_bytes} earlier bytes were dropped]\n".encode() if skipped_bytes else b"") + file.read()
+    """It leaves the file's position alone, which the script's own writes share."""
+    skipped_bytes = max(0, os.fstat(file.fileno()).st_size - _OUTPUT_LIMIT_BYTES)
+    tail = os.pread(file.fileno(), _OUTPUT_LIMIT_BYTES, skipped_bytes)
+    return (f"[{skipped_bytes} earlier bytes were dropped]\n".encode() if skipped_bytes else b"") + tail

@@ -2,9 +2,9 @@
 
 A checkpoint holds the instance, the globals and class attributes of your own code, the global generators, and what the
 actor has done to its process. An actor that holds something that cannot be saved, or uses native code that is not
-known to keep its state in its objects, is recovered by running its calls again, and a warning says so.
+known to keep its state in its objects, is saved by snapshots of its whole process instead, and a warning says so.
 
-To be checkpointed, such a class can define `__upwell_save__(self)`, which returns something that pickles, and
+To be pickled, such a class can define `__upwell_save__(self)`, which returns something that pickles, and
 `__upwell_restore__(self, saved)`, which is called on a blank instance in place of `__init__`. Or it can name packages
 whose native code keeps no state: `__upwell_stateless__ = ["fastmath"]`. `testing.check_replay` finds mistakes.
 """
@@ -103,8 +103,8 @@ class ActorClass(Remote, Generic[_Instance]):
             is_detached,
         )
         recipe = _extras.for_actor(recipe, options, self._code.target, concurrency)
-        every_call = options.get("checkpoint") == "every_call"
-        settings = ActorSettings(interface, deterministic, name, every_call, concurrency, "max_restarts" in options)
+        checkpoint = options.get("checkpoint") or "auto"
+        settings = ActorSettings(interface, deterministic, name, checkpoint, concurrency, "max_restarts" in options)
         settings = settings._replace(keeps_no_history=_extras.keeps_no_history(options))
         actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
         if claim is not None and not _names.is_won(claim):

@@ -23,6 +23,11 @@ class Testbed:
         self._nodes = {node["id"]: psutil.Process(node["pid"]) for node in self.cluster.nodes()}
         upwell.init(self.cluster.address, **init_options)
 
+    def restart_nodes(self):
+        """Those that are down."""
+        self.cluster.command("up")
+        self._nodes = {node["id"]: psutil.Process(node["pid"]) for node in self.cluster.nodes()}
+
     def stop(self):
         """Quicker than an orderly end."""
         for node in self._nodes:

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::{io, thread};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
 use upwell_session::{Confirmation, Made, Program, Purpose, Role, Staged};
@@ -24,7 +25,8 @@ const LONG_COPY_BYTES: usize = 2 << 20;
 pub struct Author {
     pub exchange: Arc<Exchange>,
     pub contexts: Contexts,
-    pub caller: CallerId,
+    /// A restored process has another.
+    pub caller: Mutex<CallerId>,
     pub role: Role,
     pub saves: bool,
 }

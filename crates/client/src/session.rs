@@ -50,6 +50,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Session {
     pub(crate) author: Author,
     pub(crate) lease: Arc<Lease>,
+    pub(crate) keeper: Mutex<Option<thread::JoinHandle<()>>>,
     /// Shards that are known to be this cluster's.
     shards: Mutex<BTreeSet<ShardId>>,
     /// The state's, so that a read need not lock that again.
@@ -64,17 +65,17 @@ impl Session {
 
     pub(crate) fn new(Dialled { role, connection, roaming, alarm }: Dialled) -> Result<Self, Error> {
         let (birthplace, Welcome { caller, saves, .. }) = (Birthplace::here(), connection.welcome);
-        let lease = Lease::new(alarm.clone(), birthplace);
+        let lease = Lease::new(alarm.clone(), birthplace, role == upwell_session::Role::Worker);
         let state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
         let has_unshown_warning = state.has_unshown_warning.clone();
         let exchange = Exchange::new(state, alarm, birthplace);
-        keeper::spawn(exchange.clone(), roaming)?;
-        let author = Author { exchange, contexts: Contexts::new(), caller, role, saves };
-        Ok(Session { author, lease, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
+        let keeper = Mutex::new(Some(keeper::spawn(exchange.clone(), roaming)?));
+        let author = Author { exchange, contexts: Contexts::new(), caller: caller.into(), role, saves };
+        Ok(Session { author, lease, keeper, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
     }
 
     pub fn caller(&self) -> CallerId {
-        self.author.caller
+        *self.author.caller.lock()
     }
 
     /// The node that the process is attached to, or was last.

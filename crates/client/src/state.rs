@@ -2,8 +2,9 @@
 //! driven with. Nothing here blocks, or calls the host.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
-use std::{sync::Arc, thread::ThreadId};
 
 use upwell_link::{Spinner, cores};
 use upwell_protocol::hotline::Response;
@@ -54,6 +55,8 @@ pub struct State {
     /// How many there have been before this one.
     reconnections: u64,
     pub channels: Channels,
+    /// Of the nodes on which images of this process were taken. What was on loan there has come along as copies.
+    pub former_memories: Vec<Weak<Memory>>,
     pub ending: Option<Ending>,
     pub pool: Pool,
     pub waiters: Waiters,
@@ -81,6 +84,7 @@ impl State {
             forsaken: None,
             reconnections: 0,
             channels: Channels::default(),
+            former_memories: Vec::new(),
             ending: None,
             pool: Pool::default(),
             waiters: Waiters::new(bell),

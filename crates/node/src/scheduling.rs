@@ -23,7 +23,7 @@ pub(crate) fn answer(
             let asker = Ticket::from(ticket).shard.home();
             let grant = |want: &Want| {
                 let filter = want.shape.terms.filter(view, &want.shape.resources);
-                let suits = |node| want.shape.terms.selectors.is_empty() || view.living(node).is_some_and(&filter);
+                let suits = |node| !want.shape.terms.are_selective() || view.living(node).is_some_and(&filter);
                 global.grant(now, asker, want, total, suits)
             };
             let grants = wants.iter().map(grant).collect();

@@ -147,6 +147,15 @@ pub enum Op {
         state: Option<Value>,
         took_us: u32,
     },
+    /// The worker has captured its state as it is at this point among its requests, and goes on while that is written.
+    /// With `within` it is a *savepoint*, in the middle of that step. Without, it is an image of an actor's process
+    /// between two steps. A worker has one under way at most.
+    BeginCheckpoint,
+    /// Follows each [`Op::BeginCheckpoint`], with `None` if it has come to nothing. Answered by [`Reply::Checkpointed`].
+    EndCheckpoint(Option<Box<Capture>>),
+    /// This machine lacks something that the image in its [`Reply::Restore`] needs. If the job may run elsewhere the
+    /// worker is ended, and this life of the node is not tried again.
+    Unfit,
     /// The actor cannot be saved, but its process has no handle to it.
     /// So those in its finished calls need not keep it alive.
     Disown,
@@ -213,6 +222,9 @@ impl Op {
             Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.holds().for_each(visit),
             Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
             Op::Pin(object) => visit(*object),
+            Op::EndCheckpoint(capture) => {
+                capture.iter().flat_map(|it| it.values()).flat_map(Value::holds).for_each(visit)
+            }
             Op::Finish(finish) => {
                 finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
             }
@@ -234,6 +246,8 @@ impl Op {
             | Op::Describe
             | Op::Remark(_)
             | Op::Restored
+            | Op::BeginCheckpoint
+            | Op::Unfit
             | Op::Disown
             | Op::Decline
             | Op::HangUp { .. }
@@ -243,6 +257,21 @@ impl Op {
             | Op::Diverge { .. }
             | Op::Notify { .. } => {}
         }
+    }
+}
+
+/// What a checkpoint that was begun earlier has come to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Capture {
+    /// It has refs to all that the job may yet use, since what the history held is given up.
+    pub state: Value,
+    /// A large part that later checkpoints may share. It becomes an object on the worker's lease, as if it were put.
+    pub base: Option<(TaskId, Value)>,
+}
+
+impl Capture {
+    pub fn values(&self) -> impl Iterator<Item = &Value> {
+        self.base.iter().map(|(_, value)| value).chain([&self.state])
     }
 }
 
@@ -373,12 +402,20 @@ pub enum Reply {
     /// the code among its values.
     Bundle(Vec<Run>),
     /// Become this actor, from a checkpoint in place of its constructor. `spec` has no arguments.
+    ///
+    /// A [`Capture`], of an actor or of a task, goes only to an unused worker, which is sent no step before it has said
+    /// [`Op::Restored`]. After a savepoint the first step is the one to go on with, and comes without its arguments. If
+    /// any other order comes first, that step has been cancelled, and the worker says [`Op::Outdated`].
     Restore {
         spec: Arc<Spec>,
         checkpoint: Value,
         gpus: Vec<u32>,
     },
     Checkpoint,
+    /// Says whether the [`Capture`] has taken the place of the history before it, and its base has been made.
+    Checkpointed {
+        is_kept: bool,
+    },
     /// Precedes the replay of an actor that took turns, as often as it takes: what it said in [`Op::Turns`], and which of
     /// those calls will not be run again.
     Turns {

@@ -5,7 +5,7 @@ use std::{ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeInfo, Resources, Seat, View};
+use crate::{NodeInfo, Peer, Resources, Seat, View};
 
 /// [`Conditions`] that cost a job one pointer, and its record one byte, unless it has any.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Conditions {
     /// Tasks share a process only if they have the same. It is 0 for their driver's own.
     pub environment: u64,
     pub when_busy: WhenBusy,
+    /// Those that have found that they cannot restore the job's image.
+    pub unfit: Vec<Peer>,
 }
 
 /// What a job does if the node that it named has no room.
@@ -45,8 +47,14 @@ pub struct Constraint {
     pub negated: bool,
 }
 
-static USUAL: Conditions =
-    Conditions { priority: Reverse(0), seat: None, selectors: Vec::new(), environment: 0, when_busy: WhenBusy::Wait };
+static USUAL: Conditions = Conditions {
+    priority: Reverse(0),
+    seat: None,
+    selectors: Vec::new(),
+    environment: 0,
+    when_busy: WhenBusy::Wait,
+    unfit: Vec::new(),
+};
 
 impl Selector {
     pub fn matches(&self, node: &NodeInfo) -> bool {
@@ -65,12 +73,21 @@ impl Conditions {
             nodes.any(|node| selector.matches(node) && node.resources.covers(needs))
         };
         let selector = self.selectors.split_last().map(|(last, better)| better.iter().find(can_be_met).unwrap_or(last));
-        move |node| node.takes_work() && selector.is_none_or(|selector| selector.matches(node))
+        move |node| {
+            node.takes_work()
+                && !self.unfit.contains(&node.peer)
+                && selector.is_none_or(|selector| selector.matches(node))
+        }
     }
 
     /// Whether the job could run wherever there are the resources, now or later.
     pub fn allow_any_node(&self) -> bool {
-        self.seat.is_none() && self.selectors.is_empty()
+        self.seat.is_none() && !self.are_selective()
+    }
+
+    /// Whether [`Conditions::filter`] may turn down a node that takes work.
+    pub fn are_selective(&self) -> bool {
+        !self.selectors.is_empty() || !self.unfit.is_empty()
     }
 }
 

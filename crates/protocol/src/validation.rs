@@ -50,6 +50,7 @@ impl Request {
                 own(spec.id).and_then(|()| spec.validate())?
             }
             Op::Put { id, .. } => own(*id)?,
+            Op::EndCheckpoint(Some(capture)) => capture.base.iter().try_for_each(|(id, _)| own(*id))?,
             Op::Hold(objects) => holdable(objects)?,
             Op::Pin(object) => holdable(&[*object])?,
             Op::Get(objects) | Op::Wait { objects, .. } => readable(objects)?,
@@ -74,6 +75,9 @@ impl Op {
             Op::Yield(yielded) => (yielded.item.as_slice(), None),
             Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
             Op::Checkpoint { state, .. } => (&[][..], state.as_ref()),
+            Op::EndCheckpoint(Some(capture)) => {
+                (std::slice::from_ref(&capture.state), capture.base.as_ref().map(|(_, value)| value))
+            }
             _ => (&[][..], None),
         };
         values.iter().chain(checkpoint)

@@ -1,6 +1,7 @@
 //! `upwell._native`. Its contract, and the documentation of each call, is `python/upwell/_native.pyi`.
 
 mod caller;
+mod capturer;
 mod children;
 mod host;
 mod images;
@@ -35,10 +36,11 @@ mod _native {
     #[pymodule_export]
     use crate::{
         caller::Caller,
+        capturer::{Capturer, Holdings},
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{capture_image, image_index, image_lacks, restore_image, try_image},
-        inputs::{ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape},
+        inputs::{ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
         performer::Performer,

@@ -1,7 +1,7 @@
 //! What a worker is told to do.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
@@ -18,7 +18,8 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
         Order::Run(mut run, values) => {
             let Inputs { code, args, values } = Inputs::sort(Arc::make_mut(&mut run.spec), values).or_raise()?;
             let (position, unopened) = (run.spec.id.position.into(), Mutex::new(Some((args, values))));
-            Run { client: client.clone(), run, position, code, unopened }.into_bound_py_any(py)
+            let (finished, replaying) = (run.finished.into(), run.replaying.into());
+            Run { client: client.clone(), run, position, finished, replaying, code, unopened }.into_bound_py_any(py)
         }
         Order::Restore { spec, checkpoint, gpus } => {
             Restore { client: client.clone(), spec, gpus, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
@@ -39,6 +40,9 @@ pub struct Run {
     run: session::Run,
     /// That of its ID. It moves on when one order serves for several kept children in turn.
     pub position: AtomicU64,
+    /// These change when the step goes on in a restored process.
+    finished: AtomicBool,
+    replaying: AtomicBool,
     code: Option<Delivery>,
     unopened: Mutex<Option<(Delivery, Vec<Delivery>)>>,
 }
@@ -115,12 +119,17 @@ impl Run {
 
     #[getter]
     fn finished(&self) -> bool {
-        self.run.finished
+        self.finished.load(Relaxed)
     }
 
     #[getter]
     fn replaying(&self) -> bool {
-        self.run.replaying
+        self.replaying.load(Relaxed)
+    }
+
+    fn go_on_as(&self, again: &Run) {
+        self.finished.store(again.finished(), Relaxed);
+        self.replaying.store(again.replaying(), Relaxed);
     }
 
     #[getter]

@@ -48,7 +48,9 @@ impl Wishes {
         let seat =
             group.as_deref().map(parse_id::<ObjectId>).transpose()?.map(|id| Seat { group: id.task.group(), bundle });
         let selectors = selectors.into_iter().map(selector).collect();
-        let terms = Conditions { priority: Reverse(priority), seat, selectors, environment, when_busy }.into();
+        let terms =
+            Conditions { priority: Reverse(priority), seat, selectors, environment, when_busy, unfit: Vec::new() }
+                .into();
         Ok(Demand { placement, terms, ..Demand::default() })
     }
 }

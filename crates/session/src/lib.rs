@@ -7,6 +7,7 @@
 //! - Call [`Session::handle_timeout`] at [`Session::deadline`].
 //! - Poll each [`Operation`] again once its [`Want`] is met, and write all that is queued before sleeping for that.
 
+mod captures;
 mod children;
 mod direct;
 mod io;
@@ -22,6 +23,7 @@ mod submission;
 mod work;
 mod worker;
 
+pub use captures::{CaptureStage, Identity};
 pub use io::{ChannelId, Delivery, Fault, NoInputs, Output, RecordedInputs, Signal, Staged, Urgency};
 pub use operation::{Operation, Progress, Question, ReadError, Want};
 pub use read::{Get, Got, Wait};

@@ -3,7 +3,7 @@
 use upwell_protocol::Time;
 use upwell_protocol::session::Reply;
 
-use crate::{Answer, ChannelId, Delivery, Fault, Order, Output, RecordedInputs, Session};
+use crate::{Answer, CaptureStage, ChannelId, Delivery, Fault, Order, Output, RecordedInputs, Session};
 
 impl<I: RecordedInputs> Session<I> {
     /// `deliveries` has one for each of [`Reply::values`]. `channel` is the one that came with the reply, if any did.
@@ -48,6 +48,8 @@ impl<I: RecordedInputs> Session<I> {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
             }
             Reply::Checkpoint => self.work.push(Order::Checkpoint),
+            Reply::Checkpointed { is_kept: true } => self.capture = CaptureStage::Kept,
+            Reply::Checkpointed { is_kept: false } => self.capture = CaptureStage::Dropped,
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),

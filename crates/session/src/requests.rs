@@ -35,7 +35,7 @@ const REMEMBERED_REFUSALS: usize = 1 << 10;
 pub struct Requests {
     /// Only a driver that can find its shard again has any use for what it has sent.
     keeps_requests: bool,
-    last_number: u64,
+    pub last_number: u64,
     last_confirm: u64,
     /// Never behind `saved`, and ahead of it only with `memory` durability.
     mirrored: u64,

@@ -12,7 +12,7 @@ use crate::notices::{Notices, Unreported};
 use crate::pacing::{LoneSaves, Stride};
 use crate::readiness::Readiness;
 use crate::requests::Requests;
-use crate::{Answer, Fault, NoInputs, Output, RecordedInputs, Staged, Ticket, Urgency, Want, Work};
+use crate::{Answer, CaptureStage, Fault, NoInputs, Output, RecordedInputs, Staged, Ticket, Urgency, Want, Work};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -41,7 +41,8 @@ pub struct Session<I = NoInputs> {
     pub(crate) outputs: VecDeque<Output>,
     /// Results that were held back to share a write are written by this time.
     pub(crate) write_by: Option<Time>,
-    last_position: u64,
+    pub(crate) last_position: u64,
+    pub(crate) capture: CaptureStage,
 }
 
 impl<I: RecordedInputs> Session<I> {
@@ -64,6 +65,7 @@ impl<I: RecordedInputs> Session<I> {
             outputs: VecDeque::new(),
             write_by: None,
             last_position: 0,
+            capture: CaptureStage::None,
         }
     }
 

@@ -223,6 +223,12 @@ impl Work {
         self.steps.insert(id, Step { id, began, ..step });
     }
 
+    /// When the oldest step began that could have a savepoint.
+    pub fn oldest_undeclared(&self) -> Option<Time> {
+        let steps = self.steps.values().filter(|_| !self.is_concurrent && !self.keeps_no_history);
+        steps.filter(|step| !step.deterministic).map(|step| step.began).min()
+    }
+
     /// Then so are the threads that these steps have started.
     pub(crate) fn is_all_declared(&self) -> bool {
         self.steps.values().all(|step| step.deterministic)

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use upwell_link::Address;
-use upwell_protocol::watch::{JobReport, Observation, Query, State};
+use upwell_protocol::watch::{JobReport, Observation, Origin, Query, State};
 use upwell_protocol::{Duty, Member, NodeId, UNIT, View};
 
 use crate::line::{Error, Line, NODES_PER_S, Sighting};
@@ -39,6 +39,7 @@ pub struct WorkRow {
     pub driver: String,
     pub state: &'static str,
     pub why: String,
+    pub has_savepoint: bool,
     #[serde(flatten)]
     pub actor: Option<ActorColumns>,
 }
@@ -50,6 +51,8 @@ pub struct ActorColumns {
     pub checkpoint_age_us: Option<u64>,
     pub replay_steps: u64,
     pub replay_us: u64,
+    pub kept_bytes: u64,
+    pub restores_from: Origin,
 }
 
 #[derive(Serialize)]
@@ -111,10 +114,13 @@ impl WorkRow {
             checkpoint_age_us: vitals.checkpoint_age_us,
             replay_steps: vitals.replay_steps,
             replay_us: vitals.replay_us,
+            kept_bytes: vitals.kept_bytes,
+            restores_from: vitals.restores_from,
         });
         let (id, label, node, driver) =
             (job.id.to_string(), job.label.clone(), node.to_string(), job.driver.to_string());
-        WorkRow { id, label, node, driver, state: words::state(&job.state), why: words::why(job, view), actor }
+        let (state, why) = (words::state(&job.state), words::why(job, view));
+        WorkRow { id, label, node, driver, state, why, has_savepoint: job.has_savepoint, actor }
     }
 }
 

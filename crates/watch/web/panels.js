@@ -114,12 +114,12 @@ export function show({ nodes, shards, shards_short, outages, congestion, events,
   showErrors(errors);
   showEvents(events);
 
-  const actorRow = ({ id, label, name, node, state, restarts, checkpoint_age_us, replay_us, replay_steps }) => ({
+  const actorRow = ({ id, label, name, node, state, restarts, checkpoint_age_us, replay_us, replay_steps, restores_from, kept_bytes }) => ({
     id,
     className: state,
-    cells: [name ? `${label} “${name}”` : label, node, state, duration(checkpoint_age_us), `${duration(replay_us)}, ${replay_steps} steps`, restarts],
+    cells: [name ? `${label} “${name}”` : label, node, state, restores_from, duration(checkpoint_age_us), `${duration(replay_us)}, ${replay_steps} steps`, bytes(kept_bytes), restarts],
   });
-  fillTable("actors", ["Class", "Node", "State", "Checkpoint age", "To replay", "Restarts"], actors.map(actorRow), "None.");
+  fillTable("actors", ["Class", "Node", "State", "Restores from", "Checkpoint age", "To replay", "Kept", "Restarts"], actors.map(actorRow), "None.");
 
   const taskRow = ({ id, label, node, why }) => ({ id, cells: [label, node, why] });
   fillTable("tasks", ["Function", "Node", "It…"], tasks.map(taskRow), "None.");

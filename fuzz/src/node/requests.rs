@@ -128,6 +128,9 @@ fn values_of(op: &mut Op) -> impl Iterator<Item = &mut Value> {
         Op::Put { value, .. } => (&mut [][..], Some(value)),
         Op::Yield(yielded) => (&mut [][..], yielded.item.as_mut()),
         Op::Checkpoint { state, .. } => (&mut [][..], state.as_mut()),
+        Op::EndCheckpoint(Some(capture)) => {
+            (std::slice::from_mut(&mut capture.state), capture.base.as_mut().map(|(_, value)| value))
+        }
         _ => (&mut [][..], None),
     };
     values.iter_mut().chain(last)

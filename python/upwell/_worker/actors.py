@@ -18,9 +18,10 @@ from upwell._native import Restore, Run
 from upwell._process import process, thread
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
-from upwell._worker.inputs import queues
+from upwell._worker.inputs import locations, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
+from upwell._worker.snapshots.marks import Marks, Midway
 from upwell.exceptions import ActorUnavailableError
 
 if TYPE_CHECKING:
@@ -42,7 +43,7 @@ class HostedActor:
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
     ) -> None:
         assert order.actor_id is not None
-        # Every call reads these four, and Python finds an instance's attribute much sooner than its class's default.
+        # Every call reads these five, and Python finds an instance's attribute much sooner than its class's default.
         self.overlap: Overlap | None = None
         """Runs its calls, if they may overlap."""
         self.background: Background | None = None
@@ -51,17 +52,20 @@ class HostedActor:
         """Says whether a call needs a checkpoint with its reply."""
         self.is_exiting = False
         self._must_report_restart = False
+        self.midway: Midway | None = None
+        """The rest of the call in which its savepoint was taken, until that is run."""
         self.id = order.actor_id
         self.cls = loaded.target
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
-        self._driver = order.driver
+        self.driver = order.driver
         self.checkpointer = checkpointer
         self._loaded = loaded
         self._stage = stage
         self._past = past
         queues.uninstall()
         self.inputs = CallInputs(self.cls.__name__, self.save)
+        self.marks = Marks(self._pickle)
         self._cleaning = threading.Lock()
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
@@ -99,7 +103,7 @@ class HostedActor:
             from upwell._worker.overlap.background import Background
 
             session, is_recorded = self._loaded.attachment.session, not self.settings.keeps_no_history
-            self.background = Background(session, self._driver, self.cls.__name__, self._past, is_recorded=is_recorded)
+            self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
         return self.background
 
@@ -160,20 +164,19 @@ class HostedActor:
         return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
 
     def save(self) -> Outgoing | None:
-        if self.settings.keeps_no_history:
+        if self.settings.keeps_no_history or (
+            self.settings.checkpoint == "snapshot" and not self._stage.why_no_snapshot()
+        ):
+            self.inputs.is_saveable = False
             return None
         if self.overlap and not self.overlap.await_lull():
             return None
         try:
-            if not hasattr(self.cls, "__upwell_restore__"):
-                refuse_strangers()
-            rest = self.background and self.background.at_rest(self._instance)
-            state = _Settings(self.settings), checkpoints.state_of(self._instance), rest
-            checkpoint = self.checkpointer.save(state)
+            checkpoint = self._pickle(None)
         except Exception as error:
             is_excused = self.background and self.background.excuses(error)
             if self.inputs.is_saveable and not is_excused:
-                self._warn("checkpoint", checkpoints.explain(error))
+                self._warn("checkpoint", checkpoints.explain(error, self._stage.why_no_snapshot()))
             self.inputs.is_saveable, self.watch = False, None
             return None
         if self.background:
@@ -185,6 +188,30 @@ class HostedActor:
         self._watch_replies()
         return checkpoint
 
+    def _pickle(self, midway: Midway | None) -> Outgoing:
+        if not hasattr(self.cls, "__upwell_restore__"):
+            refuse_strangers()
+        if midway and self.background:
+            raise RuntimeError("it has threads, or calls that overlap")
+        rest = self.background and self.background.at_rest(self._instance)
+        return self.checkpointer.save((_Settings(self.settings), checkpoints.state_of(self._instance), rest, midway))
+
+    def pass_mark(self, frame: types.FrameType) -> None:
+        if self._instance is not None and not self.settings.keeps_no_history:
+            self.marks.pass_by(frame, self._instance)
+
+    def go_on(self, method: str) -> Any:
+        """Runs the rest of the call that it was restored in the middle of."""
+        midway, self.midway = self.midway, None
+        assert midway is not None
+        return midway.run(self._instance, method)
+
+    def note_restored(self, past: list[Any]) -> None:
+        """This process has come back from an image."""
+        self.recovered = True
+        self._past.extend(past)
+        locations.restore(self._instance, locations.save(self._instance))
+
     def _watch_replies(self) -> None:
         self.watch = self.checkpointer.watch(self._instance)
         if self.watch and (self.overlap or not self.watch.is_worth(self.checkpointer.size_bytes)):
@@ -194,11 +221,11 @@ class HostedActor:
 
     def _warn(self, topic: str, trouble: str) -> None:
         name = self.cls.__name__
-        self._loaded.attachment.session.warn_once(self._driver, f"{topic}:{name}", f"The actor {name} {trouble}")
+        self._loaded.attachment.session.warn_once(self.driver, f"{topic}:{name}", f"The actor {name} {trouble}")
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        _, state, rest = self.checkpointer.load(checkpoint)
+        _, state, rest, self.midway = self.checkpointer.load(checkpoint)
         self._instance = checkpoints.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)

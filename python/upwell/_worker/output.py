@@ -8,7 +8,7 @@ import sys
 import threading
 from typing import TYPE_CHECKING, Any, Literal
 
-from upwell._process import thread
+from upwell._process import process, thread
 from upwell._worker.overlap.spawning import here
 
 if TYPE_CHECKING:
@@ -68,6 +68,13 @@ class _Sink(io.RawIOBase):
         self._output = output
         self._stream = stream
         self._descriptor = descriptor
+        self._pid = os.getpid()
+        process.snapshot_hooks.append(self)
+
+    def before_snapshot(self) -> list[int]:
+        return []
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
         self._pid = os.getpid()
 
     def write(self, data: Any) -> int:

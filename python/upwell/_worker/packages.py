@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from upwell._objects import value_of
+from upwell._process import process
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -25,7 +26,21 @@ if TYPE_CHECKING:
 
 _UNUSED_LIFE_S = 600
 
-_in_use: set[Path] = set()
+
+class _InUse(dict[Path, int]):
+    """Each folder with the descriptor of its lock."""
+
+    def before_snapshot(self) -> list[int]:
+        return list(self.values())
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        for folder in list(self) if is_restored else ():
+            os.close(self.pop(folder))
+            _lock(folder)
+
+
+_in_use = _InUse()
+process.snapshot_hooks.append(_in_use)
 
 
 def folder_of(package: Package, job: str, session: Session) -> str:
@@ -37,7 +52,6 @@ def folder_of(package: Package, job: str, session: Session) -> str:
             _unpack(value_of(payload), folder)
     except (OSError, zipfile.BadZipFile) as error:
         raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
-    _in_use.add(folder)
     return str(folder)
 
 
@@ -56,7 +70,9 @@ def _lock(folder: Path) -> bool:
     except FileNotFoundError:
         return False
     fcntl.flock(descriptor, fcntl.LOCK_SH)
-    if not (is_there := folder.exists() and os.path.samestat(os.fstat(descriptor), folder.stat())):
+    if is_there := folder.exists() and os.path.samestat(os.fstat(descriptor), folder.stat()):
+        _in_use[folder] = descriptor
+    else:
         os.close(descriptor)
     return is_there
 

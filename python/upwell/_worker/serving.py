@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextvars
 import os
+import pickle
 import sys
 import threading
 import traceback
@@ -34,6 +35,8 @@ from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
 from upwell._worker.randomness.streams import drawers
 from upwell._worker.results import FAILED, results_of
+from upwell._worker.snapshots import restoring
+from upwell._worker.snapshots.snapshotter import Snapshotter
 from upwell._worker.surroundings import Surroundings
 
 if TYPE_CHECKING:
@@ -62,7 +65,11 @@ class Worker:
             from upwell._drill import probe
 
             self._orders = probe.Probe(self._session, drill)
+        self._snapshots = Snapshotter(self._session, is_wanted=not drill)
         interruptions.listen(self._performer)
+
+    def why_no_snapshot(self) -> str | None:
+        return self._snapshots.obstacle()
 
     def serve(self, idle_limit_s: float | None) -> None:
         """Returns only if no order comes for that long. Anything that escapes an order ends the whole process."""
@@ -99,13 +106,21 @@ class Worker:
                 self._past_turns.append(order)
             elif type(order) is Checkpoint:
                 assert actor is not None
-                self._session.checkpoint(actor.save())
+                self._checkpoint(actor)
             else:
                 self._clean_up()
                 os._exit(0)
             if process.actor is not None and process.actor.background is not None:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
+
+    def _checkpoint(self, actor: HostedActor) -> None:
+        state = actor.save() if self._snapshots.is_time_to_try_pickle() else None
+        if state is not None:
+            self._snapshots.stand_down()
+        elif self._snapshots.between_calls():
+            return  # This process has been restored, and it was another that had the order.
+        self._session.checkpoint(state)
 
     def _run_children(self, children: Children) -> None:
         """Called inside a `get`, by a thread that is in the middle of their parent, or that their parent started."""
@@ -176,6 +191,8 @@ class Worker:
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
+                    if process.actor.midway is not None:
+                        function, args = process.actor.go_on, pickle.dumps((label,))
                 if "torch" in sys.modules:  # Its generator, and modes such as no_grad, would pass to the children.
                     self._session.keep_children_apart()
                     randomness.begin_step()
@@ -216,16 +233,19 @@ class Worker:
                 raise ActorExit
             # A declared constructor can be run again, so a program that makes many actors waits for no copies.
             is_unrepeatable = kind == "constructor" and not run.deterministic
-            is_due = is_unrepeatable or actor.settings.checkpoint_every_call
+            is_due = is_unrepeatable or actor.settings.checkpoint == "every_call"
             if actor.watch is not None and not is_due:
                 is_due = actor.watch.is_due()
             if _is_worth_a_look():
                 checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
             if is_due and not run.finished:
                 checkpoint = actor.save()
-        elif drawers and run.id in drawers:
-            drawers.remove(run.id)
-            randomness.end_task(run.id)
+        else:
+            if drawers and run.id in drawers:
+                drawers.remove(run.id)
+                randomness.end_task(run.id)
+            if self._snapshots.is_in_use:
+                self._snapshots.end_task(run)
         if _locations.readers or _locations.reruns:
             _locations.readers.pop(run.id, None)
             _locations.reruns.discard(run.id)
@@ -256,6 +276,8 @@ class Worker:
             checkpoint = order.open()
             if _errors.is_error(checkpoint):
                 raise _errors.exception_of(checkpoint)
+            if restoring.is_image(checkpoint):
+                restoring.restore(self._session, self._snapshots.capturer, order, checkpoint, self._past_turns)
             code = checkpoints.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
             actor = self._become_actor(order, code, payload)
@@ -263,7 +285,13 @@ class Worker:
             self._output.owner = actor.settings.description or self._output.owner
         except Exception as error:
             self._session.exit(f"its checkpoint could not be restored:\n{_errors.user_traceback(error)}")
-        self._performer.report_restored()
+        if actor.midway is None:
+            return self._performer.report_restored()
+        del checkpoint
+        run = self._snapshots.capturer.await_resumed(actor.midway.step, actor.midway.cursor)
+        if run is None:
+            restoring.give_way(self._session)
+        self._run(run)
 
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> HostedActor:
         self._output.driver = order.driver  # A module may print as it is imported.

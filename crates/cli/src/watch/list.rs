@@ -55,15 +55,20 @@ fn actors(rows: &[WorkRow]) -> String {
         let (name, age) = (actor.name.clone(), actor.checkpoint_age_us.map(words::duration));
         let [name, age] = [name, age].map(|cell| cell.unwrap_or("-".into()));
         let (replay, restarts) = (words::duration(actor.replay_us), actor.restarts.to_string());
-        Some([it.id.clone(), it.label.clone(), name, it.node.clone(), it.state.into(), age, replay, restarts])
+        let (origin, kept) = (format!("{:?}", actor.restores_from).to_lowercase(), words::bytes(actor.kept_bytes));
+        let [id, class, node] = [&it.id, &it.label, &it.node].map(String::clone);
+        Some([id, class, name, node, it.state.into(), origin, age, replay, kept, restarts])
     };
     table(
-        ["ID", "CLASS", "NAME", "NODE", "STATE", "CHECKPOINT AGE", "TO REPLAY", "RESTARTS"],
+        ["ID", "CLASS", "NAME", "NODE", "STATE", "RESTORES FROM", "CHECKPOINT AGE", "TO REPLAY", "KEPT", "RESTARTS"],
         rows.iter().filter_map(cells),
     )
 }
 
 fn tasks(rows: &[WorkRow]) -> String {
-    let cells = |it: &WorkRow| [it.id.clone(), it.label.clone(), it.node.clone(), it.why.clone()];
-    table(["ID", "FUNCTION", "NODE", "STATE"], rows.iter().map(cells))
+    let cells = |it: &WorkRow| {
+        let origin = if it.has_savepoint { "savepoint" } else { "beginning" };
+        [it.id.clone(), it.label.clone(), it.node.clone(), origin.into(), it.why.clone()]
+    };
+    table(["ID", "FUNCTION", "NODE", "RESTORES FROM", "STATE"], rows.iter().map(cells))
 }

@@ -13,17 +13,17 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Branch, Op};
-use upwell_protocol::{Map, TaskId};
+use upwell_protocol::{Map, TaskId, codec};
 use upwell_session::RecordedInputs;
 
 pub use self::recorder::{OwnTape, Recorder, Usage};
 pub use self::tape::Site;
-use self::tape::{Key, Tape};
+use self::tape::{Cursor, Key, Tape};
 pub use self::timeline::Clock;
 
 /// All that recorded inputs are encoded as, for the test that pins the formats.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct InputFormats(tape::Chunk, timeline::Anchor, track::Run);
+pub struct InputFormats(tape::Chunk, timeline::Anchor, track::Run, Place);
 use self::timeline::Timeline;
 
 #[derive(Default)]
@@ -59,6 +59,15 @@ struct StepInputs {
     seeded_at: Map<Key, u64>,
 }
 
+/// Where a step's inputs stood at a savepoint.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Place {
+    cursor: Cursor,
+    outputs: Option<u64>,
+    started: Vec<(Key, u64)>,
+    seeded_at: Vec<(Key, u64)>,
+}
+
 impl StepInputs {
     fn is_behind(&self) -> bool {
         !self.has_forked && (self.has_history || self.yielded > 0)
@@ -74,7 +83,7 @@ impl RecordedInputs for Inputs {
         let inputs = self.steps.entry(step).or_default();
         inputs.tape.add_past(past);
         (inputs.has_history, inputs.yielded) = (has_history, yielded);
-        inputs.outputs = (!self.is_concurrent).then_some(0);
+        inputs.outputs = (!self.is_concurrent).then_some(inputs.outputs.unwrap_or(0));
     }
 
     fn handle_caught_up(&mut self, step: TaskId, forked: bool) {
@@ -117,6 +126,23 @@ impl RecordedInputs for Inputs {
 }
 
 impl Inputs {
+    /// For a savepoint. `None` while the step has yet to get past all that it did before.
+    pub fn place_of(&mut self, step: TaskId) -> Option<Vec<u8>> {
+        let (inputs, shared) = self.open(step);
+        let listed = |counts: &Map<Key, u64>| counts.iter().map(|(key, count)| (*key, *count)).collect();
+        let (outputs, started, seeded_at) = (inputs.outputs, listed(&inputs.started), listed(&inputs.seeded_at));
+        let cursor = (!inputs.is_behind()).then(|| inputs.tape.cursor(shared.unwrap_or(&mut inputs.timeline)))?;
+        Some(codec::encode(&Place { cursor, outputs, started, seeded_at }))
+    }
+
+    /// Call it before the rest of the step's inputs can come.
+    pub fn resume_at(&mut self, step: TaskId, place: &[u8]) -> Result<(), codec::Malformed> {
+        let Place { cursor, outputs, started, seeded_at } = codec::decode(place)?;
+        let (started, seeded_at) = (started.into_iter().collect(), seeded_at.into_iter().collect());
+        self.steps.insert(step, StepInputs { tape: cursor.into(), outputs, started, seeded_at, ..Default::default() });
+        Ok(())
+    }
+
     /// What is left on the tape of a step that has caught up is stale, unless a file was changed by it. And overlapping
     /// calls have shown each other their inputs, with or without an output of their own.
     fn advance(&mut self, step: TaskId, change: impl FnOnce(&mut StepInputs)) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Map, codec};
 
 use super::timeline::{Anchor, Clock, Timeline};
-use super::track::Track;
+use super::track::{Bookmark, Track};
 
 const PIECE_BYTES: usize = 256 << 10;
 /// A step that reads this much between two outputs is recorded no further.
@@ -56,7 +56,31 @@ pub struct Tape {
     pub has_gap: bool,
 }
 
+/// Where a tape stood at a savepoint.
+#[derive(Serialize, Deserialize)]
+pub struct Cursor {
+    tracks: Vec<(Key, Bookmark)>,
+    anchor: Anchor,
+    has_gap: bool,
+}
+
+impl From<Cursor> for Tape {
+    fn from(Cursor { tracks, anchor, has_gap }: Cursor) -> Self {
+        let tracks = tracks.into_iter().map(|(key, bookmark)| (key, bookmark.into())).collect();
+        let (resume_from, shown_ns) = (Some(anchor), [anchor.wall_ns, anchor.monotonic_ns]);
+        let mut tape = Tape { tracks, resume_from, shown_ns, has_gap, ..Tape::default() };
+        tape.count_unread();
+        tape
+    }
+}
+
 impl Tape {
+    pub fn cursor(&mut self, timeline: &mut Timeline) -> Cursor {
+        self.resume(timeline);
+        let tracks = self.tracks.iter_mut().map(|(key, track)| (*key, track.bookmark())).collect();
+        Cursor { tracks, anchor: timeline.anchor(), has_gap: self.has_gap }
+    }
+
     pub fn add_past(&mut self, bytes: &[u8]) {
         self.past.extend(bytes);
     }
@@ -72,13 +96,18 @@ impl Tape {
             self.tracks.entry(key).or_default().load(offset, &bytes);
             rest = more;
         }
-        self.has_gap = self.tracks.entry(GAP).or_default().recall_flag().is_some();
+        self.has_gap |= self.tracks.entry(GAP).or_default().recall_flag().is_some();
         let anchors = self.tracks.entry(ANCHORS).or_default();
         while let Some(anchor) = anchors.recall_bytes().and_then(|bytes| codec::decode::<Anchor>(&bytes).ok()) {
             if self.resume_from.replace(anchor).is_none() {
                 self.shown_ns = [anchor.wall_ns, anchor.monotonic_ns];
             }
         }
+        self.count_unread();
+    }
+
+    fn count_unread(&mut self) {
+        self.unread.clear();
         for ((branch, _), _) in self.tracks.iter().filter(|(_, track)| track.has_past()) {
             *self.unread.entry(*branch).or_default() += 1;
         }
@@ -238,6 +267,22 @@ mod tests {
         let mut third = replay_of(&log);
         let recalled = [HERE, HERE, HERE, THERE].map(|key| third.recall(key, Track::recall_bytes));
         assert_eq!(recalled, [Some("a".into()), Some("d".into()), None, None]);
+    }
+
+    #[test]
+    fn a_replay_may_begin_at_a_savepoint_or_pass_it() {
+        let mut first = Tape::default();
+        let before = read(&mut first, HERE);
+        let cursor = first.cursor(&mut Timeline::default());
+        let after = [(); 2].map(|()| read(&mut first, HERE));
+        let log = first.take_pieces();
+
+        let mut resumed = Tape::from(cursor);
+        log.iter().for_each(|piece| resumed.add_past(piece));
+        resumed.decode();
+        assert_eq!([(); 2].map(|()| read(&mut resumed, HERE)), after);
+        let mut whole = replay_of(&log);
+        assert_eq!([(); 3].map(|()| read(&mut whole, HERE)), [before, after[0], after[1]]);
     }
 
     #[test]

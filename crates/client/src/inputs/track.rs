@@ -6,8 +6,10 @@ use upwell_protocol::codec;
 /// Entries are not tagged, since each place reads only one kind: numbers, flags or strings of bytes.
 #[derive(Default)]
 pub struct Track {
-    /// What earlier attempts recorded.
+    /// What earlier attempts recorded, from `start` on.
     past: Vec<u8>,
+    /// Where the savepoint was that this attempt began from.
+    start: usize,
     /// How much of the track is behind us: replayed, or handed over to be logged.
     offset: usize,
     fresh: Vec<u8>,
@@ -26,15 +28,36 @@ pub struct Run {
     count: u64,
 }
 
+/// Where a track stood at a savepoint. What follows is logged as if there had been none, since it may not be kept.
+#[derive(Serialize, Deserialize)]
+pub struct Bookmark {
+    offset: usize,
+    last: i64,
+    replayed_run: Run,
+    unread: Vec<u8>,
+}
+
+impl From<Bookmark> for Track {
+    fn from(Bookmark { offset, last, replayed_run, unread }: Bookmark) -> Self {
+        Track { past: unread, start: offset, offset, last, replayed_run, ..Track::default() }
+    }
+}
+
 impl Track {
+    pub fn bookmark(&mut self) -> Bookmark {
+        self.close_run();
+        let unread = self.past.get(self.offset - self.start..).unwrap_or_default().to_vec();
+        Bookmark { offset: self.offset + self.fresh.len(), last: self.last, replayed_run: self.replayed_run, unread }
+    }
+
     /// A chunk replaces whatever lay at its offset or beyond, which is how an attempt disowns what it did not replay.
     pub fn load(&mut self, offset: usize, bytes: &[u8]) {
-        self.past.truncate(offset);
-        self.past.extend(bytes);
+        self.past.truncate(offset.saturating_sub(self.start));
+        self.past.extend(bytes.get(self.start.saturating_sub(offset)..).unwrap_or_default());
     }
 
     pub fn has_past(&self) -> bool {
-        self.offset < self.past.len() || self.replayed_run.count > 0
+        self.offset < self.start + self.past.len() || self.replayed_run.count > 0
     }
 
     pub fn discard_past(&mut self) {
@@ -44,11 +67,11 @@ impl Track {
 
     /// The log may end in the middle of an entry. Nothing that depends on that one was saved.
     fn recall<T: for<'a> Deserialize<'a>>(&mut self) -> Option<T> {
-        let Ok((entry, rest)) = codec::decode_first(self.past.get(self.offset..)?) else {
+        let Ok((entry, rest)) = codec::decode_first(self.past.get(self.offset - self.start..)?) else {
             self.discard_past();
             return None;
         };
-        self.offset = self.past.len() - rest.len();
+        self.offset = self.start + self.past.len() - rest.len();
         Some(entry)
     }
 

@@ -1,7 +1,7 @@
 //! Ways to sleep on a socket and still be woken. Neither takes a lock, so any destructor may use them.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll};
 
 use super::fork::Uninherited;
+use crate::Clock;
 
 /// How long a release or a returned loan waits for a write to ride on.
 pub const CHORE_DELAY: Duration = Duration::from_millis(50);
@@ -32,6 +33,10 @@ impl Relay {
         epoll::add(&relay, socket, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
         Ok(Relay(relay))
     }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,6 +55,10 @@ pub struct Bell(OwnedFd);
 impl Bell {
     pub fn new() -> io::Result<Self> {
         Ok(Bell(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.0.as_raw_fd()
     }
 
     pub fn ring(&self) {
@@ -103,7 +112,6 @@ impl Bell {
 #[derive(Debug)]
 pub struct Alarm {
     bell: Bell,
-    origin: Instant,
     due_us: AtomicU64,
 }
 
@@ -111,7 +119,21 @@ const NEVER: u64 = u64::MAX;
 
 impl Alarm {
     pub fn new() -> io::Result<Self> {
-        Ok(Alarm { bell: Bell::new()?, origin: Instant::now(), due_us: AtomicU64::new(NEVER) })
+        Ok(Alarm { bell: Bell::new()?, due_us: AtomicU64::new(NEVER) })
+    }
+
+    pub fn descriptor(&self) -> RawFd {
+        self.bell.descriptor()
+    }
+
+    /// For a restored process, in which the descriptor is a dud and the clock may be another machine's.
+    pub fn renew(&self) -> io::Result<()> {
+        self.due_us.store(NEVER, SeqCst);
+        // SAFETY: both are open, and the one that is replaced stays so for its owner.
+        match unsafe { libc::dup3(Bell::new()?.descriptor(), self.descriptor(), libc::O_CLOEXEC) } {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
     }
 
     /// Call this after leaving the work where the sleeper will find it.
@@ -149,6 +171,6 @@ impl Alarm {
     }
 
     fn now_us(&self) -> u64 {
-        self.origin.elapsed().as_micros() as u64
+        Clock::Monotonic.real_ns() as u64 / 1000
     }
 }

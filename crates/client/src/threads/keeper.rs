@@ -2,6 +2,7 @@
 //! that is not waiting, and finds a driver's shard again. It keeps off the socket while other threads use it, and
 //! sleeps for good when they stop.
 
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{io, mem, sync::Arc, thread};
 
@@ -10,7 +11,7 @@ use upwell_session::Role;
 
 use super::exchange::Exchange;
 use crate::Ending;
-use crate::state::KEEPER_TICK;
+use crate::state::{KEEPER_TICK, State};
 use crate::transport::scout::{STATUS_TIMEOUT, Scout};
 use crate::worker::nudge::{ATTENTION_TICK, Attention};
 
@@ -44,9 +45,9 @@ struct Keeper {
     attention: Attention,
 }
 
-pub fn spawn(exchange: Arc<Exchange>, roaming: Option<Roaming>) -> io::Result<()> {
+pub fn spawn(exchange: Arc<Exchange>, roaming: Option<Roaming>) -> io::Result<JoinHandle<()>> {
     let keeper = Keeper { exchange, roaming, silence: None, attention: Attention::default() };
-    thread::Builder::new().name("upwell-keeper".into()).spawn(|| keeper.run()).map(drop)
+    thread::Builder::new().name("upwell-keeper".into()).spawn(|| keeper.run())
 }
 
 impl Keeper {
@@ -54,7 +55,7 @@ impl Keeper {
         let exchange = self.exchange.clone();
         loop {
             let mut state = exchange.state();
-            if state.ending.is_some() {
+            if state.ending.is_some() || state.pool.is_suspended {
                 return;
             } else if state.connection.is_none() {
                 drop(state);
@@ -81,7 +82,10 @@ impl Keeper {
             let interest = state.connection.as_ref().and_then(|it| it.interest(may_read && !was_busy));
             let timeout = if was_busy { Some(KEEPER_TICK) } else { is_watching.then_some(WATCH_TICK) };
             let due_in = state.keeper_due.map(|at| at - now);
-            let timeout = timeout.into_iter().chain(due_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
+            let State { session, pool, .. } = &mut *state;
+            let look_in = pool.long_steps.poll(now, session.work());
+            let timeout =
+                timeout.into_iter().chain(due_in).chain(look_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             drop(state);
 

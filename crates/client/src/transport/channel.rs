@@ -1,7 +1,7 @@
 //! The sockets that carry a worker's direct channels.
 
 use std::io::Write;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -33,6 +33,10 @@ impl Channels {
 
     pub fn get(&self, id: ChannelId) -> Option<&Arc<End>> {
         self.open.iter().find(|end| end.id == id)
+    }
+
+    pub fn descriptors(&self) -> impl Iterator<Item = RawFd> {
+        self.open.iter().map(|end| end.socket.as_raw_fd())
     }
 
     /// Dropping the socket would not do, since the node and any forked child have it too.

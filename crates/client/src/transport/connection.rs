@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -48,7 +48,7 @@ pub struct Connection {
     blobs: VecDeque<(BlobId, Bytes)>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Welcome {
     pub caller: CallerId,
     pub node: NodeId,
@@ -67,10 +67,20 @@ impl Connection {
     pub fn local(name: &str, hello: &Hello, timeout: Option<Duration>, alarm: &Arc<Alarm>) -> Result<Self, Error> {
         let (mut stream, memory) = unix::dial(name, timeout.unwrap_or(WELCOME_TIMEOUT))?;
         let (welcome, reader) = greet(&mut stream, hello)?;
-        let socket = Arc::new(Uninherited::new(stream.into()));
+        Ok(Connection { reader, ..Self::adopt(welcome, stream.into(), memory, alarm)? })
+    }
+
+    /// Of a local session that has been welcomed already.
+    pub fn adopt(welcome: Welcome, socket: OwnedFd, memory: OwnedFd, alarm: &Arc<Alarm>) -> io::Result<Self> {
+        let socket = Arc::new(Uninherited::new(socket));
         let memory = Memory::map(memory, socket.clone(), alarm.clone())?;
         let relay = Relay::new(&*socket).ok().map(Arc::new);
-        Ok(Connection { memory: Some(memory), relay, ..Self::new(welcome, socket, reader) })
+        Ok(Connection { memory: Some(memory), relay, ..Self::new(welcome, socket, FrameReader::default()) })
+    }
+
+    pub fn descriptors(&self) -> impl Iterator<Item = RawFd> {
+        let shared = self.memory.iter().flat_map(|memory| memory.descriptors());
+        shared.chain(self.relay.iter().map(|relay| relay.descriptor()))
     }
 
     pub fn remote(endpoint: SocketAddr, tls: &Tls, hello: &Hello) -> Result<Self, Error> {

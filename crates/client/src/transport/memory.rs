@@ -1,13 +1,14 @@
 //! A node's shared memory, and loans from it.
 
+use std::collections::hash_map::Entry;
 use std::io::{self, IoSlice};
-use std::os::fd::OwnedFd;
-use std::{mem, ops::Range, sync::Arc};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
-use upwell_protocol::BlobId;
+use upwell_protocol::{BlobId, Map, Set};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::{Birthplace, Uninherited};
@@ -19,18 +20,27 @@ const PIECES_PER_WRITE: usize = 1024;
 pub struct Memory {
     file: OwnedFd,
     map: MmapRaw,
-    returns: Mutex<Vec<BlobId>>,
+    loans: Mutex<Loans>,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
     /// A node takes back all loans when the socket closes, so they keep it open even after the session has ended.
-    _socket: Arc<Uninherited>,
+    socket: Arc<Uninherited>,
+}
+
+#[derive(Default)]
+struct Loans {
+    /// How often each blob is on loan from each place.
+    open: Map<(BlobId, Range<usize>), usize>,
+    returns: Vec<BlobId>,
+    /// An image is being written that has these in it, so they are not given back yet.
+    pinned: Set<BlobId>,
 }
 
 impl Memory {
     pub fn map(file: OwnedFd, socket: Arc<Uninherited>, alarm: Arc<Alarm>) -> io::Result<Arc<Self>> {
         let map = MmapOptions::new().map_raw_read_only(&file)?;
         let birthplace = Birthplace::here();
-        Ok(Arc::new(Memory { file, map, returns: Mutex::default(), alarm, birthplace, _socket: socket }))
+        Ok(Arc::new(Memory { file, map, loans: Mutex::default(), alarm, birthplace, socket }))
     }
 
     /// Fills room that the node has allocated. The kernel copies, which spares a page fault for every page.
@@ -50,11 +60,38 @@ impl Memory {
     /// The loan is returned when these bytes and all slices of them are dropped. `None` if it is out of bounds.
     pub fn borrow(self: &Arc<Self>, blob: BlobId, offset: u64, size_bytes: u64) -> Option<Bytes> {
         let end = offset.checked_add(size_bytes).filter(|end| *end <= self.map.len() as u64)?;
-        Some(Bytes::from_owner(Loan { memory: self.clone(), blob, range: offset as usize..end as usize }))
+        let range = offset as usize..end as usize;
+        *self.loans.lock().open.entry((blob, range.clone())).or_default() += 1;
+        Some(Bytes::from_owner(Loan { memory: self.clone(), blob, range }))
     }
 
     pub fn returns(&self) -> Vec<BlobId> {
-        mem::take(&mut self.returns.lock())
+        let Loans { returns, pinned, .. } = &mut *self.loans.lock();
+        returns.extract_if(.., |blob| !pinned.contains(blob)).collect()
+    }
+
+    /// Each loan that the node has yet to be given back.
+    pub fn owed(&self) -> Vec<BlobId> {
+        let Loans { open, returns, .. } = &*self.loans.lock();
+        let open = open.iter().flat_map(|((blob, _), count)| std::iter::repeat_n(*blob, *count));
+        open.chain(returns.iter().copied()).collect()
+    }
+
+    /// Keeps what is on loan now until [`Memory::unpin`]. Returns the address and the length of each.
+    pub fn pin(&self) -> Vec<(usize, usize)> {
+        let Loans { open, pinned, .. } = &mut *self.loans.lock();
+        pinned.extend(open.keys().map(|(blob, _)| *blob));
+        open.keys().map(|(_, range)| (self.map.as_ptr().addr() + range.start, range.len())).collect()
+    }
+
+    pub fn unpin(&self) {
+        self.loans.lock().pinned.clear();
+        self.alarm.ring_within(CHORE_DELAY);
+    }
+
+    /// Those of the socket and of the memory.
+    pub fn descriptors(&self) -> [RawFd; 2] {
+        [self.socket.as_fd().as_raw_fd(), self.file.as_raw_fd()]
     }
 }
 
@@ -75,7 +112,14 @@ impl AsRef<[u8]> for Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         if self.memory.birthplace.is_here() {
-            self.memory.returns.lock().push(self.blob);
+            let Loans { open, returns, .. } = &mut *self.memory.loans.lock();
+            if let Entry::Occupied(mut count) = open.entry((self.blob, self.range.clone())) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+            returns.push(self.blob);
             self.memory.alarm.ring_within(CHORE_DELAY);
         }
     }

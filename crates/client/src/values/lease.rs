@@ -19,6 +19,8 @@ pub struct Lease {
     own_refs: AtomicUsize,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
+    /// An image of a worker must hold all that it has any ref to.
+    lists_refs: bool,
 }
 
 #[derive(Default)]
@@ -26,6 +28,20 @@ struct Holds {
     /// All that the node believes the lease to hold. A count of zero awaits its release, and may yet rise again.
     counts: Map<ObjectId, usize>,
     dropped: Vec<ObjectId>,
+    /// The object of each ref, held or not, and the places that are free among them.
+    listed: Vec<Option<ObjectId>>,
+    vacant: Vec<u32>,
+}
+
+impl Holds {
+    fn list(&mut self, id: ObjectId) -> u32 {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.listed.push(None);
+            self.listed.len() as u32 - 1
+        });
+        self.listed[place as usize] = Some(id);
+        place
+    }
 }
 
 /// An object's ID, and a share in the lease's hold on it, unless a step holds it instead.
@@ -33,15 +49,17 @@ pub struct Ref {
     id: ObjectId,
     lease: Arc<Lease>,
     counted: bool,
+    /// Its place in the lease's list.
+    place: Option<u32>,
     is_own_actor: bool,
     /// A kept child's result lasts while any ref shares its spec.
     kept: Option<Arc<Spec>>,
 }
 
 impl Lease {
-    pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace) -> Arc<Self> {
+    pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace, lists_refs: bool) -> Arc<Self> {
         let (holds, own_actor, own_refs) = Default::default();
-        Arc::new(Lease { holds, own_actor, own_refs, alarm, birthplace })
+        Arc::new(Lease { holds, own_actor, own_refs, alarm, birthplace, lists_refs })
     }
 
     pub fn become_actor(&self, actor: ObjectId) {
@@ -52,12 +70,12 @@ impl Lease {
         self.own_refs.load(SeqCst) > 0
     }
 
-    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool, kept: Option<Arc<Spec>>) -> Ref {
+    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool, place: Option<u32>, kept: Option<Arc<Spec>>) -> Ref {
         let is_own_actor = self.own_actor.get() == Some(&id);
         if is_own_actor {
             self.own_refs.fetch_add(1, SeqCst);
         }
-        Ref { id, lease: self.clone(), counted, is_own_actor, kept }
+        Ref { id, lease: self.clone(), counted, place, is_own_actor, kept }
     }
 
     /// A counted ref, and whether the hold is a new one.
@@ -66,17 +84,34 @@ impl Lease {
         let entry = holds.counts.entry(id);
         let is_new = matches!(entry, Entry::Vacant(_));
         *entry.or_default() += 1;
-        (self.new_ref(id, true, None), is_new)
+        (self.new_ref(id, true, self.lists_refs.then(|| holds.list(id)), None), is_new)
     }
 
     /// A ref that shares the hold on its object if there is one, and takes none.
     pub fn share(self: &Arc<Self>, id: ObjectId) -> Ref {
-        let counted = self.birthplace.is_here() && self.holds.lock().counts.get_mut(&id).map(|n| *n += 1).is_some();
-        self.new_ref(id, counted, None)
+        if !self.birthplace.is_here() {
+            return self.new_ref(id, false, None, None);
+        }
+        let mut holds = self.holds.lock();
+        let counted = holds.counts.get_mut(&id).map(|count| *count += 1).is_some();
+        self.new_ref(id, counted, self.lists_refs.then(|| holds.list(id)), None)
     }
 
     pub fn of_kept(self: &Arc<Self>, id: ObjectId, spec: Arc<Spec>) -> Ref {
-        self.new_ref(id, false, Some(spec))
+        self.new_ref(id, false, None, Some(spec))
+    }
+
+    /// One more to each object that a worker has any ref to.
+    pub fn all_refs(self: &Arc<Self>) -> Vec<Ref> {
+        let mut objects: Vec<_> = self.holds.lock().listed.iter().flatten().copied().collect();
+        objects.sort_unstable();
+        objects.dedup();
+        objects.into_iter().map(|id| self.share(id)).collect()
+    }
+
+    /// All that the node believes it to hold.
+    pub fn held(&self) -> Vec<ObjectId> {
+        self.holds.lock().counts.keys().copied().collect()
     }
 
     /// Forgets the objects that have no refs left. Their release must be sent before any later hold.
@@ -109,10 +144,17 @@ impl Drop for Ref {
         if self.is_own_actor {
             self.lease.own_refs.fetch_sub(1, SeqCst);
         }
-        if !self.counted || !self.lease.birthplace.is_here() {
+        if (!self.counted && self.place.is_none()) || !self.lease.birthplace.is_here() {
             return;
         }
         let mut holds = self.lease.holds.lock();
+        if let Some(place) = self.place {
+            holds.listed[place as usize] = None;
+            holds.vacant.push(place);
+        }
+        if !self.counted {
+            return;
+        }
         let count = holds.counts.get_mut(&self.id).expect("a count above zero is never removed");
         *count -= 1;
         if *count == 0 {

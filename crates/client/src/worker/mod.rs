@@ -1,8 +1,10 @@
 //! What only a worker does: take orders, and answer them.
 
 mod bearing;
+pub mod capturer;
 pub mod children;
 pub mod effort;
+mod long_steps;
 pub mod nudge;
 pub mod performer;
 pub mod pool;
@@ -91,7 +93,11 @@ impl Worker<'_> {
         if let Some(spec) = order.spec().filter(|spec| matches!(spec.kind, Kind::Actor(..))) {
             self.0.lease.become_actor(spec.id.actor().object());
         }
+        let is_undeclared = matches!(order, Order::Run(run, _) if !run.spec.deterministic);
         let now = state.now();
+        if is_undeclared && let Some(delay) = state.pool.long_steps.handle_step(now) {
+            author.exchange.alarm.ring_within(delay);
+        }
         let Some(order) = state.session.take_order(now, this_thread()) else { return Ok(ControlFlow::Continue(())) };
         if let Order::Run(run, _) = &order {
             author.contexts.set(Context::of(run.spec.id));

@@ -8,6 +8,7 @@ use upwell_session::{Order, ThreadToken, Work};
 
 use super::bearing::Bearing;
 use super::effort::EffortMeter;
+use super::long_steps::LongSteps;
 use super::vigil::Vigil;
 
 #[derive(Default)]
@@ -20,6 +21,9 @@ pub struct Pool {
     /// Is told of each cancelled step that has been taken.
     pub on_cancel: Option<Box<dyn Fn(TaskId) + Send>>,
     pub checkpoint_began: Option<Instant>,
+    pub long_steps: LongSteps,
+    /// The keeper is to end, since an image is about to be taken or restored.
+    pub is_suspended: bool,
     pub vigil: Vigil,
     pub bearing: Bearing,
     effort: EffortMeter,

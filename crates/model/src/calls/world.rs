@@ -209,6 +209,7 @@ impl World {
                 self.left.checkpoints -= 1;
                 let (step, state) = program::restore(self.shards[at].live.job(ACTOR).expect("the actor is here"));
                 self.shards[at].commit(&Record::Checkpoint {
+                    is_image: false,
                     step,
                     background: Default::default(),
                     state: Value::inline(state),

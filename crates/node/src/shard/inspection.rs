@@ -1,6 +1,8 @@
 //! Says how a shard's jobs stand, for a watcher. It can only read.
 
-use upwell_protocol::watch::{Account, JobReport, Outcome, Query, State, Vitals};
+use std::ops::Range;
+
+use upwell_protocol::watch::{Account, JobReport, Origin, Outcome, Query, State, Vitals};
 use upwell_protocol::{Body, ObjectId, Spec, TaskId, Time};
 use upwell_store::tables::{Job, Progress, Step};
 
@@ -14,6 +16,8 @@ use crate::blobs::Blobs;
 const MAX_LISTED: usize = 2_000;
 /// ...and looks no further down an actor's log for a call.
 const MAX_SEARCHED_STEPS: usize = 50_000;
+/// What an actor's log keeps is worked out from so many of its steps, and so many holds of each.
+const MAX_SAMPLED: usize = 32;
 
 pub(super) struct Inspection<'a> {
     pub now: Time,
@@ -84,6 +88,7 @@ impl Inspection<'_> {
             demand: spec.demand().cloned(),
             state: self.state_of(spec),
             crashes: self.ledger.tables().job(spec.id).map_or(0, Job::crashes),
+            has_savepoint: self.ledger.tables().job(spec.id).is_some_and(|job| job.savepoint().is_some()),
             vitals: None,
         }
     }
@@ -114,20 +119,41 @@ impl Inspection<'_> {
         }
     }
 
+    fn kept_bytes(&self, job: &Job) -> u64 {
+        let objects = self.ledger.tables().objects();
+        let size_of = |id: ObjectId| {
+            objects.value(id).map_or(0, |(it, _)| it.blob().map_or(it.inline_bytes() as u64, |blob| blob.size_bytes))
+        };
+        let of_step = |step: &Step| {
+            let (needs, held) = (&step.spec.needs, step.held());
+            let own = step.spec.args.len() + step.inputs.len() + size_of_val(&step.history[..]);
+            own as u64 + estimate(needs.len(), |at| size_of(needs[at])) + estimate(held.len(), |at| size_of(held[at]))
+        };
+        let Range { start, end } = job.indices();
+        estimate((end - start) as usize, |at| job.step(start + at as u64).map_or(0, of_step))
+    }
+
     fn report_actor(&self, job: &Job) -> JobReport {
         let (actor, tables) = (job.actor.as_ref().expect("it is an actor"), self.ledger.tables());
         let (id, steps) = (actor.spec.id, job.indices());
         let mut report = self.report(job.step(0).map_or(&actor.spec, |constructor| &constructor.spec));
         let name = actor.options().name.as_ref().map(|name| name.key.clone());
-        let mut vitals =
-            Vitals { name, restarts: actor.restarts, replay_steps: steps.end - steps.start, ..Vitals::default() };
+        let (first, restores_from) = match (job.savepoint(), &actor.checkpoint) {
+            (Some((index, _)), _) => (index, Origin::Savepoint),
+            (None, Some(_)) => (steps.start, if actor.is_image { Origin::Snapshot } else { Origin::Pickle }),
+            (None, None) => (steps.start, Origin::Constructor),
+        };
+        let (restarts, replay_steps, kept_bytes) = (actor.restarts, steps.end - first, self.kept_bytes(job));
+        let mut vitals = Vitals { name, restarts, replay_steps, kept_bytes, restores_from, ..Vitals::default() };
         if let Some(death) = &actor.death {
             report.state = State::Dead(death.to_string());
         } else if self.suspension.is_suspended(id) {
             report.state = State::Suspended;
         } else if let Some(host) = self.executor.hosts.get(&id) {
-            host.vitals.describe(self.now, &mut vitals);
-            report.state = match host.in_flight.front().and_then(|step| tables.step(*step)) {
+            let running = host.in_flight.front().and_then(|step| tables.step(*step));
+            let attempt = running.and_then(|step| self.executor.attempts.get(&step.spec.id));
+            host.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at), &mut vitals);
+            report.state = match running {
                 Some(step) if step.progress != Progress::Open => {
                     State::Replaying { left: host.vitals.left_to_replay() }
                 }
@@ -138,6 +164,14 @@ impl Inspection<'_> {
         }
         JobReport { id: id.actor().object(), vitals: Some(vitals), ..report }
     }
+}
+
+/// The sum of so many terms, from an even sample of them.
+fn estimate(count: usize, term: impl Fn(usize) -> u64) -> u64 {
+    // An odd stride does not fall into step with a loop that makes two things in turn.
+    let sample = (0..count).step_by(count.div_ceil(MAX_SAMPLED) | 1);
+    let sampled = sample.len().max(1) as u128;
+    (u128::from(sample.map(term).sum::<u64>()) * count as u128 / sampled) as u64
 }
 
 fn is_open(step: &&Step) -> bool {

@@ -21,7 +21,7 @@ use upwell_protocol::{
 };
 use upwell_store::tables::{Effect, Record};
 
-use self::execution::{Executor, Interruptions};
+use self::execution::{Executor, Interruptions, captures};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;
 use self::log::{Advances, Deferred, Ledger, Lookout, Mailer, Mark, Snapshots, Sweeper, Waiter, forwarding, retention};
@@ -146,6 +146,7 @@ impl Shard {
                 Deferred::Retry(Waiter::Read(read)) => self.reads.retry(cx, ledger, executor, read),
                 Deferred::Retry(Waiter::Job(job)) => executor.retry(cx, ledger, keeper, job),
                 Deferred::Retry(Waiter::Session(session)) => self.reception().serve_backlog(cx, session),
+                Deferred::Retry(Waiter::Draft(worker)) => captures::advance(cx, ledger, keeper, executor, worker),
                 Deferred::Retry(Waiter::Rebuild(blob)) => keeper.rebuild(cx, ledger, blob),
                 Deferred::Confirm(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
                 Deferred::Confirm(session, confirmation) => {
@@ -191,6 +192,11 @@ impl Shard {
                     && !self.interruptions.is_departing(worker)
                 {
                     self.reception().close(cx, worker);
+                }
+            }
+            Effect::Misplaced(job) => {
+                if let Some(worker) = executor.worker_of(job) {
+                    self.evict(cx, job, worker);
                 }
             }
             Effect::Dismissed(actor) => {
@@ -245,6 +251,12 @@ impl Shard {
             self.seats.watch(cx, &mut self.ledger, group);
         }
         self.placer.place(cx, &mut self.ledger, &mut self.executor, id);
+    }
+
+    fn evict(&mut self, cx: &mut Context, job: TaskId, worker: SessionId) {
+        self.reception().close(cx, worker);
+        self.executor.staffing.withdraw(job);
+        self.place(cx, job);
     }
 
     fn settle_seats(&mut self, cx: &mut Context, group: GroupId) {
@@ -329,11 +341,7 @@ impl Shard {
     fn poll_suspension(&mut self, cx: &mut Context) {
         for step in self.suspension.poll(cx, &mut self.ledger, &self.callers, &mut self.executor) {
             match step {
-                suspension::Step::Evict(actor, worker) => {
-                    self.reception().close(cx, worker);
-                    self.executor.staffing.withdraw(actor);
-                    self.place(cx, actor);
-                }
+                suspension::Step::Evict(actor, worker) => self.evict(cx, actor, worker),
                 suspension::Step::Pump(actor) => self.executor.pump(cx, &mut self.ledger, &mut self.keeper, actor),
                 suspension::Step::Place(job) => self.place(cx, job),
             }

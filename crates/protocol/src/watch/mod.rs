@@ -220,6 +220,7 @@ pub struct JobReport {
     pub demand: Option<Demand>,
     pub state: State,
     pub crashes: u32,
+    pub has_savepoint: bool,
     pub vitals: Option<Vitals>,
 }
 
@@ -260,6 +261,22 @@ pub struct Vitals {
     /// The steps since its checkpoint, and how long they took. A recovery would take about as long.
     pub replay_steps: u64,
     pub replay_us: u64,
+    /// About how much its log keeps for that replay: arguments, inputs, and the values that its steps made or read.
+    pub kept_bytes: u64,
+    pub restores_from: Origin,
+}
+
+/// Where an actor's recovery would begin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Origin {
+    #[default]
+    Constructor,
+    Pickle,
+    /// An image of its process, between two calls.
+    Snapshot,
+    /// The middle of a call.
+    Savepoint,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

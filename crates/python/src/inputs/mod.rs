@@ -1,6 +1,7 @@
 //! The recorder of a worker's inputs, and what stands in for Python's hottest sources of them.
 
 mod clock;
+mod cpu_clocks;
 mod stand_in;
 
 use std::sync::{Arc, OnceLock};
@@ -12,6 +13,7 @@ use upwell_protocol::TaskId;
 use upwell_protocol::session::Branch;
 
 pub use self::clock::ClockReader;
+pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;

@@ -16,6 +16,8 @@ pub struct Actor {
     /// The same with its arguments, if the actor keeps no history and so will need them again.
     pub(super) constructor: Option<Arc<Spec>>,
     pub checkpoint: Option<Value>,
+    /// Its checkpoint is an image of its process.
+    pub is_image: bool,
     pub death: Option<Failure>,
     /// How often it has lost its worker or its machine. Only watchers read this.
     pub restarts: u32,
@@ -57,6 +59,7 @@ impl Actor {
             spec: constructor.without_arguments(),
             constructor: constructor.keeps_no_history().then(|| constructor.clone()),
             checkpoint: None,
+            is_image: false,
             death: None,
             restarts: 0,
             due: BTreeMap::new(),

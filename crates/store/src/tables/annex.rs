@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Cancel, Digest, ObjectId};
 
 use super::background::Background;
+use super::savepoints::Savepoint;
 
 /// Each map goes by the index of a step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +17,7 @@ pub struct Annex {
     pub(super) crashes: BTreeMap<u64, u32>,
     /// The results of the kills that each open step's forks have caused. The step holds them.
     pub(super) kills: BTreeMap<u64, Vec<ObjectId>>,
+    pub(super) savepoints: BTreeMap<u64, Savepoint>,
     pub(super) restarts: u32,
     /// A run of this task that was lost with its node may have read results of its children that were not saved.
     pub(super) has_unsure_children: bool,

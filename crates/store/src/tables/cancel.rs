@@ -76,7 +76,9 @@ pub(super) fn spread(d: &mut Delivery, id: StepId) {
     let Some(cancel) = d.tables.cancellation(id).filter(|cancel| cancel.recursive) else { return };
     let Some(step) = d.tables.step(id) else { return };
     let made = step.events().filter_map(|event| if let Answer::Made(task) = event.answer { Some(task) } else { None });
-    for task in made.collect::<Vec<_>>() {
+    let annex = d.tables.jobs.get(&id.job).and_then(|job| job.annex.as_ref());
+    let earlier = annex.and_then(|annex| annex.savepoints.get(&id.index)).into_iter().flat_map(|it| &it.unfinished);
+    for task in earlier.copied().chain(made).collect::<Vec<_>>() {
         d.send(task.owner(), Letter::Cancel(Cancel { task, ..cancel }));
     }
 }
@@ -98,6 +100,8 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
     }
     if let Some(annex) = &mut job.annex {
         annex.close(id.index);
+        let savepoint = annex.savepoints.remove(&id.index);
+        d.tables.objects.release_all(savepoint.iter().flat_map(|savepoint| savepoint.state.holds()));
     }
     booking::upset(job, d.lsn);
     let step = job.step_mut(id.index);

@@ -13,6 +13,7 @@ use super::annex::Annex;
 use super::background::{Background, Extent};
 use super::booking::Partner;
 use super::record::{MoveReason, Place, Slot};
+use super::savepoints::Prefix;
 
 /// A program may give each of its tasks a label of its own. Those beyond this go unnamed.
 const MAX_LABELS_PER_STEP: usize = 32;
@@ -57,6 +58,8 @@ pub struct Step {
     pub children: BTreeMap<usize, Event>,
     /// What its other threads asked, in the order heard. They race, so this order means nothing to a replay.
     pub branches: Vec<(Branch, Event)>,
+    /// Its history has been cut by a savepoint.
+    pub is_cut: bool,
     /// What it has read from clocks and the like, in its worker's own encoding.
     pub inputs: Vec<u8>,
     /// Where those begin on which no output depends yet.
@@ -131,6 +134,13 @@ impl Job {
 
     pub fn spec(&self) -> &Spec {
         self.actor.as_ref().map_or_else(|| &*self.steps[0].spec, |actor| &actor.spec)
+    }
+
+    pub(super) fn spec_mut(&mut self) -> &mut Spec {
+        match &mut self.actor {
+            Some(actor) => &mut actor.spec,
+            None => Arc::make_mut(&mut self.steps[0].spec),
+        }
     }
 
     pub fn demand(&self) -> &Demand {
@@ -243,6 +253,7 @@ impl Job {
             .iter()
             .flat_map(Step::holds)
             .chain(self.background().into_iter().flat_map(|background| background.step.held.iter().copied()))
+            .chain(self.annex.iter().flat_map(|annex| annex.savepoints.values()).flat_map(|it| it.state.holds()))
             .chain(unlogged.flat_map(|spec| spec.holds()))
             .chain(self.barriers.values().copied())
             .chain(living.flat_map(|actor| actor.holds()))
@@ -275,16 +286,27 @@ impl Job {
 
     /// Replaces the steps before `index`, and that much of the background, with `state`.
     /// Returns the holds that are no longer needed.
-    pub(super) fn checkpoint(&mut self, index: u64, background: Extent, state: Value) -> Vec<ObjectId> {
+    pub(super) fn checkpoint(&mut self, index: u64, background: Extent, state: Value, is_image: bool) -> Vec<ObjectId> {
+        let mut freed = self.cut_before(index, Some(state));
+        self.actor.as_mut().expect("only actors have checkpoints").is_image = is_image;
+        if background != Extent::default() {
+            freed.extend(self.background_mut().cut(background));
+        }
+        freed
+    }
+
+    /// There is no `state` if the step at `index` has a savepoint. Returns the holds that are no longer needed.
+    pub(super) fn cut_before(&mut self, index: u64, state: Option<Value>) -> Vec<ObjectId> {
         let actor = self.actor.as_mut().expect("only actors have checkpoints");
-        let mut freed: Vec<_> = actor.checkpoint.replace(state).iter().flat_map(Value::holds).collect();
+        let mut freed: Vec<_> = std::mem::replace(&mut actor.checkpoint, state).iter().flat_map(Value::holds).collect();
         for step in self.steps.drain(..(index - self.cut) as usize) {
             assert_ne!(step.progress, Progress::Open, "a checkpoint follows the results that it covers");
             freed.extend(step.holds());
         }
         self.cut = index;
-        if background != Extent::default() {
-            freed.extend(self.background_mut().cut(background));
+        if let Some(annex) = &mut self.annex {
+            let covered = annex.savepoints.extract_if(..index, |_, _| true);
+            covered.for_each(|(_, savepoint)| freed.extend(savepoint.state.holds()));
         }
         freed
     }
@@ -366,6 +388,7 @@ impl Step {
             history: Vec::new(),
             children: BTreeMap::new(),
             branches: Vec::new(),
+            is_cut: false,
             inputs: Vec::new(),
             provisional_from: None,
             crashed_at: None,
@@ -382,6 +405,10 @@ impl Step {
         self.spec.holds().filter(move |id| Some(*id) != disowned.map(ActorId::object)).chain(self.held.iter().copied())
     }
 
+    pub fn held(&self) -> &[ObjectId] {
+        &self.held
+    }
+
     /// Whether it keeps any object alive.
     pub fn holds_any(&self) -> bool {
         self.holds().next().is_some()
@@ -394,7 +421,7 @@ impl Step {
 
     /// Whether an earlier attempt left anything that the next must repeat.
     pub fn has_run(&self) -> bool {
-        self.events().next().is_some() || !self.inputs.is_empty() || self.progress != Progress::Open
+        self.events().next().is_some() || !self.inputs.is_empty() || self.is_cut || self.progress != Progress::Open
     }
 
     pub fn events(&self) -> impl Iterator<Item = &Event> {
@@ -413,6 +440,15 @@ impl Step {
 
     pub(super) fn drop_provisional_inputs(&mut self) {
         self.inputs.truncate(self.provisional_from.take().unwrap_or(usize::MAX));
+    }
+
+    /// Forgets this much of its history and its inputs. Returns the answers that were among it.
+    pub(super) fn cut(&mut self, covered: Prefix) -> impl Iterator<Item = Answer> {
+        self.inputs.drain(..covered.inputs);
+        self.provisional_from = self.provisional_from.map(|from| from.saturating_sub(covered.inputs));
+        (self.is_cut, self.crashed_at) = (true, None);
+        let branches = self.branches.drain(..covered.branches).map(|(_, event)| event);
+        self.history.drain(..covered.history).chain(branches).map(|event| event.answer)
     }
 
     /// A step that dies twice at the same point may be dying of its inputs, so its next attempt draws them afresh.

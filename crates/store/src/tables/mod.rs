@@ -35,6 +35,7 @@ mod post;
 mod progress;
 mod record;
 mod restarts;
+mod savepoints;
 mod streams;
 mod submissions;
 mod succession;
@@ -57,6 +58,7 @@ pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Custody, Marks, Objects};
 pub use post::{Channel, Post};
 pub use record::{By, Envelope, MoveReason, Place, Record, Slot};
+pub use savepoints::{Prefix, Savepoint};
 use serde::{Deserialize, Serialize};
 pub use streams::is_news;
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
@@ -108,6 +110,8 @@ pub enum Effect {
     Called(TaskId),
     /// The job's worker must go: for good if the job is dead or gone, and otherwise to be replaced.
     Stopped(TaskId),
+    /// The job cannot be restored on this node, and needs another.
+    Misplaced(TaskId),
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),
     Cancelled(StepId),

@@ -69,7 +69,7 @@ pub(super) fn finish_step(
         }
         Some(state) => {
             let background = d.tables.jobs.named(id.job).background_extent();
-            checkpoint(d.tables, StepId { index: id.index + 1, ..id }, background, state)
+            checkpoint(d.tables, StepId { index: id.index + 1, ..id }, background, state, false)
         }
         None => {}
     }
@@ -96,10 +96,10 @@ fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
     is_cancelled
 }
 
-pub(super) fn checkpoint(tables: &mut Tables, step: StepId, background: Extent, state: Value) {
+pub(super) fn checkpoint(tables: &mut Tables, step: StepId, background: Extent, state: Value, is_image: bool) {
     let blob = admit_copied(tables, &state);
     tables.objects.hold_all(state.holds());
-    let freed = tables.jobs.named(step.job).checkpoint(step.index, background, state);
+    let freed = tables.jobs.named(step.job).checkpoint(step.index, background, state, is_image);
     tables.objects.release_gradually(freed.into_iter().chain(blob), tables.release_ration());
 }
 

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{Branch, Finish, Warning};
 use upwell_protocol::{
-    ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, ShardId, Spec, TaskId, Value, Yield,
+    ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, Peer, ShardId, Spec, TaskId, Value,
+    Yield,
 };
 
 use super::absences::Absence;
@@ -19,6 +20,7 @@ use super::groups::{Decision, Note};
 use super::job::{Job, StepId};
 use super::luggage::Bag;
 use super::names::Hearsay;
+use super::savepoints::Prefix;
 use super::streams::Piece;
 use super::succession::Roll;
 
@@ -119,6 +121,18 @@ pub enum Record {
         step: StepId,
         background: Extent,
         state: Value,
+        is_image: bool,
+    },
+    /// The job's state in the middle of `step`, after this much of its history.
+    Savepoint {
+        step: StepId,
+        covered: Prefix,
+        state: Value,
+    },
+    /// The job's image cannot be restored on that node.
+    Unfit {
+        job: TaskId,
+        node: Peer,
     },
     /// The actor cannot be saved, and has kept no handle to itself from these calls, which are over.
     Disown {

@@ -9,8 +9,8 @@ use super::job::Answer;
 use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, absences, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, streams, submissions,
-    succession,
+    Effect, absences, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, savepoints, streams,
+    submissions, succession,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -65,7 +65,11 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Fork { step, rest, kills } => forks::fork(d, step, &rest, kills),
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
         Record::Turns { job, piece } => tables.jobs.named(job).background_mut().turns.push(piece),
-        Record::Checkpoint { step, background, state } => progress::checkpoint(tables, step, background, state),
+        Record::Checkpoint { step, background, state, is_image } => {
+            progress::checkpoint(tables, step, background, state, is_image)
+        }
+        Record::Savepoint { step, covered, state } => savepoints::save(tables, step, covered, state),
+        Record::Unfit { job, node } => savepoints::shun(d, job, node),
         Record::Disown { job, steps } => {
             let freed = d.tables.jobs.named(job).disown(steps);
             d.tables.objects.release_all(freed);

@@ -35,8 +35,8 @@ def code_of(checkpoint: Any) -> ObjectRef[Any]:
     return adopt(bytes(checkpoint[2][0]))
 
 
-def explain(error: Exception) -> str:
-    """Why an actor cannot be checkpointed, and what to do about it. It follows the actor's name."""
+def explain(error: Exception, why_no_snapshot: str | None) -> str:
+    """Why an actor cannot be pickled, and what to do about it. It follows the actor's name."""
     cure, caveat = "Give it __upwell_save__ and __upwell_restore__ methods", ""
     if isinstance(error, HiddenStateError):
         cure += (
@@ -44,7 +44,10 @@ def explain(error: Exception) -> str:
         )
     if isinstance(error, HiddenStateError) and not error.variable:
         caveat = " A clock or entropy that this native code reads itself is not recorded, so a replay reads another."
-    kept = "so all its calls are kept, and would be run again to recover it"
+    if why_no_snapshot is None:
+        instead = "so it is saved by snapshots of its process, which are larger and need a like machine to come back on"
+        return f"cannot be checkpointed as a pickle ({error}), {instead}.{caveat} For pickles, g{cure[1:]}."
+    kept = f"and {why_no_snapshot}, so all its calls are kept, and would be run again to recover it"
     return f"cannot be checkpointed ({error}), {kept}.{caveat} {cure}."
 
 

@@ -33,7 +33,7 @@ class CallInputs:
         """After a checkpoint has failed, none is tried here until one that the node asks for has succeeded."""
         self._class_name = class_name
         self._save = save
-        self._native_reads = NativeReads()
+        self.native_reads = NativeReads()
         self._state_bytes = 0
         self._paid_up_at_s = 0.0
 
@@ -44,7 +44,7 @@ class CallInputs:
     def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
         """Call it if `Recorder.is_worth_a_look()`."""
         peers.end_call()
-        native_bytes = self._native_reads.take_bytes()
+        native_bytes = self.native_reads.take_bytes()
         usage = Recorder.usage()
         read_bytes, is_unrecorded = outside.take_reads()
         if not usage and not native_bytes and read_bytes is None:

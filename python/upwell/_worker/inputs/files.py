@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import Recorder
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import intents, outside, sites
+from upwell._worker.inputs import intents, made, outside, sites
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
@@ -30,6 +30,8 @@ _ACTIONS = {
     "shutil": "rmtree move copy copy2 copyfile copytree",
     "pathlib.Path": "mkdir touch unlink rmdir rename replace",
 }
+_MADE_AT = {"mkdir": 0, "touch": 0, "rename": 1, "replace": 1, "symlink": 1, "link": 1}
+"""Which argument is the path that each makes. The other actions go by way of these, or of `open`."""
 _SYSTEM_FOLDERS = "/proc/", "/sys/", "/dev/", "/etc/", "/usr/"
 """What these hold describes the machine that the code is on now. /dev/shm is an ordinary folder."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
@@ -81,6 +83,8 @@ def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:
     path = frame and len(args) < 6 and not keywords.get("opener") and _path_worth_recording(frame, file)
     if not path or not isinstance(mode, str):
         return _real_open(file, mode, *args, **keywords)
+    if "r" not in mode:
+        made.note(path)
     site = sites.at(frame, "open", os.path.basename(path), mode)
     reopen = functools.partial(_real_open, file, mode, *args, **keywords)
     opened: list[Any] = []
@@ -181,9 +185,12 @@ def _recording(real: Any, name: str, has_effect: bool) -> Any:
     """Libraries are left to see the real thing: they ask in order to act on this machine."""
     is_lazy = name in ("walk", "iglob", "iterdir", "rglob") or (name == "glob" and real.__module__ != "glob")
     is_of_presence = name in ("exists", "lexists", "isfile", "isdir", "is_file", "is_dir")
+    place = _MADE_AT.get(name)
 
     def call(*args: Any, **keywords: Any) -> Any:
         frame = sys._getframe().f_back
+        if place is not None and len(args) > place and Recorder.is_recording() and not sites.is_importing(frame):
+            made.note(args[place])
         if not frame or not sites.is_by(frame, Author.USER) or not Recorder.is_recording():
             return real(*args, **keywords)
         site, act = sites.at(frame, name), functools.partial(real, *args, **keywords)

@@ -5,10 +5,13 @@ Nothing can record what such code reads, but the kernel counts the bytes that ea
 
 from __future__ import annotations
 
+import contextlib
 import os
 import sys
+from collections.abc import Iterator
 
 from upwell._native import Recorder
+from upwell._process import process
 
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
@@ -18,11 +21,27 @@ class NativeReads:
     """Made and used by the thread that runs the calls."""
 
     def __init__(self) -> None:
-        try:
-            self._counters: int | None = os.open("/proc/thread-self/io", os.O_RDONLY)
-        except OSError:  # This kernel keeps none.
-            self._counters = None
+        self._counters = _open_counters()
         self._counted_bytes = self._modules = 0
+        process.snapshot_hooks.append(self)
+
+    def before_snapshot(self) -> list[int]:
+        return [] if self._counters is None else [self._counters]
+
+    def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored and self._counters is not None:
+            os.close(self._counters)
+            self._counters = _open_counters()
+
+    @contextlib.contextmanager
+    def ignored(self) -> Iterator[None]:
+        """Leaves out what is read meanwhile."""
+        earlier_bytes = self.take_bytes()
+        try:
+            yield
+        finally:
+            self.take_bytes()
+            self._counted_bytes -= earlier_bytes
 
     def take_bytes(self) -> int:
         """Since last time. What is read while a module is being imported is taken to be that module."""
@@ -39,3 +58,10 @@ class NativeReads:
         read_bytes, has_imported = counted_bytes - self._counted_bytes, len(sys.modules) != self._modules
         self._counted_bytes, self._modules = counted_bytes + len(text) - _WAKE_UP_BYTES, len(sys.modules)
         return 0 if has_imported else max(read_bytes, 0)
+
+
+def _open_counters() -> int | None:
+    try:
+        return os.open("/proc/thread-self/io", os.O_RDONLY)
+    except OSError:  # This kernel keeps none.
+        return None

@@ -33,6 +33,8 @@ pub(crate) struct Host {
     pub in_flight: VecDeque<StepId>,
     /// The worker has yet to say that it has loaded its checkpoint.
     pub is_restoring: bool,
+    /// Its checkpoint may replace its whole process, which would lose any order that came meanwhile.
+    is_from_capture: bool,
     /// The next step lacks something, and will be retried when that comes.
     pub stalled: bool,
     read_ahead: ReadAhead,
@@ -109,6 +111,7 @@ impl Host {
             next: None,
             in_flight: VecDeque::new(),
             is_restoring: false,
+            is_from_capture: false,
             stalled: false,
             read_ahead: ReadAhead::default(),
             checkpoint: Checkpoint::None,
@@ -163,7 +166,7 @@ impl Host {
             index += 1;
         }
         self.next = Some(index);
-        let step = job.step(index)?;
+        let step = job.step(index).filter(|_| !self.is_being_replaced())?;
         // A call that the next primary had not heard of would be run again, though it may have no retries.
         let may_run_only_once = self.keeps_no_history && index > 0;
         // Its arguments may hold what is unsaved, unless it came in a letter, and that must not reach another program.
@@ -176,7 +179,8 @@ impl Host {
                 return None;
             }
         }
-        let (needs, sight) = (step.spec.needs.clone(), Sight::of_arguments(job.spec(), &step.spec));
+        let needs = if step.is_cut { Vec::new() } else { step.spec.needs.clone() };
+        let sight = Sight::of_arguments(job.spec(), &step.spec);
         let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, sight);
         self.stalled = values.is_err();
         let (id, values) = (StepId { job: self.job, index }, values.ok()?);
@@ -206,17 +210,35 @@ impl Host {
         self.in_flight.front().copied().filter(|step| !self.is_restoring && !is_behind_checkpoint(step))
     }
 
+    pub fn is_being_replaced(&self) -> bool {
+        self.is_restoring && self.is_from_capture
+    }
+
+    /// The step before which the worker stands, if it is answering an order to take a checkpoint.
+    pub fn between_steps(&self) -> Option<StepId> {
+        let Checkpoint::Ordered { index } = self.checkpoint else { return None };
+        (!self.is_amid_checkpointed_step()).then_some(StepId { job: self.job, index })
+    }
+
     /// Whether the node has an order for the actor, whose log ends before step `end`.
     pub fn is_needed(&self, end: u64) -> bool {
-        self.is_leaving || self.next != Some(end) || matches!(self.checkpoint, Checkpoint::Granted)
+        self.is_leaving
+            || self.is_being_replaced()
+            || self.next != Some(end)
+            || matches!(self.checkpoint, Checkpoint::Granted)
     }
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
     fn restore(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<u64> {
         let job = ledger.tables().job(self.job)?;
         let actor = job.actor.as_ref().expect("only actors are hosted");
-        let Some(state) = actor.checkpoint.clone() else { return Some(0) };
-        let (first, actor) = (job.indices().start, actor.clone());
+        let savepoint = job.savepoint().map(|(index, savepoint)| (index, &savepoint.state));
+        let Some((first, state)) = savepoint.or(actor.checkpoint.as_ref().map(|state| (job.indices().start, state)))
+        else {
+            return Some(0);
+        };
+        self.is_from_capture = job.is_captured();
+        let (state, actor) = (state.clone(), actor.clone());
         let fetched = ledger.fetch(cx, Waiter::Job(self.job), vec![state]);
         self.stalled = fetched.is_err();
         let checkpoint = fetched.ok()?.remove(0);
@@ -224,7 +246,7 @@ impl Host {
             ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
             return None;
         }
-        let cost = cost_of(Some(&checkpoint), Duration::ZERO);
+        let cost = cost_of(Some(&checkpoint).filter(|_| !self.is_from_capture), Duration::ZERO);
         cx.reply(self.session, Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone() });
         (self.covered, self.is_restoring) = (first, true);
         self.schedule.note_checkpoint(cx.now, cost);
@@ -250,7 +272,8 @@ impl Host {
 
     /// How many steps a checkpoint would cover, if one can be taken.
     fn steps_to_cover(&self) -> Option<u64> {
-        let uncovered = self.next.filter(|next| *next >= self.scripted)?.saturating_sub(self.covered);
+        let uncovered =
+            self.next.filter(|next| *next >= self.scripted && !self.is_being_replaced())?.saturating_sub(self.covered);
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         // A background loop would otherwise keep a leaving actor here for ever.
         let is_stale = uncovered > 0 || (self.has_new_turns && !self.is_leaving);
@@ -342,6 +365,7 @@ impl Host {
             self.covered = self.covered.max(index);
         }
         if state.is_some() {
+            self.schedule.takes_images = false;
             self.vitals.note_checkpoint(now);
             pacer.handle_copying(now, self.job);
         } else {
@@ -372,7 +396,10 @@ impl Host {
         pacer.handle_copied(cx.now, self.job);
         if ledger.tables().job(self.job).is_some_and(|job| !job.is_dead() && job.indices().start <= *index) {
             let step = StepId { job: self.job, index: *index };
-            ledger.commit(cx, Record::Checkpoint { step, background: *background, state: state.clone() });
+            ledger.commit(
+                cx,
+                Record::Checkpoint { step, background: *background, state: state.clone(), is_image: false },
+            );
         }
         if let Some(blob) = self.drop_checkpoint() {
             keeper.let_go(ledger, blob);

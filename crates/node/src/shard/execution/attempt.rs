@@ -32,6 +32,8 @@ pub(crate) struct Attempt {
     pub is_timed: bool,
     /// The children that it has made private.
     pub private: Vec<TaskId>,
+    /// It began at a savepoint, in a worker of its own.
+    pub is_resumed: bool,
     /// The branch that its next requests come from.
     pub branch: Branch,
     /// Its worker is yet to be told that the history is used up.
@@ -69,6 +71,7 @@ impl Attempt {
             parent: None,
             is_timed: false,
             private: Vec::new(),
+            is_resumed: step.is_some_and(|step| step.is_cut),
             branch: Branch::MAIN,
             is_behind: step.is_some_and(|step| !step.spec.deterministic && step.has_run()),
             has_forked: false,
@@ -112,6 +115,11 @@ impl Attempt {
         }
         let branches = self.unclaimed.left_by(branch, digest);
         (!branches.is_empty()).then_some(Unrepeated { position: step.history.len(), branches })
+    }
+
+    /// A savepoint has taken so many events from the front of the history.
+    pub fn forget(&mut self, events: usize) {
+        self.position -= events;
     }
 
     pub fn unrepeated(&self) -> Unrepeated {

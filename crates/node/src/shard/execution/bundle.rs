@@ -19,8 +19,9 @@ const INPUT_BYTES_PER_REPLY: usize = 1 << 20;
 /// Tells a worker what it needs to replay a step, ahead of the order to run it.
 pub(crate) fn prepare_replay(cx: &mut Context, ledger: &Ledger, session: SessionId, id: StepId) {
     let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
-    let (has_history, yielded) = (step.events().next().is_some(), job.yielded(id.index));
-    let is_resumed = step.progress == Progress::Open && (has_history || yielded > 0);
+    let saved = job.savepoint().filter(|(index, _)| *index == id.index).map_or(0, |(_, savepoint)| savepoint.yielded);
+    let (has_history, yielded) = (step.events().next().is_some(), job.yielded(id.index).saturating_sub(saved));
+    let is_resumed = step.progress == Progress::Open && (has_history || yielded > 0 || step.is_cut);
     if step.spec.deterministic || (step.inputs.is_empty() && !is_resumed) {
         return;
     }
@@ -36,7 +37,7 @@ pub(crate) fn order(ledger: &Ledger, id: StepId, values: Vec<Value>, gpus: Vec<u
     let is_restart =
         id.index == 0 && job.actor.as_ref().is_some_and(|it| it.spec.keeps_no_history() && it.restarts > 0);
     Run {
-        spec: step.spec.clone(),
+        spec: if step.is_cut { step.spec.without_arguments().into() } else { step.spec.clone() },
         values,
         replaying: step.has_run() || is_restart,
         finished: step.progress != Progress::Open,

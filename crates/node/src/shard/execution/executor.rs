@@ -11,13 +11,13 @@ use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::Blame;
 use super::booking::{self, BOOKING_PATIENCE};
-use super::checkpoints::{Effort, Pacer};
+use super::checkpoints::{Drafts, Effort, Pacer};
 use super::divergence::Replay;
 use super::lateness::{self, Lateness};
 use super::pooling::Pooling;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, hotline, outcome};
+use super::{bundle, captures, hotline, outcome};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
@@ -36,6 +36,9 @@ pub(crate) struct Executor {
     pub hosts: Map<TaskId, Host>,
     hosted_by: Map<SessionId, TaskId>,
     checkpoints: Pacer,
+    pub drafts: Drafts,
+    /// The workers that are loading a task's savepoint.
+    pub restoring: Map<SessionId, TaskId>,
     pub lateness: Lateness,
     /// Workers that may be running kept children, which the node does not see.
     nurseries: Set<SessionId>,
@@ -64,6 +67,8 @@ impl Executor {
             hosts: Map::default(),
             hosted_by: Map::default(),
             checkpoints: Pacer::default(),
+            drafts: Drafts::default(),
+            restoring: Map::default(),
             lateness: Lateness::default(),
             nurseries: Set::default(),
             redone: Map::default(),
@@ -171,13 +176,17 @@ impl Executor {
 
     /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.
     pub fn packed_actor(&self, ledger: &Ledger) -> Option<SessionId> {
-        let packed = self.hosts.iter().filter(|(actor, host)| host.is_packed() && !is_pinned(ledger, **actor));
+        let packed = self.hosts.iter().filter(|(actor, host)| self.is_packed(host) && !is_pinned(ledger, **actor));
         packed.map(|(_, host)| host.session).min()
+    }
+
+    pub fn is_packed(&self, host: &Host) -> bool {
+        host.is_packed() && !self.drafts.is_under_way(host.session)
     }
 
     /// Whether nothing is running or about to, and only actors that cannot move are left.
     pub fn is_spent(&self, ledger: &Ledger) -> bool {
-        let is_idle = self.attempts.is_empty() && self.staffing.has_no_queue();
+        let is_idle = self.attempts.is_empty() && self.restoring.is_empty() && self.staffing.has_no_queue();
         is_idle && self.hosts.keys().all(|actor| is_pinned(ledger, *actor))
     }
 
@@ -194,7 +203,11 @@ impl Executor {
         let (environment, gpus) = (job.demand().terms.environment, self.staffing.local.gpus_of(id));
         let tenant = (job.spec().driver, environment);
         if job.actor.is_some() {
-            let Some(session) = self.staffing.claim_for_actor(&gpus, environment) else { return false };
+            let claimed = match job.is_captured() {
+                true => self.staffing.claim_for_capture(),
+                false => self.staffing.claim_for_actor(&gpus, environment),
+            };
+            let Some(session) = claimed else { return false };
             let mut host = Host::new(cx.now, id, session, gpus);
             host.vitals = Vitals::begin(cx, job);
             host.keeps_no_history = job.spec().keeps_no_history();
@@ -203,6 +216,9 @@ impl Executor {
             self.hosted_by.insert(session, id);
             self.pump(cx, ledger, keeper, id);
             return true;
+        }
+        if job.is_captured() {
+            return captures::restore_task(cx, ledger, self, id);
         }
         let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec(), job.spec()));
         let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, sight) else {
@@ -228,7 +244,14 @@ impl Executor {
         true
     }
 
-    fn begin_task(&mut self, now: Time, ledger: &Ledger, id: TaskId, session: SessionId, followers: VecDeque<TaskId>) {
+    pub(super) fn begin_task(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        id: TaskId,
+        session: SessionId,
+        followers: VecDeque<TaskId>,
+    ) {
         *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
@@ -341,6 +364,9 @@ impl Executor {
 
     /// Several checkpoints may have been let in for the same room, and each would wait for the others for ever.
     pub fn give_up_a_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
+        if self.drafts.give_up_one(cx, ledger, keeper) {
+            return;
+        }
         let copying = self.hosts.iter_mut().filter(|(_, host)| host.is_copying_checkpoint());
         let Some((&actor, host)) = copying.min_by_key(|(actor, _)| **actor) else { return };
         host.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
@@ -411,13 +437,17 @@ impl Executor {
                 return attempt;
             }
             self.staffing.finish(now, attempt.session, task);
+            if attempt.is_resumed {
+                self.staffing.retire(attempt.session);
+            }
         }
         attempt
     }
 
     /// The worker of a job, if it has one yet.
     pub fn worker_of(&self, job: TaskId) -> Option<SessionId> {
-        self.hosts.get(&job).map(|host| host.session).or_else(|| Some(self.attempts.get(&job)?.session))
+        let running = self.hosts.get(&job).map(|host| host.session).or_else(|| Some(self.attempts.get(&job)?.session));
+        running.or_else(|| self.restoring.iter().find(|(_, task)| **task == job).map(|(worker, _)| *worker))
     }
 
     /// Has all that the worker was running start again. A crash counts against whatever may have caused it.
@@ -431,6 +461,13 @@ impl Executor {
     ) {
         self.staffing.withhold(session);
         self.redone.remove(&session);
+        self.drafts.drop(ledger, keeper, session);
+        if let Some(task) = self.restoring.remove(&session) {
+            if crashed && ledger.tables().job(task).is_some() {
+                ledger.commit(cx, Record::Crash { job: task, during: None });
+            }
+            return self.staffing.await_worker(task);
+        }
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
         let blame = Blame::new(ledger, on_worker, self.nurseries.remove(&session));

@@ -6,6 +6,7 @@ mod blame;
 mod booking;
 mod branches;
 mod bundle;
+pub(crate) mod captures;
 mod checkpoints;
 mod divergence;
 mod executor;

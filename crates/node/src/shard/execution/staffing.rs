@@ -83,6 +83,11 @@ impl Staffing {
         if takes_any { self.pool.claim_for_actor() } else { self.pool.claim_unused() }
     }
 
+    /// An image takes the place of the whole process, which so can have run nothing before, and runs nothing after.
+    pub fn claim_for_capture(&mut self) -> Option<SessionId> {
+        self.pool.claim_unused()
+    }
+
     pub fn claim_for_task(&mut self, now: Time, gpus: &[u32], tenant: Tenant) -> Option<SessionId> {
         if gpus.is_empty() { self.pool.claim_for_task(now, tenant) } else { self.pool.claim_unused() }
     }
@@ -104,6 +109,13 @@ impl Staffing {
         self.pool.finish(now, worker);
         self.spent.extend(self.local.gpus_of(task).first().map(|_| worker));
         self.release(task);
+    }
+
+    /// The worker is in no pool, and its one task has ended.
+    pub fn retire(&mut self, worker: SessionId) {
+        if !self.spent.contains(&worker) {
+            self.spent.push(worker);
+        }
     }
 
     pub fn release(&mut self, job: TaskId) {

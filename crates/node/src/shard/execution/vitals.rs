@@ -11,6 +11,8 @@ pub(crate) struct Vitals {
     checkpointed_at: Option<Time>,
     /// How long the steps since then took.
     uncovered_us: u64,
+    /// When the last of them finished.
+    finished_at: Time,
     recovery: Option<Recovery>,
 }
 
@@ -26,13 +28,20 @@ impl Vitals {
             cx.chronicle.note(cx.now, subject(job), What::Started);
             return Vitals::default();
         }
-        let steps = job.indices().filter_map(|index| job.step(index));
+        let first = job.savepoint().map_or(job.indices().start, |(index, _)| index);
+        let steps = (first..job.indices().end).filter_map(|index| job.step(index));
         let steps = steps.filter(|step| matches!(step.progress, Progress::Finished(_))).count() as u64;
         Vitals { recovery: Some(Recovery { since: cx.now, steps, left: steps }), ..Vitals::default() }
     }
 
     pub fn note_checkpoint(&mut self, now: Time) {
         (self.checkpointed_at, self.uncovered_us) = (Some(now), 0);
+    }
+
+    /// One that was taken at that time has only now been copied.
+    pub fn note_capture(&mut self, at: Time) {
+        let since_us = if self.finished_at > at { (self.finished_at - at).as_micros() as u64 } else { 0 };
+        (self.checkpointed_at, self.uncovered_us) = (Some(at), self.uncovered_us.min(since_us));
     }
 
     /// The worker has been sent the checkpoint to start from.
@@ -42,7 +51,9 @@ impl Vitals {
     }
 
     pub fn note_step(&mut self, cx: &mut Context, job: &Job, took_us: u32, is_new: bool) {
-        self.uncovered_us += u64::from(took_us);
+        // A savepoint may have covered most of it.
+        let age_us = self.checkpointed_at.map_or(u64::MAX, |at| (cx.now - at).as_micros() as u64);
+        (self.uncovered_us, self.finished_at) = (self.uncovered_us + age_us.min(took_us.into()), cx.now);
         if let Some(recovery) = &mut self.recovery {
             recovery.left = recovery.left.saturating_sub(u64::from(!is_new));
             self.end_recovery(cx, job);
@@ -60,9 +71,11 @@ impl Vitals {
         self.recovery.as_ref().map_or(0, |recovery| recovery.left)
     }
 
-    pub fn describe(&self, now: Time, vitals: &mut watch::Vitals) {
+    /// `sent_at` is when the worker was given the step that it is running.
+    pub fn describe(&self, now: Time, sent_at: Option<Time>, vitals: &mut watch::Vitals) {
+        let since = sent_at.map(|at| at.max(self.finished_at).max(self.checkpointed_at.unwrap_or_default()));
         vitals.checkpoint_age_us = self.checkpointed_at.map(|at| (now - at).as_micros() as u64);
-        vitals.replay_us = self.uncovered_us;
+        vitals.replay_us = self.uncovered_us + since.map_or(0, |since| (now - since).as_micros() as u64);
     }
 }
 

@@ -50,6 +50,8 @@ pub(crate) enum Waiter {
     Job(TaskId),
     Session(SessionId),
     Rebuild(BlobId),
+    /// The checkpoint that this worker has written.
+    Draft(SessionId),
 }
 
 #[derive(Debug)]

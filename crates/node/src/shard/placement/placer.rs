@@ -218,7 +218,8 @@ impl Placer {
         let suits = terms.filter(cx.view, needs);
         let fits = |info: &NodeInfo| info.resources.covers(needs) && suits(info);
         let could_fit = cx.view.living_nodes().any(fits);
-        if !could_fit && self.warned.insert((spec.driver, needs.clone())) {
+        // The workers of those that are unfit have said what is needed.
+        if !could_fit && terms.unfit.is_empty() && self.warned.insert((spec.driver, needs.clone())) {
             let (label, such) = (&spec.label, if terms.selectors.is_empty() { "" } else { " with the right labels" });
             let text =
                 format!("{label} needs {needs}, which no node{such} has. It waits for a node that does to join.");

@@ -125,7 +125,10 @@ impl Suspension {
             let is_due = idle_for >= ACTOR_IDLE;
             if std::mem::replace(&mut host.is_suspending, is_due) != is_due {
                 steps.push(Step::Pump(actor));
-            } else if is_due && (host.is_packed() || idle_for >= CHECKPOINT_PATIENCE) {
+            } else if is_due
+                && ((host.is_packed() && !executor.drafts.is_under_way(host.session))
+                    || idle_for >= CHECKPOINT_PATIENCE)
+            {
                 steps.push(Step::Evict(actor, host.session));
             }
         }

@@ -16,8 +16,8 @@ pub(super) fn warn_if_long(cx: &mut Context, ledger: &mut Ledger, by: By) {
         && step.history.len() + step.children.len() + step.branches.len() == LONG_HISTORY
     {
         let text = format!(
-            "One run of {} has made {LONG_HISTORY} calls. They and their results are kept until it returns, and would all \
-             be replayed to recover it. An endless loop belongs in a driver, or in an actor that calls itself.",
+            "One run of {} has made {LONG_HISTORY} calls. They and their results are kept until it returns or has a savepoint, \
+             and would all be replayed to recover it.",
             step.spec.label
         );
         let warning = Warning { key: format!("long history:{}", step.spec.label), text };

@@ -17,7 +17,7 @@ use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, hotline, judge_background};
+use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, hotline, judge_background};
 use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
@@ -266,8 +266,19 @@ impl Desk<'_> {
                     host.disown(cx, self.ledger)
                 }
             }
-            Op::Restored => self.executor.host_on(id.session).into_iter().for_each(|host| host.is_restoring = false),
+            Op::BeginCheckpoint => captures::begin(cx, self.ledger, self.executor, id.session, reader.task),
+            Op::EndCheckpoint(capture) => {
+                self.executor.drafts.end(cx, self.ledger, self.keeper, (id.session, lease), capture.map(|it| *it));
+                captures::advance(cx, self.ledger, self.keeper, self.executor, id.session)
+            }
+            Op::Restored => captures::handle_restored(cx, self.ledger, self.keeper, self.executor, id.session),
+            Op::Unfit => captures::handle_unfit(cx, self.ledger, self.executor, id.session),
             Op::Exit { reason } => {
+                let task = self.executor.restoring.get(&id.session).and_then(|task| self.ledger.tables().job(*task));
+                if let Some(spec) = task.map(Job::spec) {
+                    let failure = Failure::ReplayDiffered { function: spec.label.clone(), difference: reason };
+                    return self.ledger.commit(cx, Record::Fail { job: spec.id, failure });
+                }
                 let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));
                 if let Some(actor) = job.and_then(|job| job.actor.as_ref()) {
                     self.ledger.commit(cx, Record::Fail { job: actor.spec.id, failure: actor.died(reason) });

@@ -1,8 +1,11 @@
 //! When actors take checkpoints. Each actor's [`Schedule`] weighs a checkpoint against the replay that it would save,
-//! and the shard's [`Pacer`] fits those that have to be copied into the bandwidth at hand.
+//! and the shard's [`Pacer`] fits those that have to be copied into the bandwidth at hand. [`Drafts`] are the
+//! checkpoints that workers begin by themselves.
 
+mod drafts;
 mod pacer;
 mod schedule;
 
+pub(crate) use self::drafts::{Drafts, Point};
 pub(crate) use self::pacer::Pacer;
 pub(crate) use self::schedule::{Cost, Crowding, Effort, Schedule, Urgency};

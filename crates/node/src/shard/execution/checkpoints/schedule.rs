@@ -6,6 +6,8 @@ use upwell_protocol::{Duration, Time};
 const INTERVAL: Duration = Duration::from_millis(2500);
 /// Up to 255 of these are taken off it.
 const SCATTER_STEP: Duration = Duration::from_micros(2500);
+/// An actor that is saved by images chooses their moments among those at which it is asked, so it is asked more often.
+const IMAGE_CHANCES: u32 = 5;
 /// It is overdue once a replay would take this long.
 const LONGEST_REPLAY: Duration = Duration::from_millis(3500);
 /// The actor's owner is warned when it has been overdue for this long.
@@ -71,6 +73,7 @@ pub(crate) struct Schedule {
     since: Time,
     /// Actors that were made together must not all pause, and fill the disks, together.
     interval: Duration,
+    pub takes_images: bool,
     uncovered: Effort,
     /// Of the last checkpoint, if there has been one in this worker.
     cost: Option<Cost>,
@@ -86,6 +89,7 @@ impl Schedule {
         Schedule {
             since: now,
             interval: INTERVAL - SCATTER_STEP * scatter as u32,
+            takes_images: false,
             uncovered: Effort::default(),
             cost: None,
             last_pause: Duration::ZERO,
@@ -136,7 +140,11 @@ impl Schedule {
 
     /// Each step may bring a distant checkpoint nearer, and an alarm for each such time would be one too many.
     pub fn next_look(&self, now: Time) -> Time {
-        self.since + self.interval * ((now - self.since).as_micros() / self.interval.as_micros() + 1) as u32
+        self.since + self.interval() * ((now - self.since).as_micros() / self.interval().as_micros() + 1) as u32
+    }
+
+    fn interval(&self) -> Duration {
+        if self.takes_images { self.interval / IMAGE_CHANCES } else { self.interval }
     }
 
     pub fn is_far_behind(&self, now: Time) -> bool {
@@ -155,7 +163,7 @@ impl Schedule {
             Urgency::Wanted => {
                 let unearned = (copying * WORTHWHILE_RATIO).saturating_sub(self.uncovered.work);
                 let idling = if self.uncovered.holds_objects { Duration::ZERO } else { unearned * IDLE_DISCOUNT };
-                self.interval.max((pause + copying) * WORTHWHILE_RATIO).max(idling)
+                self.interval().max((pause + copying) * WORTHWHILE_RATIO).max(idling)
             }
         };
         Some(self.since + rest)

@@ -1,0 +1,202 @@
+//! A worker's side of savepoints and of images of its process.
+//!
+//! An image has this session in it, with its connection to a node that may since have died. So the worker that restores
+//! one *hands over* its own connection, and the restored process builds its session anew around that. Refs, loans and
+//! all else that points to the session stay as they were.
+
+use std::os::fd::{OwnedFd, RawFd};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::session::{Capture, Op, Run};
+use upwell_protocol::wire::ClientFrame;
+use upwell_protocol::{BlobId, Digest, ObjectId, Set, TaskId, codec};
+use upwell_session::{CaptureStage, Context, Identity, Role};
+
+use crate::state::State;
+use crate::threads::alarm::Bell;
+use crate::threads::keeper;
+use crate::threads::waiters::Want;
+use crate::transport::connection::{Connection, Welcome};
+use crate::transport::memory::Memory;
+use crate::{Error, Host, Order, Outgoing, Plain, Ref, Session, Worker};
+
+#[derive(Clone, Copy)]
+pub struct Capturer<'a>(pub &'a Session);
+
+/// What an image must know of the session. All that it refers to is kept for as long as this is.
+pub struct Holdings {
+    pub refs: Vec<Ref>,
+    /// They are to be left out.
+    pub descriptors: Vec<RawFd>,
+    /// The parts of the node's memory that are on loan, by address and length. They are to be saved.
+    pub ranges: Vec<(usize, usize)>,
+    memory: Arc<Memory>,
+}
+
+impl Drop for Holdings {
+    fn drop(&mut self) {
+        self.memory.unpin();
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Handover {
+    welcome: Welcome,
+    identity: Identity,
+    /// What the worker has taken for the sake of the restore, and the restored process is to give back.
+    held: Vec<ObjectId>,
+    lent: Vec<BlobId>,
+}
+
+impl Capturer<'_> {
+    /// `listener` is called under the session's lock.
+    pub fn on_long_step(self, listener: impl Fn() + Send + 'static) -> Result<(), Error> {
+        self.0.author.exchange.open()?.pool.long_steps.listener = Some(Box::new(listener));
+        Ok(())
+    }
+
+    pub fn saves(self) -> bool {
+        self.0.author.saves
+    }
+
+    /// How many things the session has named.
+    pub fn made(self) -> Result<u64, Error> {
+        Ok(self.0.author.exchange.open()?.session.made())
+    }
+
+    /// Where the inputs of the thread's step stand. `None` while it has yet to get past all that it did before.
+    pub fn cursor(self) -> Result<Option<Vec<u8>>, Error> {
+        let step = self.0.author.contexts.get().step.ok_or(Error::NoStep)?;
+        Ok(self.0.author.exchange.open()?.session.inputs.place_of(step))
+    }
+
+    /// The state has just been captured: in the middle of the thread's step, or else between an actor's calls.
+    pub fn begin(self, is_in_step: bool) -> Result<(), Error> {
+        let step = self.0.author.contexts.get().step.filter(|_| is_in_step);
+        self.0.author.exchange.open()?.speak().begin_capture(step);
+        Ok(())
+    }
+
+    /// A ref for [`Capturer::end`] to make an object of.
+    pub fn name_base(self) -> Result<Ref, Error> {
+        let id = self.0.author.exchange.open()?.session.next_id();
+        Ok(self.0.lease.take(id.result(0)).0)
+    }
+
+    pub fn end(
+        self,
+        host: &impl Host,
+        state: Option<&Outgoing>,
+        base: Option<(TaskId, &Outgoing)>,
+    ) -> Result<(), Error> {
+        let (author, mut blobs) = (&self.0.author, Vec::new());
+        let mut stage = |payload| author.stage(host, payload, Digest::default, &mut blobs);
+        let base = base.map(|(id, payload)| stage(payload).map(|value| (id, value))).transpose()?;
+        let capture = state.map(stage).transpose()?.map(|state| Capture { state, base });
+        author.exchange.open()?.speak().end_capture(capture, blobs);
+        Ok(())
+    }
+
+    /// Reads what the node has said, since a step that only computes never does.
+    pub fn stage(self) -> Result<CaptureStage, Error> {
+        let mut state = self.0.author.exchange.open()?;
+        if state.session.capture_stage() == CaptureStage::UnderWay && !state.waiters.has_leader() {
+            state.read();
+        }
+        Ok(state.session.capture_stage())
+    }
+
+    pub fn report_unfit(self) -> Result<(), Error> {
+        self.0.author.exchange.open()?.speak().tell(None, Op::Unfit);
+        Ok(())
+    }
+
+    /// Says that a savepoint has been loaded, and waits for the order to go on with its step. Any other gives `None`.
+    pub fn await_resumed(self, host: &impl Host, step: TaskId, cursor: &[u8]) -> Result<Option<Run>, Error> {
+        let author = &self.0.author;
+        let open_batches = author.contexts.get().open_batches;
+        let mut state = author.exchange.open()?;
+        state.session.inputs.resume_at(step, cursor).map_err(|_| Error::BadPayload)?;
+        state.speak().tell(None, Op::Restored);
+        drop(state);
+        let Some(Order::Run(run, _)) = Worker(self.0).next_order(host, None)? else { return Ok(None) };
+        author.contexts.set(Context { open_batches, ..author.contexts.get() });
+        Ok((run.spec.id == step).then_some(run))
+    }
+
+    /// Ends the session's own thread, until [`Capturer::carry_on`] or [`Capturer::take_over`].
+    fn stop_keeper(self) -> Result<(), Error> {
+        let exchange = &self.0.author.exchange;
+        exchange.open()?.pool.is_suspended = true;
+        exchange.alarm.ring_within(Default::default());
+        let keeper = self.0.keeper.lock().take();
+        keeper.into_iter().for_each(|keeper| _ = keeper.join());
+        Ok(())
+    }
+
+    pub fn carry_on(self) -> Result<(), Error> {
+        let exchange = &self.0.author.exchange;
+        exchange.lock()?.pool.is_suspended = false;
+        *self.0.keeper.lock() = Some(keeper::spawn(exchange.clone(), None)?);
+        Ok(())
+    }
+
+    /// Before an image is taken. No other thread may be using the session.
+    pub fn suspend(self) -> Result<Holdings, Error> {
+        self.stop_keeper()?;
+        let exchange = &self.0.author.exchange;
+        let mut state = exchange.open()?;
+        let mut descriptors = vec![exchange.alarm.descriptor(), state.waiters.bell.descriptor()];
+        state.former_memories.retain(|memory| memory.strong_count() > 0);
+        descriptors.extend(state.former_memories.iter().filter_map(|it| it.upgrade()).flat_map(|it| it.descriptors()));
+        let (connection, memory) = local(&state);
+        descriptors.extend(connection.descriptors().chain(state.channels.descriptors()));
+        Ok(Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory })
+    }
+
+    /// Before an image is restored, by a worker that has no step. Returns what [`Capturer::take_over`] is to be given.
+    pub fn hand_over(self) -> Result<(Vec<u8>, [RawFd; 2]), Error> {
+        self.stop_keeper()?;
+        self.0.author.exchange.open()?.flush();
+        let state = self.0.author.exchange.wait(&Plain, Want::Written, None)?;
+        let (connection, memory) = local(&state);
+        let (welcome, identity) = (connection.welcome, state.session.identity());
+        let handover = Handover { welcome, identity, held: self.0.lease.held(), lent: memory.owed() };
+        Ok((codec::encode(&handover), memory.descriptors()))
+    }
+
+    /// In the restored process.
+    pub fn take_over(self, handover: &[u8], [socket, memory]: [OwnedFd; 2]) -> Result<(), Error> {
+        let Handover { welcome, identity, mut held, lent } = codec::decode(handover).map_err(|_| Error::BadPayload)?;
+        let Session { author, lease, .. } = self.0;
+        let alarm = &author.exchange.alarm;
+        alarm.renew()?;
+        let mut connection = Connection::adopt(welcome, socket, memory, alarm)?;
+        lent.into_iter().for_each(|blob| connection.outbox.push(&ClientFrame::Return(blob)));
+
+        let mut state = author.exchange.lock()?;
+        let fresh = State::new(Role::Worker, connection, lease.clone(), alarm.clone(), Bell::new()?);
+        let mut earlier = std::mem::replace(&mut *state, fresh);
+        state.session.take_over(identity, &earlier.session);
+        state.former_memories = [&earlier.former_memories[..], &[Arc::downgrade(&local(&earlier).1)]].concat();
+        state.pool.on_cancel = earlier.pool.on_cancel.take();
+        state.pool.long_steps.listener = earlier.pool.long_steps.listener.take();
+        *author.caller.lock() = identity.caller;
+
+        // The lease that held these has ended, and only the image has kept them since.
+        lease.releases();
+        let own: Set<_> = lease.held().into_iter().collect();
+        held.retain(|id| !own.contains(id));
+        state.session.queue(None, Op::Hold(own.into_iter().collect()));
+        state.session.release(held);
+        state.flush();
+        drop((state, earlier));
+        self.carry_on()
+    }
+}
+
+fn local(state: &State) -> (&Connection, Arc<Memory>) {
+    let connection = state.connection.as_ref().expect("a worker's session ends with its connection");
+    (connection, connection.memory.clone().expect("a worker is on its node's machine"))
+}

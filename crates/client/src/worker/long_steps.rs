@@ -1,0 +1,38 @@
+//! Tells the host, now and then, that a step has run for long enough to be worth a thought of a savepoint.
+//!
+//! A busy worker's keeper wakes about once a second for this, and an idle one's never.
+
+use std::time::Duration;
+
+use upwell_protocol::Time;
+use upwell_session::Work;
+
+const LONG_STEP: Duration = Duration::from_secs(1);
+const REMINDER_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct LongSteps {
+    /// It is called under the session's lock.
+    pub listener: Option<Box<dyn Fn() + Send>>,
+    look_at: Option<Time>,
+}
+
+impl LongSteps {
+    /// An undeclared step begins. Returns how soon the keeper must be up, unless it will be anyway.
+    pub fn handle_step(&mut self, now: Time) -> Option<Duration> {
+        let is_unwatched = self.look_at.is_none() && self.listener.is_some();
+        is_unwatched.then(|| *self.look_at.insert(now + LONG_STEP) - now)
+    }
+
+    /// Returns how soon to call again.
+    pub fn poll(&mut self, now: Time, work: &Work) -> Option<Duration> {
+        if self.look_at? <= now {
+            self.look_at = work.oldest_undeclared().map(|began| began + LONG_STEP);
+            if self.look_at? <= now {
+                self.listener.iter().for_each(|listener| listener());
+                self.look_at = Some(now + REMINDER_GAP);
+            }
+        }
+        self.look_at.map(|at| at - now)
+    }
+}

@@ -1,0 +1,120 @@
+//! What the executor does about savepoints and images: where they may be taken, and how a job comes back from one.
+
+use upwell_protocol::session::Reply;
+use upwell_protocol::{Body, Placement, Purpose, SessionId, TaskId};
+use upwell_store::tables::{Job, Prefix, Record, StepId};
+
+use super::bundle;
+use super::checkpoints::Point;
+use super::executor::Executor;
+use crate::Output;
+use crate::context::Context;
+use crate::shard::log::{Ledger, Waiter};
+use crate::shard::upkeep::Keeper;
+
+pub(crate) fn begin(cx: &Context, ledger: &Ledger, executor: &mut Executor, worker: SessionId, task: Option<TaskId>) {
+    let point = match task {
+        Some(_) => amid_step(ledger, executor, worker, task),
+        None => executor.host_on(worker).and_then(|host| host.between_steps()).map(|step| (step, None)),
+    };
+    // An actor's threads have a history of their own, which only a pickle cuts.
+    let is_plain = |job: &Job| {
+        let spec = job.spec();
+        !spec.keeps_no_history() && !spec.is_concurrent() && job.background().is_none()
+    };
+    let point = point.filter(|(step, _)| ledger.tables().job(step.job).is_some_and(is_plain));
+    executor.drafts.begin(worker, point.map(|(step, covered)| Point { step, covered, at: cx.now }));
+}
+
+/// Declared code is left out, since what it has been shown may rest on its whole lineage.
+fn amid_step(
+    ledger: &Ledger,
+    executor: &mut Executor,
+    worker: SessionId,
+    task: Option<TaskId>,
+) -> Option<(StepId, Option<Prefix>)> {
+    let attempt = executor.attempt(worker, task)?;
+    let (id, job) = (attempt.step, ledger.tables().job(attempt.step.job)?);
+    let step = job.step(id.index).filter(|step| !step.spec.deterministic && job.is_open(id.index))?;
+    let has_caught_up = !attempt.has_more_to_replay(step);
+    let is_running = executor.hosts.get(&id.job).is_none_or(|host| host.running() == Some(id));
+    (has_caught_up && is_running).then(|| (id, job.prefix(id.index)))
+}
+
+/// The worker's checkpoint may have been written, or copied.
+pub(crate) fn advance(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    keeper: &mut Keeper,
+    executor: &mut Executor,
+    worker: SessionId,
+) {
+    let is_leaving = executor.host_on(worker).is_some_and(|host| host.is_leaving);
+    let purpose = if is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
+    let Some(Point { step, covered, at }) = executor.drafts.advance(cx, ledger, keeper, worker, purpose) else {
+        return;
+    };
+    let task = ledger.tables().step(step).map(|step| step.spec.id);
+    if let Some((attempt, covered)) = executor.attempt(worker, task).zip(covered) {
+        attempt.forget(covered.history);
+    }
+    if let Some(host) = executor.host_on(worker) {
+        host.vitals.note_capture(at);
+        host.schedule.takes_images |= covered.is_none();
+    }
+}
+
+/// Gives a task's savepoint to a worker. Returns false if the task must go on waiting for one.
+pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) -> bool {
+    let job = ledger.tables().job(id).expect("it is being staffed");
+    let (spec, state) = (job.spec().without_arguments(), job.savepoint().expect("it has one").1.state.clone());
+    let Ok(mut fetched) = ledger.fetch(cx, Waiter::Job(id), vec![state]) else {
+        executor.staffing.release(id);
+        return true;
+    };
+    let checkpoint = fetched.remove(0);
+    if let Body::Failure(failure) = checkpoint.body {
+        executor.staffing.release(id);
+        ledger.commit(cx, Record::Fail { job: id, failure });
+        return true;
+    }
+    let Some(worker) = executor.staffing.claim_for_capture() else { return false };
+    executor.restoring.insert(worker, id);
+    cx.reply(worker, Reply::Restore { spec: spec.into(), checkpoint, gpus: executor.staffing.local.gpus_of(id) });
+    true
+}
+
+pub(crate) fn handle_restored(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    keeper: &mut Keeper,
+    executor: &mut Executor,
+    worker: SessionId,
+) {
+    if let Some(host) = executor.host_on(worker) {
+        host.is_restoring = false;
+        let actor = host.job;
+        return executor.pump(cx, ledger, keeper, actor);
+    }
+    let Some(&id) = executor.restoring.get(&worker) else { return };
+    if ledger.tables().job(id).is_none() {
+        return cx.outbox.push(Output::Dismiss(worker));
+    }
+    executor.restoring.remove(&worker);
+    let step = StepId { job: id, index: 0 };
+    bundle::prepare_replay(cx, ledger, worker, step);
+    cx.reply(worker, Reply::Run(bundle::order(ledger, step, Vec::new(), Vec::new())));
+    executor.begin_task(cx.now, ledger, id, worker, Default::default());
+}
+
+/// A job that may run only here stays, and its worker waits for the machine to be put right.
+pub(crate) fn handle_unfit(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, worker: SessionId) {
+    let actor = executor.host_on(worker).filter(|host| host.is_restoring).map(|host| host.job);
+    let job = actor.or(executor.restoring.get(&worker).copied()).and_then(|id| ledger.tables().job(id));
+    let may_move = |job: &&Job| {
+        job.spec().group().is_none() && !matches!(job.demand().placement, Placement::Node { soft: false, .. })
+    };
+    if let Some((job, me)) = job.filter(may_move).zip(cx.view.living(cx.me())) {
+        ledger.commit(cx, Record::Unfit { job: job.spec().id, node: me.peer });
+    }
+}

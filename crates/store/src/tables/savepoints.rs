@@ -1,0 +1,93 @@
+//! Checkpoints in the middle of a step, which cut its history as an actor's checkpoint cuts its log.
+//!
+//! A savepoint belongs to its step. The checkpoint and the steps before that are kept too, since a call may yet be
+//! skipped, and its actor must then go on as if it had not been called.
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::{Conditions, Kind, ObjectId, Peer, TaskId, Value};
+
+use super::delivery::Delivery;
+use super::job::{Answer, Job, Progress, Step, StepId};
+use super::submissions::admit_copied;
+use super::{Effect, Tables};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Savepoint {
+    pub state: Value,
+    /// How many items the step had yielded.
+    pub yielded: u32,
+    /// What it had submitted that may still be running, for a recursive cancellation to find.
+    pub(super) unfinished: Vec<TaskId>,
+}
+
+/// How long each part of a step's history was at some moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Prefix {
+    pub history: usize,
+    pub(super) branches: usize,
+    pub(super) inputs: usize,
+    held: usize,
+    yielded: u32,
+}
+
+impl Job {
+    /// All that the step has done so far.
+    pub fn prefix(&self, index: u64) -> Option<Prefix> {
+        let Step { history, branches, inputs, held, .. } = self.step(index)?;
+        let (history, branches, inputs, held) = (history.len(), branches.len(), inputs.len(), held.len());
+        Some(Prefix { history, branches, inputs, held, yielded: self.yielded(index) })
+    }
+
+    /// The last one, with its step's index. A new worker begins there.
+    pub fn savepoint(&self) -> Option<(u64, &Savepoint)> {
+        self.savepoint_before(self.indices().end)
+    }
+
+    fn savepoint_before(&self, end: u64) -> Option<(u64, &Savepoint)> {
+        self.annex.as_ref()?.savepoints.range(..end).next_back().map(|(index, savepoint)| (*index, savepoint))
+    }
+
+    /// Whether a new worker would begin from a [`upwell_protocol::session::Capture`].
+    pub fn is_captured(&self) -> bool {
+        self.savepoint().is_some() || self.actor.as_ref().is_some_and(|actor| actor.is_image)
+    }
+}
+
+pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Value) {
+    let blob = admit_copied(tables, &state);
+    tables.objects.hold_all(state.holds());
+    let Tables { jobs, objects, .. } = &mut *tables;
+    let job = jobs.named(id.job);
+    let annex = job.annex.get_or_insert_default();
+    let (earlier, kills) = (annex.savepoints.remove(&id.index), annex.kills_of(id.index).to_vec());
+    let mut freed: Vec<_> = earlier.iter().flat_map(|earlier| earlier.state.holds()).collect();
+
+    let step = job.step_mut(id.index);
+    assert_ne!(step.progress, Progress::Skipped, "a skipped call has no part in its actor's state");
+    let made = step.cut(covered).filter_map(|answer| if let Answer::Made(task) = answer { Some(task) } else { None });
+    let mut unfinished: Vec<_> = earlier.into_iter().flat_map(|earlier| earlier.unfinished).chain(made).collect();
+    unfinished.retain(|task| objects.is_pending(task.result(0)));
+    unfinished.sort_unstable();
+    // The end of a task finds the streams that wait for it by its holds on their first links.
+    let is_open_stream = |id: ObjectId| id == id.task.link(0) && unfinished.binary_search(&id.task).is_ok();
+    freed.extend(step.held.extract_if(..covered.held, |id| !is_open_stream(*id) && !kills.contains(id)));
+
+    let savepoint = Savepoint { state, yielded: covered.yielded, unfinished };
+    job.annex.get_or_insert_default().savepoints.insert(id.index, savepoint);
+    // That call has finished, so nothing will ever have to go back further.
+    if let Some((index, _)) = job.savepoint_before(id.index).filter(|(index, _)| !job.is_open(*index)) {
+        freed.extend(job.cut_before(index, None));
+    }
+    tables.objects.release_gradually(freed.into_iter().chain(blob), tables.release_ration());
+}
+
+/// The job is to be placed again, and never on this life of that node.
+pub(super) fn shun(d: &mut Delivery, id: TaskId, node: Peer) {
+    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut d.tables.jobs.named(id).spec_mut().kind {
+        let mut conditions = Conditions::clone(&demand.terms);
+        conditions.unfit.retain(|earlier| earlier.node != node.node);
+        conditions.unfit.push(node);
+        demand.terms = conditions.into();
+    }
+    d.effects.push(Effect::Misplaced(id));
+}

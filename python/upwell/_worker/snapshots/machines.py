@@ -1,0 +1,103 @@
+"""Asks other machines whether they could restore an image, before a history is given up for it."""
+
+from __future__ import annotations
+
+import functools
+import os
+import random
+import time
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from upwell import _native
+from upwell._decorator import remote
+from upwell._objects import get
+from upwell._recording import unrecorded
+from upwell.exceptions import RayError
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if TYPE_CHECKING:
+    from upwell._native import Session
+
+_OTHER_COPIES = 2
+_LARGE_CLUSTER_MACHINES = 200
+"""One of these has a copy more."""
+_MAX_ASKED = 12
+_PATIENCE_S = 10.0
+_TRUSTED_FOR_S = 600.0
+
+_chooser = random.SystemRandom()
+
+
+class Needs(NamedTuple):
+    """What the job needs of a machine, beside what its image does."""
+
+    resources: dict[str, float]
+    made: list[str]
+    """Files and folders that it has made, and may come back to."""
+
+
+@unrecorded()
+def check_snapshot(requirements: bytes, made: dict[str, int]) -> list[str]:
+    absent = [path for path, inode in made.items() if _inode_of(path) != inode]
+    return _native.image_lacks(requirements) + [f"{path}, which it made in no shared folder" for path in absent[:1]]
+
+
+def _inode_of(path: str) -> int | None:
+    try:
+        return os.lstat(path).st_ino
+    except OSError:
+        return None
+
+
+@functools.cache
+def _task() -> Any:
+    return remote(num_cpus=0, max_retries=0)(check_snapshot)
+
+
+class Machines:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._agreed: tuple[Any, float] | None = None
+
+    def objection(self, requirements: bytes, needs: Needs) -> str | None:
+        """None if as many machines could take it as hold copies of it, or all that could run its job at all."""
+        made = {path: inode for path in needs.made if (inode := _inode_of(path))}
+        question = requirements, set(map(os.path.dirname, made))
+        if self._agreed and self._agreed[0] == question and time.monotonic() < self._agreed[1]:
+            return None
+        others = self._one_node_of_each_other(needs.resources)
+        wanted = min(len(others), _OTHER_COPIES + (len(others) + 1 >= _LARGE_CLUSTER_MACHINES))
+        unasked, objection = _chooser.sample(sorted(others), min(len(others), _MAX_ASKED)), None
+        while wanted and unasked:
+            asked, unasked = unasked[:wanted], unasked[wanted:]
+            answers = [self._ask(others[machine], requirements, made) for machine in asked]
+            for machine, answer in zip(asked, answers, strict=True):
+                try:
+                    lacks = get(answer, timeout=_PATIENCE_S)
+                except RayError as error:
+                    raise TimeoutError(f"{machine} did not say whether it could restore it") from error
+                wanted -= not lacks
+                objection = (
+                    f"too few machines could restore it: {machine} lacks {', '.join(lacks)}" if lacks else objection
+                )
+        if wanted and any(_inode_of(path) != inode for path, inode in made.items()):
+            raise InterruptedError("its files changed while other machines were looking for them")
+        if wanted:
+            return objection
+        self._agreed = question, time.monotonic() + _TRUSTED_FOR_S
+        return None
+
+    def _one_node_of_each_other(self, needs: dict[str, float]) -> dict[str, str]:
+        nodes = [node for node in self._session.describe() if node["alive"]]
+        here = {node["machine"] for node in nodes if node["id"] == self._session.node_id}
+        return {
+            node["machine"]: node["id"]
+            for node in nodes
+            if node["machine"] not in here
+            and node["resources"].get("CPU")
+            and all(node["resources"].get(name, 0) >= amount for name, amount in needs.items())
+        }
+
+    def _ask(self, node: str, *question: Any) -> Any:
+        strategy = NodeAffinitySchedulingStrategy(node, soft=False)
+        return _task().options(scheduling_strategy=strategy).remote(*question)

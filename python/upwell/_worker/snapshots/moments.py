@@ -1,0 +1,75 @@
+"""Finds a moment at which an image could be taken: one when no thread is in the middle of Upwell's own code.
+
+The engine's code reads an input and records it, or asks the node and waits, in several steps. A restored process would
+find its session replaced between two of them.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+import threading
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from upwell._worker.overlap.origins import users_frames
+
+_OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
+_AS_ANY_LIBRARY = _OURS + "util" + os.sep
+_ENTRIES = {
+    (_OURS + file, function)
+    for file, function in (
+        ("_worker/serving.py", "_run"),
+        ("_worker/actors.py", "construct"),
+        ("_worker/performance.py", "perform"),
+        ("_worker/performance.py", "__anext__"),
+        ("_script.py", "_execute"),
+    )
+}
+"""The functions that call a step's own code."""
+_THREAD_STARTERS = _OURS + "_worker/inputs/branches.py", _OURS + "_worker/overlap/spawning.py"
+_MAX_EVENTS = 2000
+"""Looking slows the code down, so it is given up after so many calls and returns, until next time."""
+
+
+def _is_engines(frame: FrameType) -> bool:
+    file = frame.f_code.co_filename
+    return file.startswith((_OURS, "<frozen importlib.")) and not file.startswith(_AS_ANY_LIBRARY)
+
+
+def _is_in_steps_own_code(top: FrameType | None) -> bool:
+    frame = top
+    while frame and not _is_engines(frame):
+        frame = frame.f_back
+    return frame is not None and frame is not top and (frame.f_code.co_filename, frame.f_code.co_name) in _ENTRIES
+
+
+def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
+    """Acts now if the thread, which stands at `frame`, is in its step's own code, and otherwise when it gets there."""
+    events = 0
+
+    def look(frame: FrameType, event: str, _argument: Any) -> None:
+        nonlocal events
+        events += 1
+        is_there = _is_in_steps_own_code(frame.f_back if event == "return" else frame)
+        if is_there or events > _MAX_EVENTS:
+            sys.setprofile(None)
+        if is_there:
+            act()
+
+    if _is_in_steps_own_code(frame):
+        act()
+    elif sys.getprofile() is None:
+        sys.setprofile(look)
+
+
+def busy_thread() -> str | None:
+    """The name of another thread that could not be carried. A library's, or an idle one of a pool, can."""
+    for ident, top in sys._current_frames().items():
+        frame: FrameType | None = top
+        while frame and (not _is_engines(frame) or frame.f_code.co_filename in _THREAD_STARTERS):
+            frame = frame.f_back
+        if ident != threading.get_ident() and (frame or users_frames(top)):
+            return next((each.name for each in threading.enumerate() if each.ident == ident), str(ident))
+    return None

@@ -1,0 +1,67 @@
+"""Weighs the next snapshot against the replay that it would save."""
+
+from __future__ import annotations
+
+import math
+import os
+import time
+
+from upwell._worker.snapshots.memory import resident_bytes
+
+VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
+
+_SHARE = 0.027
+"""Of the job's processor time, which its snapshots may cost."""
+_LEAST_WORK_S = 1.5
+_IDLE_DISCOUNT = 20
+"""So much time that is spent waiting counts as one part of work, so that no history is kept for ever."""
+_INSTALMENTS = 40
+"""A whole image is paid for over so many intervals, or else it would be followed by a very long one."""
+_FIRST_RATIO = 8
+"""The first is put off until the work has cost this many times as much."""
+_WHOLE_COST_S_PER_BYTE = 2e-9
+_RETRY_WORK_S = 5.0
+_MAX_DOUBLINGS = 6
+
+
+def chosen_interval_s() -> float | None:
+    """What the user has asked for. It is infinite if they want no snapshots."""
+    try:
+        return float(os.environ[VARIABLE])
+    except KeyError:
+        return None
+    except ValueError:
+        return math.inf
+
+
+class Pace:
+    def __init__(self) -> None:
+        self._cpu_s, self._at_s = 0.0, time.monotonic()
+        self._interval_s: float | None = None
+        self._owed_s = 0.0
+        self.failures = 0
+        """In a row."""
+
+    def restart(self) -> None:
+        """A replay would now begin here."""
+        self._cpu_s, self._at_s = time.process_time(), time.monotonic()
+
+    def is_due(self, first_after_s: float, *, has_history: bool) -> bool:
+        waited_s = time.monotonic() - self._at_s
+        if (chosen_s := chosen_interval_s()) is not None:
+            return waited_s >= chosen_s
+        work_s = max(time.process_time() - self._cpu_s, waited_s / _IDLE_DISCOUNT if has_history else 0)
+        if self._interval_s is not None:
+            return work_s >= self._interval_s
+        return work_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * resident_bytes()
+
+    def note_cost(self, cost_s: float, *, is_whole: bool = False) -> None:
+        self._owed_s += cost_s if is_whole else 0
+        instalment_s = self._owed_s / _INSTALMENTS
+        self._owed_s -= instalment_s
+        self._interval_s = max(_LEAST_WORK_S, (instalment_s + (0 if is_whole else cost_s)) / _SHARE)
+        self.failures = 0
+
+    def note_failure(self) -> None:
+        self._interval_s = _RETRY_WORK_S * 2 ** min(self.failures, _MAX_DOUBLINGS)
+        self.failures += 1

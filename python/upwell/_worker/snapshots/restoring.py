@@ -1,0 +1,117 @@
+"""Turns a fresh worker into the process of which an image was taken, and gives that process the worker's session."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import pickle
+import signal
+import sys
+import time
+import traceback
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
+
+from upwell import _errors, _locations, _native
+from upwell._native import Performer, Recorder, adopt
+from upwell._process import Package, process
+from upwell._worker.inputs import locations
+from upwell._worker.snapshots.writing import TAG, Header
+
+if TYPE_CHECKING:
+    from upwell._native import Capturer, PastTurns, Restore, Resumed, Run, Session
+
+_RECHECK_S = 2.0
+_NODES_VARIABLES = "UPWELL_SOCKET", "HOSTNAME"
+
+
+class _Turns(NamedTuple):
+    """As `PastTurns`, which cannot be pickled."""
+
+    pieces: list[bytes]
+    skipped: list[bytes]
+
+
+class _Note(NamedTuple):
+    """All that the restored process learns from the worker that it replaces."""
+
+    session: bytes
+    variables: dict[str, str]
+    past_turns: list[_Turns]
+
+
+def is_image(checkpoint: Any) -> bool:
+    return type(checkpoint) is tuple and checkpoint[0] == TAG
+
+
+def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: Any, past: list[PastTurns]) -> NoReturn:
+    _, stream, changes, _ = checkpoint
+    header: Header = pickle.loads(stream)
+    if header.packages:
+        from upwell._worker.packages import folder_of  # Its imports are slow, and few programs need them.
+
+        for digest, archive in header.packages:
+            folder_of(Package(digest, adopt(archive)), header.job, session)
+    while True:
+        if not (lacks := _native.image_lacks(header.requirements)):
+            base: Any = session.get([adopt(header.base)], None)[0]
+            if _errors.is_error(base):
+                raise _errors.exception_of(base)
+            variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
+            handover, descriptors = capturer.hand_over()
+            note = _Note(handover, variables, [_Turns(each.pieces, each.skipped) for each in past])
+            try:
+                _native.restore_image([*changes, *base[2]], note=pickle.dumps(note), pass_fds=descriptors)
+            except _native.ImageRefused as refusal:
+                lacks = [str(refusal)]
+            capturer.carry_on()
+        warning = (
+            f"{header.subject} cannot be restored from its snapshot on node {session.node_id}, which lacks "
+            f"{', '.join(lacks)}. Other nodes are tried. If none has all that it needs, the snapshot is kept, and it "
+            "waits for you to start or restart one that has."
+        )
+        session.warn_once(order.driver, f"unfit:{header.subject}", warning)
+        capturer.report_unfit()
+        time.sleep(_RECHECK_S)
+
+
+def come_back(
+    session: Session,
+    capturer: Capturer,
+    resumed: Resumed,
+    clocks: tuple[bytes | None, tuple[int, int]],
+    step: tuple[Run, bytes] | None,
+) -> None:
+    """In the restored process, which must not get back to the user's code unless all is well."""
+    try:
+        note: _Note = pickle.loads(resumed.note)
+        capturer.take_over(note.session, resumed.fds)
+        os.environ.update(note.variables)
+        timeline, cpu_ns = clocks
+        _native.continue_cpu_clocks(*cpu_ns)
+        if timeline:
+            Recorder.restore_timeline(timeline)
+        for hook in process.snapshot_hooks:
+            hook.after_snapshot(is_restored=True)
+        if process.actor:
+            process.actor.note_restored(note.past_turns)
+        else:
+            locations.restore(None, locations.save(None))
+        if step is None:
+            Performer(session).report_restored()
+        elif again := capturer.await_resumed(step[0].id, step[1]):
+            step[0].go_on_as(again)
+            if process.actor is None:
+                _locations.reruns.add(again.id)
+        else:
+            give_way(session)
+    except BaseException:
+        traceback.print_exc(file=sys.__stderr__)
+        os._exit(1)
+
+
+def give_way(session: Session) -> NoReturn:
+    """The step in which the savepoint was taken has been cancelled, so the node must start again from further back."""
+    Performer(session).report_outdated()
+    while True:
+        with contextlib.suppress(KeyboardInterrupt):
+            signal.pause()

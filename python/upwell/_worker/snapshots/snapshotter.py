@@ -1,0 +1,287 @@
+"""Takes images of this process: between the calls of an actor that cannot be pickled, and in the middle of a long step.
+
+A capture returns twice: at once in this process, and again in each that is restored from the image.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import math
+import os
+import re
+import sys
+import time
+from typing import TYPE_CHECKING, Any
+
+from upwell import _native
+from upwell._native import Capturer, Performer, Recorder, SessionLost
+from upwell._process import attached, process, thread
+from upwell._recording import unrecorded
+from upwell._worker.inputs import made
+from upwell._worker.snapshots import memory, moments, restoring
+from upwell._worker.snapshots.machines import Needs
+from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
+from upwell._worker.snapshots.writing import Declined, Header, Writing
+
+if TYPE_CHECKING:
+    from upwell._native import Holdings, ImageWriter, Resumed, Run, Session
+
+_FIRST_BETWEEN_CALLS_S = 2.0
+_FIRST_IN_A_STEP_S = 10.0
+"""A step that has worked for less is simply run again."""
+_PICKLE_GAP_S = 10.0
+_QUIET_TASK_S = 60.0
+"""Nobody is told that a younger task can have no savepoint."""
+_QUIET_MISHAPS = 4
+"""A machine that was asked, or the process that was writing, may just have died."""
+_GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
+"""What the session reads for its own sake, and opens again."""
+_STORE_MAPPINGS = ["/memfd:upwell"]
+_TURNED_OFF = "snapshots are turned off"
+_NO_STEP = bytes(24)
+"""An ID that no step has."""
+
+
+class Snapshotter:
+    def __init__(self, session: Session, *, is_wanted: bool) -> None:
+        self.is_in_use = False
+        """It has met a long step, or an actor that cannot be pickled."""
+        self.capturer = Capturer(session)
+        self._is_wanted = is_wanted and self.capturer.saves
+        self._session = session
+        self._performer = Performer(session)
+        self._writing = Writing(session, self.capturer)
+        self._pace = Pace()
+        self._has_no_pickle = False
+        self._pickled_s = 0.0
+        self._busy_thread: int | None = None
+        """The one that is capturing or writing an image."""
+        self._step: tuple[bytes, float] | None = None
+        """The last that was found to be long, and when."""
+        self._made = 0
+        """How many IDs the process had made when its history was last cut."""
+        self._streams = _standard_streams()
+        if self._is_wanted:
+            self.capturer.on_long_step(self._consider_step)
+
+    def obstacle(self) -> str | None:
+        """Why this process can have no snapshots, if that is known without trying one."""
+        actor = process.actor
+        if not self._is_wanted or chosen_interval_s() == math.inf or (actor and actor.settings.checkpoint == "pickle"):
+            return _TURNED_OFF
+        if process.gpu_ids:
+            return "no snapshot holds the memory of a GPU"
+        if actor and actor.background:
+            return "no snapshot holds threads or calls that take turns"
+        return None
+
+    def end_task(self, run: Run) -> None:
+        if self._step and self._step[0] == run.id:
+            self.stand_down()
+
+    def stand_down(self) -> None:
+        """No image is needed any more, since an actor has been pickled or a task has ended."""
+        if self.is_in_use:
+            self._writing, self._pace, self._step = Writing(self._session, self.capturer), Pace(), None
+            self.is_in_use = self._has_no_pickle = False
+        self._pace.restart()
+
+    def is_time_to_try_pickle(self) -> bool:
+        """An actor that has images is asked for a checkpoint often, and even a pickle that fails costs something."""
+        if self._writing.base is None or not self._has_no_pickle or time.monotonic() - self._pickled_s > _PICKLE_GAP_S:
+            self._pickled_s = time.monotonic()
+            return True
+        return False
+
+    @unrecorded()
+    def between_calls(self) -> bool:
+        """For an actor that has been asked for a checkpoint, and has no pickle. True in a restored process."""
+        assert process.actor is not None
+        if process.actor.settings.keeps_no_history or self.obstacle():
+            return False
+        self.is_in_use = self._has_no_pickle = True
+        first_after_s = 0 if process.actor.settings.checkpoint == "snapshot" else _FIRST_BETWEEN_CALLS_S
+        return self._is_due(first_after_s, has_history=True) and self._take(None)
+
+    def _consider_step(self) -> None:
+        """Is called between two of the main thread's bytecodes, now and then, while any undeclared step is long."""
+        run, actor = thread.run, process.actor
+        if run is None or run.deterministic or run.finished:
+            return
+        if actor and (not hasattr(actor, "settings") or actor.settings.keeps_no_history or actor.marks.covers(run)):
+            return
+        if self._step is None or self._step[0] != run.id:
+            self._step, self.is_in_use = (run.id, time.monotonic()), True
+            if not self._has_no_pickle:
+                self._pace, self._made = Pace(), self.capturer.made
+                self._pace.restart()
+        is_chosen = actor is not None and actor.settings.checkpoint == "snapshot"
+        with unrecorded():
+            is_due = self._is_due(0 if is_chosen else _FIRST_IN_A_STEP_S, has_history=self.capturer.made != self._made)
+        if is_due:
+            moments.at_next(sys._getframe().f_back, lambda: thread.run is run and self._take(run))
+
+    def _is_due(self, first_after_s: float, *, has_history: bool) -> bool:
+        if self._busy_thread in sys._current_frames() or self.capturer.is_under_way():
+            return False
+        with _unseen_reads(), contextlib.suppress(OSError):
+            return self._pace.is_due(first_after_s, has_history=has_history)
+        return False
+
+    def _take(self, run: Run | None) -> bool:
+        """True in a restored process."""
+        cursor = self.capturer.cursor() if run else b""
+        if cursor is None:  # It has yet to get past its history.
+            return False
+        subject, self._busy_thread = _subject(run), _thread.get_ident()
+        try:
+            with unrecorded(), _unseen_reads():
+                return self._capture(subject, run, cursor)
+        except Exception as reason:  # Whatever it is, the code that was interrupted must not meet it.
+            self._pace.restart()
+            self._decline(subject, run, reason)
+            return False
+        finally:
+            if self._busy_thread == _thread.get_ident():
+                self._busy_thread = None
+
+    def _capture(self, subject: str, run: Run | None, cursor: bytes) -> bool:
+        if obstacle := self.obstacle():
+            raise Declined(obstacle)
+        clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
+        left = [descriptor for hook in process.snapshot_hooks for descriptor in hook.before_snapshot()]
+        outcome = None
+        try:
+            self._check_threads()
+            outcome = self._fork_image(left)
+        finally:
+            if not isinstance(outcome, _native.Resumed):
+                for hook in process.snapshot_hooks:
+                    hook.after_snapshot(is_restored=False)
+        if isinstance(outcome, _native.Resumed):
+            self._writing = Writing(self._session, self.capturer)
+            restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
+            self._streams = _standard_streams()
+        else:
+            self.capturer.begin(is_in_step=run is not None)
+            resources = process.actor.resources if process.actor else run.resources if run else {}
+            work = self._writing, *outcome, _header(subject), Needs(resources, made.by_this_job()), run
+            self._busy_thread = _thread.start_new_thread(self._write, work)
+        self._pace.restart()
+        self._made = self.capturer.made
+        return isinstance(outcome, _native.Resumed)
+
+    def _check_threads(self) -> None:
+        if name := moments.busy_thread():
+            if process.actor is None and name == "upwell-task":
+                self._performer.retire()  # It will have the process to itself once the others have finished.
+                raise Declined("it shares its process with other tasks")
+            raise Declined(f"no snapshot holds its thread {name}")
+
+    def _fork_image(self, left: list[int]) -> tuple[ImageWriter, int, Holdings] | Resumed:
+        """`left` are descriptors that hooks will replace."""
+        base, streams = self._writing.base, _standard_streams()
+        with contextlib.ExitStack() as stack:
+            file = os.memfd_create("snapshot")
+            stack.callback(os.close, file)
+            holdings = self.capturer.suspend()
+            outcome = None
+            try:
+                if not memory.has_room_for_image(sum(size_bytes for _, size_bytes in holdings.ranges)):
+                    raise Declined("its machine has too little free memory for an image of it")
+                outcome = _native.capture_image(
+                    file,
+                    earlier=[base.contents] if base else [],
+                    inherit_fds=[it for it in streams if it in left or streams[it] == self._streams.get(it)],
+                    leave_fds=[it for it in (*left, *holdings.descriptors, *_gauges()) if it not in streams],
+                    leave_mappings=_STORE_MAPPINGS,
+                    copy_ranges=holdings.ranges,
+                )
+            finally:
+                if not isinstance(outcome, _native.Resumed):
+                    self.capturer.carry_on()
+            if isinstance(outcome, _native.Resumed):
+                return outcome
+            stack.pop_all()
+            return outcome, file, holdings
+
+    def _write(
+        self,
+        writing: Writing,
+        writer: ImageWriter,
+        file: int,
+        holdings: Holdings,
+        header: Header,
+        needs: Needs,
+        run: Run | None,
+    ) -> None:
+        """`holdings` keeps all that the image refers to alive meanwhile."""
+        self._performer.act_for(_NO_STEP)  # So its requests enter no history.
+        refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
+        try:
+            cost_s, is_whole = writing.finish(writer, file, header, refs, needs)
+            self._pace.note_cost(cost_s + time.thread_time(), is_whole=is_whole)
+        except SessionLost:
+            pass
+        except Exception as reason:
+            self._decline(header.subject, run, reason)
+
+    def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
+        self._pace.note_failure()
+        is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
+        if is_mishap and self._pace.failures < _QUIET_MISHAPS:
+            return
+        is_young = self._step is None or time.monotonic() - self._step[1] < _QUIET_TASK_S
+        if str(reason) == _TURNED_OFF or (process.actor is None and is_young):
+            return
+        if run is None:
+            trouble, cure = "can have no snapshot", "Give it __upwell_save__ and __upwell_restore__ methods."
+        elif process.actor and not process.is_script:
+            trouble, cure = "runs for long, and can have no snapshot", "Call upwell.savepoint() in its loop."
+        else:
+            trouble, cure = "runs for long, and can have no snapshot", f"{VARIABLE}=off silences this."
+        warning = (
+            f"{subject} {trouble}, since {reason}. So all that it does is kept, and a recovery would take as long as "
+            f"that did: `upwell list actors` shows both for an actor. {cure}"
+        )
+        driver = run.driver if run else process.actor.driver if process.actor else ""
+        self._session.warn_once(driver, f"snapshot:{subject}", warning)
+
+
+def _subject(run: Run | None) -> str:
+    if process.is_script:
+        return "The script"
+    if process.actor is None:
+        return f"The task {thread.label}"
+    name = process.actor.cls.__name__
+    return f"The actor {name}" if run is None or run.kind == "constructor" else f"The method {name}.{thread.label}"
+
+
+def _header(subject: str) -> Header:
+    program = attached().program
+    packages = filter(None, [program.environment.working_dir, *program.environment.modules])
+    return Header(subject, program.job, [(package.digest, package.archive._id) for package in packages])
+
+
+def _standard_streams() -> dict[int, Any]:
+    streams = {}
+    for descriptor in 0, 1, 2:
+        with contextlib.suppress(OSError):
+            status = os.fstat(descriptor)
+            streams[descriptor] = status.st_dev, status.st_ino
+    return streams
+
+
+def _gauges() -> list[int]:
+    found = []
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if _GAUGES.fullmatch(os.readlink(f"/proc/self/fd/{name}")):
+                found.append(int(name))
+    return found
+
+
+def _unseen_reads() -> contextlib.AbstractContextManager[None]:
+    """What the engine reads from /proc is no input of the actor's."""
+    return process.actor.inputs.native_reads.ignored() if process.actor else contextlib.nullcontext()

@@ -1,0 +1,340 @@
+"""What cannot be pickled, or stays in one long step, comes back from where it had got to."""
+
+import ctypes
+import os
+import random
+import socket
+import tempfile
+import time
+
+import numpy as np
+import pytest
+
+import upwell
+from support import run_upwell, until
+
+OFTEN = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.2"}}
+
+
+@pytest.fixture
+def testbed(idle_testbed):
+    idle_testbed.start(runtime_env=OFTEN)
+    return idle_testbed
+
+
+def sign(folder):
+    """Leaves a file for each time that this line is run, replays included."""
+    with upwell.unrecorded():
+        os.close(tempfile.mkstemp(prefix="began", dir=folder)[0])
+
+
+def beginnings(folder):
+    return len(list(folder.glob("began*")))
+
+
+def await_origin(testbed, name, origin):
+    until(lambda: [row for row in testbed.listed(name) if row["restores_from"] == origin])
+
+
+@upwell.remote(num_cpus=0)
+class Ledger:
+    def __init__(self):
+        self.entries, self.is_closed = [], False
+
+    def add(self, entry):
+        self.entries.append(entry)
+        return self.is_closed
+
+    def count(self):
+        return len(self.entries)
+
+    def close(self):
+        self.is_closed = True
+
+    def all(self):
+        return self.entries
+
+
+def await_more(ledger, count=20):
+    target = upwell.get(ledger.count.remote()) + count
+    until(lambda: upwell.get(ledger.count.remote()) >= target)
+
+
+def loop(ledger, folder):
+    """Returns what it has told the ledger, which depends on clocks, entropy, a stored array and an old ref."""
+    sign(folder)
+    old, viewed = upwell.put(7), upwell.get(upwell.put(np.arange(100_000)))
+    told, last_s = [], time.monotonic()
+    while True:
+        now_s = time.monotonic()
+        told.append((len(told), random.random(), os.urandom(2), now_s >= last_s, int(viewed[len(told)])))
+        last_s = now_s
+        if upwell.get(ledger.add.remote(told[-1])):
+            return told, upwell.get(old)
+        time.sleep(0.01)
+
+
+@upwell.remote
+class Looper:
+    def run(self, ledger, folder):
+        return loop(ledger, folder)
+
+    def ping(self):
+        return "idle"
+
+
+@upwell.remote(num_cpus=0)
+class Simulator:
+    """Its state is in C, as PyBullet's is."""
+
+    def __init__(self, folder):
+        sign(folder)
+        ctypes.CDLL(None).srand(5)
+        self.steps = (step for step in range(10**9))
+
+    def step(self):
+        return next(self.steps), ctypes.CDLL(None).rand()
+
+
+def twin_steps(count):
+    libc = ctypes.CDLL(None)
+    libc.srand(5)
+    return [(step, libc.rand()) for step in range(count)]
+
+
+def step_until_imaged(testbed, simulator):
+    replies = []
+
+    def is_imaged():
+        replies.append(upwell.get(simulator.step.remote()))
+        return testbed.listed("Simulator")[0]["restores_from"] == "snapshot"
+
+    until(is_imaged)
+    return replies
+
+
+def check_loop(ledger, result, folder):
+    ledger.close.remote()
+    told, old = upwell.get(result)
+    assert upwell.get(ledger.all.remote()) == told
+    assert [(entry[0], entry[3], entry[4]) for entry in told] == [(step, True, step) for step in range(len(told))]
+    assert (old, beginnings(folder)) == (7, 1)
+
+
+def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp_path):
+    simulator = Simulator.remote(tmp_path)
+    replies = step_until_imaged(testbed, simulator)
+    for kill in testbed.kill_node_of, testbed.kill_worker_of:
+        kill("Simulator")
+        replies += upwell.get([simulator.step.remote() for _ in range(5)])
+    assert replies == twin_steps(len(replies))
+    assert beginnings(tmp_path) == 1
+    (warning,) = testbed.warnings()
+    assert "so it is saved by snapshots of its process" in warning
+
+
+def test_an_endless_method_goes_on_from_its_middle_again_and_again(testbed, tmp_path):
+    ledger, looper = Ledger.remote(), Looper.remote()
+    result = looper.run.remote(ledger, tmp_path)
+    await_origin(testbed, "Looper", "savepoint")
+    for kill in testbed.kill_worker_of, testbed.kill_node_of:
+        kill("Looper")
+        await_more(ledger, 150)
+    check_loop(ledger, result, tmp_path)
+    assert upwell.get(looper.ping.remote()) == "idle"
+
+
+def test_a_long_task_goes_on_from_its_middle(testbed, tmp_path):
+    ledger = Ledger.remote()
+    result = upwell.remote(loop).remote(ledger, tmp_path)
+    until(lambda: any(row["has_savepoint"] for row in testbed.listed("loop")))
+    testbed.kill_node_of("loop")
+    await_more(ledger)
+    check_loop(ledger, result, tmp_path)
+
+
+def test_a_submitted_script_goes_on_from_its_middle_with_all_that_it_printed(idle_testbed, tmp_path, monkeypatch):
+    monkeypatch.setenv(*next(iter(OFTEN["env_vars"].items())))
+    idle_testbed.start()
+    (script := tmp_path / "job.py").write_text(
+        "import os, tempfile, time, upwell\n"
+        f"with upwell.unrecorded(): os.close(tempfile.mkstemp(prefix='began', dir={str(tmp_path)!r})[0])\n"
+        "step = 0\n"
+        f"while not os.path.exists({str(tmp_path / 'stop')!r}):\n"
+        "    print(upwell.get(upwell.put(step)))\n"
+        "    step += 1\n"
+        "    time.sleep(0.02)\n"
+    )
+    address = "--address", idle_testbed.cluster.address
+    job = run_upwell("submit", *address, str(script)).stdout.strip()
+    await_origin(idle_testbed, "SubmittedScript", "savepoint")
+    idle_testbed.kill_node_of("SubmittedScript")
+    (tmp_path / "stop").touch()
+    printed = run_upwell("wait", *address, job).stdout.split()
+    assert printed == [str(step) for step in range(len(printed))] != []
+    assert beginnings(tmp_path) == 1
+
+
+def test_a_generator_goes_on_from_its_middle(testbed, tmp_path):
+    @upwell.remote
+    class Source:
+        def items(self):
+            sign(tmp_path)
+            while not (tmp_path / "stop").exists():
+                yield self.__dict__.setdefault("made", []).append(0) or len(self.made)
+                time.sleep(0.01)
+
+    source = Source.remote()
+    stream = source.items.remote()
+    await_origin(testbed, "Source", "savepoint")
+    testbed.kill_node_of("Source")
+    (tmp_path / "stop").touch()
+    items = [upwell.get(item) for item in stream]
+    assert items == list(range(1, len(items) + 1))
+    assert beginnings(tmp_path) == 1
+
+
+def test_a_savepoint_lets_go_of_what_the_history_held(testbed):
+    @upwell.remote
+    class Hoarder:
+        def run(self, ledger):
+            for _ in range(20):
+                upwell.put(bytes(1 << 20))
+            upwell.get(ledger.add.remote(0))
+            while True:
+                time.sleep(0.01)
+
+    def kept_bytes():
+        return {row["label"].rpartition(".")[2]: row["kept_bytes"] for row in testbed.list("actors")}
+
+    ledger = Ledger.remote()
+    plain = type("Plain", (Hoarder.__ray_actor_class__,), {})
+    actors = Hoarder.remote(), upwell.remote(checkpoint="pickle")(plain).remote()
+    running = [actor.run.remote(ledger) for actor in actors]
+    until(lambda: upwell.get(ledger.count.remote()) == len(running))
+    await_origin(testbed, "Hoarder", "savepoint")
+    until(lambda: kept_bytes()["Hoarder"] < 1 << 20)
+    (row,) = testbed.listed("Plain")
+    assert row["kept_bytes"] >= 20 << 20
+    until(lambda: testbed.listed("Plain")[0]["replay_us"] > row["replay_us"])
+
+
+def test_a_call_that_keeps_crashing_is_undone_in_spite_of_its_savepoints(testbed, tmp_path):
+    @upwell.remote
+    class Fragile:
+        level = 1
+
+        def spoil(self):
+            self.level = 2
+            with upwell.unrecorded():
+                while not (tmp_path / "crash").exists():
+                    time.sleep(0.01)
+            os._exit(1)
+
+        def read(self):
+            return self.level
+
+    fragile = Fragile.remote()
+    spoiling = fragile.spoil.remote()
+    await_origin(testbed, "Fragile", "savepoint")
+    (tmp_path / "crash").touch()
+    with pytest.raises(upwell.exceptions.RayError, match="as if it had not been called"):
+        upwell.get(spoiling)
+    assert upwell.get(fragile.read.remote()) == 1
+
+
+def test_a_marked_loop_goes_on_from_its_mark_without_any_snapshot(testbed, tmp_path):
+    @upwell.remote(checkpoint="pickle")
+    class Marked:
+        def run(self, ledger):
+            sign(tmp_path)
+            self.told, old = [], upwell.put(7)
+            self.rounds(ledger)
+            return self.told, upwell.get(old)
+
+        def rounds(self, ledger):
+            step, last_s = 0, time.monotonic()
+            while True:
+                upwell.savepoint()
+                self.told.append((step, random.random(), os.urandom(2), time.monotonic() >= last_s, step))
+                step, last_s = step + 1, time.monotonic()
+                if upwell.get(ledger.add.remote(self.told[-1])):
+                    return
+                time.sleep(0.01)
+
+    ledger, marked = Ledger.remote(), Marked.remote()
+    result = marked.run.remote(ledger)
+    await_origin(testbed, "Marked", "savepoint")
+    for kill in testbed.kill_worker_of, testbed.kill_node_of:
+        kill("Marked")
+        await_more(ledger, 60)
+    check_loop(ledger, result, tmp_path)
+
+
+def test_a_mark_that_cannot_work_says_why(testbed):
+    @upwell.remote(checkpoint="pickle")
+    class Misplaced:
+        def run(self):
+            for _ in range(10**6):
+                upwell.savepoint()
+                time.sleep(0.01)
+
+    misplaced = Misplaced.remote()
+    misplaced.run.remote()
+    (warning,) = until(testbed.warnings)
+    assert "does nothing in Misplaced.run" in warning and "in no `for`" in warning
+
+
+def test_what_no_snapshot_can_hold_is_named(testbed):
+    @upwell.remote
+    class Listener:
+        def run(self):
+            with socket.create_server(("127.0.0.1", 0)):
+                while True:
+                    time.sleep(0.01)
+
+    listener = Listener.remote()
+    listener.run.remote()
+    (warning,) = until(testbed.warnings)
+    assert "Listener.run runs for long, and can have no snapshot" in warning and "socket" in warning
+    assert testbed.listed("Listener")[0]["restores_from"] == "pickle"
+
+
+def test_a_snapshot_that_fits_no_machine_is_kept_until_one_that_it_fits_is_there(testbed, tmp_path):
+    (table := tmp_path / "table").write_bytes(b"needed")
+
+    @upwell.remote(num_cpus=0)
+    class Simulator(globals()["Simulator"].__ray_actor_class__):
+        def __init__(self):
+            super().__init__(tmp_path)
+            with upwell.unrecorded():
+                self.table = os.open(table, os.O_RDONLY)
+
+    simulator = Simulator.remote()
+    replies = step_until_imaged(testbed, simulator)
+    table.rename(tmp_path / "away")
+    testbed.kill_node_of("Simulator")
+    waiting = simulator.step.remote()
+    (warning,) = until(lambda: [each for each in testbed.warnings() if "cannot be restored" in each])
+    assert str(table) in warning
+    (tmp_path / "away").rename(table)
+    testbed.restart_nodes()
+    assert [*replies, upwell.get(waiting)] == twin_steps(len(replies) + 1)
+    assert beginnings(tmp_path) == 1
+
+
+def test_a_history_is_not_given_up_for_a_snapshot_that_other_machines_could_not_use(testbed, tmp_path):
+    @upwell.remote
+    class Scratcher:
+        def run(self):
+            # To every other process this path leads elsewhere, as one on a machine's own disk would.
+            os.chdir(tmp_path)
+            os.mkdir("/proc/self/cwd/scratch")
+            while True:
+                time.sleep(0.01)
+
+    scratcher = Scratcher.remote()
+    scratcher.run.remote()
+    (warning,) = until(testbed.warnings)
+    assert "too few machines could restore it" in warning and "scratch, which it made in no shared folder" in warning
+    assert testbed.listed("Scratcher")[0]["restores_from"] == "pickle"
