@@ -43,6 +43,12 @@ BUGS = {
         "|background| &background.turns)",
         "|background| &background.turns[..0])",
     ),
+    "cut-what-follows-a-savepoint": (
+        "store/src/tables/job.rs",
+        "history.drain(..covered.history)",
+        "history.drain(..)",
+    ),
+    "free-what-follows-a-savepoint": ("store/src/tables/savepoints.rs", "(..covered.held,", "(..,"),
     "forget-the-void-call-s-holds": ("store/src/tables/cancel.rs", "objects.release_all(spec.holds());", ""),
     "leave-luggage-unclaimed": ("store/src/tables/delivery.rs", "tables.luggage.claim(from, &mut job);", ""),
     "forget-the-holds-that-were-put-off": ("store/src/tables/objects.rs", "self.put_off.extend(ids);", ""),

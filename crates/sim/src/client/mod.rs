@@ -1,6 +1,7 @@
 //! Drivers and workers. Each is an interpreter of generated programs, on the [`upwell_session::Session`] that ships.
 
 mod caller;
+mod captures;
 mod channel;
 mod demand;
 mod driver;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{Op, Run};
 use upwell_protocol::{
     ActorOptions, Cancel, Demand, Digest, Duration, Flow, Kind, Name, ObjectId, ShardId, Spec, TaskId, Time, UNIT,
@@ -62,6 +63,16 @@ enum Awaited {
     Room(Question),
 }
 
+/// Where a thread stands between two instructions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub memory: Memory,
+    yielded: Vec<Datum>,
+    open_batches: u32,
+    wish: Wish,
+    next: usize,
+}
+
 pub struct Thread {
     pub function: FunctionId,
     pub memory: Memory,
@@ -119,6 +130,17 @@ impl Thread {
             implied: *implied,
             ..Thread::script(function, memory, cohort.is_some())
         }
+    }
+
+    /// For a savepoint. What runs ahead has none here, since the oracle follows all that it has read.
+    pub fn frame(&self) -> Option<Frame> {
+        let (memory, yielded, open_batches) = (self.memory.clone(), self.yielded.clone(), self.context.open_batches);
+        (!self.runs_ahead).then_some(Frame { memory, yielded, open_batches, wish: self.wish, next: self.next })
+    }
+
+    pub fn go_on_from(&mut self, Frame { memory, yielded, open_batches, wish, next }: Frame) {
+        (self.memory, self.yielded, self.context.open_batches) = (memory, yielded, open_batches);
+        (self.wish, self.next) = (wish, next);
     }
 
     pub fn describe(&self) -> String {

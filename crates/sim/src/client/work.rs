@@ -1,12 +1,13 @@
 //! What a worker has in hand: it carries out orders, and works out what each step's results are.
 
 use upwell_protocol::session::{Finish, Op, Run};
-use upwell_protocol::{CallerId, Failure, Kind, NodeId, TaskId, Time, Value, codec};
+use upwell_protocol::{CallerId, Failure, Kind, NodeId, Spec, TaskId, Time, Value, codec};
 use upwell_session::{Delivery, Order};
 
 use super::caller::Caller;
+use super::captures::{Captures, Midway, Saved, is_unfit};
 use super::memory::{ActorState, Memory};
-use super::thread::Thread;
+use super::thread::{Frame, Thread};
 use super::turns::Turns;
 use crate::context::{Context, Life};
 use crate::oracle::{Applied, Cohort, Product, Promise};
@@ -18,6 +19,11 @@ pub struct Work {
     pub steps: Vec<Step>,
     pub actor: Option<ActorState>,
     pub turns: Turns,
+    pub captures: Captures,
+    /// The step that it has been restored in the middle of, until it is told to go on.
+    midway: Option<Midway>,
+    /// It waits for its node to end it.
+    is_giving_way: bool,
     /// The driver of its latest job's program, if that runs ahead.
     program_ahead: Option<CallerId>,
 }
@@ -36,7 +42,8 @@ pub struct Step {
 
 impl Work {
     pub fn new(caller: Caller) -> Self {
-        Work { caller, steps: Vec::new(), actor: None, turns: Turns::default(), program_ahead: None }
+        let (steps, actor, turns, captures, midway, is_giving_way, program_ahead) = Default::default();
+        Work { caller, steps, actor, turns, captures, midway, is_giving_way, program_ahead }
     }
 
     /// Only a task or a constructor is interrupted. A call that has begun runs to its end.
@@ -52,17 +59,32 @@ impl Work {
     /// A kept child has a `parent`.
     pub fn obey(&mut self, order: Order, parent: Option<TaskId>, life: Life, cx: &mut Context) {
         match order {
-            Order::Run(run, values) => self.begin(run, parent, &values, life, cx),
+            _ if self.is_giving_way => {}
+            Order::Run(run, _) if let Some(midway) = self.midway.take_if(|it| it.spec.id == run.spec.id) => {
+                self.begin(Run { spec: midway.spec.into(), ..run }, None, Err(midway.frame), life, cx)
+            }
+            _ if self.midway.is_some() => self.give_way(Op::Outdated),
+            Order::Run(run, values) => self.begin(run, parent, Ok(&values), life, cx),
             Order::Restore { spec, checkpoint, .. } => {
                 self.program_ahead = spec.program_ahead();
-                self.actor = checkpoint.body.as_ref().ok().and_then(|bytes| Some(codec::decode_first(bytes).ok()?.0));
-                if self.actor.is_none() {
-                    cx.oracle.flag(Promise::ActorCalls, format!("{:?} is to be restored from {checkpoint:?}", spec.id));
+                let saved = checkpoint.body.as_ref().ok().and_then(|bytes| Some(codec::decode_first(bytes).ok()?.0));
+                let Some(Saved { actor, midway, is_capture }) = saved else {
+                    return cx
+                        .oracle
+                        .flag(Promise::ActorCalls, format!("{:?} is to be restored from {checkpoint:?}", spec.id));
+                };
+                if is_capture && is_unfit(&spec, cx) {
+                    return self.give_way(Op::Unfit);
                 }
+                (self.actor, self.midway) = (actor, midway);
                 self.caller.session.tell(None, Op::Restored);
             }
             Order::Checkpoint => {
                 let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
+                if state.is_none() && self.steps.is_empty() && Captures::wants_one(&self.caller, cx) {
+                    let saved = Saved { actor: self.actor.clone(), midway: None, is_capture: true };
+                    self.captures.begin(&mut self.caller, None, saved);
+                }
                 let has_handles = self.actor.iter().flat_map(|actor| actor.memory.refs()).any(|id| id.is_actor());
                 let blobs = self.caller.take_blobs();
                 self.caller.session.checkpoint(state, blobs, 0, has_handles || !self.steps.is_empty());
@@ -76,7 +98,32 @@ impl Work {
         }
     }
 
-    fn begin(&mut self, run: Run, parent: Option<TaskId>, values: &[Delivery], life: Life, cx: &mut Context) {
+    fn give_way(&mut self, reason: Op) {
+        self.is_giving_way = true;
+        self.caller.session.tell(None, reason);
+    }
+
+    /// The step is about to compute. The node turns down a savepoint of one that may have none.
+    pub fn consider_savepoint(&mut self, index: usize, cx: &mut Context) {
+        let Step { run: Run { spec, .. }, thread, .. } = &self.steps[index];
+        if Captures::wants_one(&self.caller, cx)
+            && let Some(frame) = thread.frame()
+        {
+            let midway = Some(Midway { spec: Spec::clone(spec), frame });
+            let saved = Saved { actor: self.actor.clone(), midway, is_capture: true };
+            self.captures.begin(&mut self.caller, Some(spec.id), saved);
+        }
+    }
+
+    /// It begins with the values that it needs, or else from a savepoint.
+    fn begin(
+        &mut self,
+        run: Run,
+        parent: Option<TaskId>,
+        start: Result<&[Delivery], Frame>,
+        life: Life,
+        cx: &mut Context,
+    ) {
         let spec = &run.spec;
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
@@ -105,7 +152,13 @@ impl Work {
             _ => return cx.oracle.flag(Promise::Contract, format!("{spec:?} was sent to the wrong kind of worker")),
         };
         let mut thread = Thread::step(function, memory, &run, NodeId(life.host as u32).shard(), cohort);
-        let outcomes = thread.reader.read(&mut thread.memory, &spec.needs, values, cx);
+        let outcomes = match start {
+            Ok(values) => thread.reader.read(&mut thread.memory, &spec.needs, values, cx),
+            Err(frame) => {
+                thread.go_on_from(frame);
+                Vec::new()
+            }
+        };
         let doom = outcomes.into_iter().find_map(Result::err);
         self.steps.push(Step { run, token, began: cx.agenda.now(), thread, doom, is_runnable: true, parent });
     }
@@ -165,6 +218,8 @@ impl Work {
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {
         let actor = self.actor.as_ref()?;
         let class = &cx.library[actor.class];
-        (class.checkpoints != Checkpoints::Never).then(|| self.caller.pack(actor, actor.memory.refs(), class.large, cx))
+        let saved = Saved { actor: Some(actor.clone()), midway: None, is_capture: false };
+        (class.checkpoints != Checkpoints::Never)
+            .then(|| self.caller.pack(&saved, actor.memory.refs(), class.large, cx))
     }
 }

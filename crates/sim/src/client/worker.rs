@@ -29,6 +29,7 @@ impl Worker {
 
     pub fn release_code(&mut self, cx: &mut Context) {
         if let Some(work) = &mut self.work {
+            work.captures.release_base(&mut work.caller);
             work.caller.release_code(cx);
         }
     }
@@ -121,6 +122,7 @@ impl Worker {
         if !session.work().next_order().is_some_and(|order| is_free || order.is_task()) {
             // Otherwise what has been held back stays unwritten, for a crash to lose.
             if is_free {
+                work.captures.end(&mut work.caller, cx);
                 work.caller.flush(cx);
             }
             return false;
@@ -145,8 +147,15 @@ impl Worker {
             None => step.thread.run(caller, cx),
         };
         match pause {
-            Pause::Blocked(_) => caller.flush(cx),
+            Pause::Blocked(_) => {
+                work.captures.end(caller, cx);
+                caller.flush(cx)
+            }
             Pause::Computing(time) => {
+                work.consider_savepoint(index, cx);
+                if cx.library.capture_percent > 0 && cx.rng.percent(50) {
+                    work.captures.end(&mut work.caller, cx);
+                }
                 cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, id)))
             }
             Pause::Minding(child) => work.obey(*child, Some(id), self.life, cx),

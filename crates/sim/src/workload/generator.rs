@@ -12,6 +12,8 @@ use crate::rng::Rng;
 /// Enough to outlast every crash that a run can cause.
 pub const AMPLE_RETRIES: u32 = 1_000;
 const MAX_DEPTH: usize = 3;
+/// Some may leave for good, and two must be left.
+const MIN_UNLIKE_NODES: usize = 5;
 
 #[derive(Clone, Debug, Default)]
 pub struct Workload {
@@ -148,6 +150,9 @@ impl Workload {
             let placement = generator.soft_placement();
             scripts.push(divergence::draw(&mut generator.library, &mut rng, placement).script);
         }
+        let mut rng = Rng::new(seed, "captures");
+        generator.library.capture_percent = rng.pick(&[0, 0, 20, 80]);
+        generator.library.has_unlike_machines = nodes >= MIN_UNLIKE_NODES && rng.percent(50);
         Workload { library: generator.library, scripts }
     }
 }

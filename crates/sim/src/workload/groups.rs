@@ -14,7 +14,7 @@ pub const DESKS_PER_NODE: usize = 2;
 pub const SIDE_LABEL: &str = "side";
 
 /// What a script asks for the tasks and actors that it submits next.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Wish {
     /// A group, and perhaps one bundle. The job takes a desk there, and nothing else.
     pub seat: Option<(Slot, Option<u32>)>,

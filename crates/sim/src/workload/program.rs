@@ -138,6 +138,10 @@ pub struct Library {
     pub max_retries: u32,
     /// Workers die now and then as something reaches them by a hotline.
     pub crashes_on_hotlines: bool,
+    /// How often a worker takes a savepoint as a step begins to compute, or an image of an actor that has no pickle.
+    pub capture_percent: usize,
+    /// A worker may find that it cannot restore those.
+    pub has_unlike_machines: bool,
     /// Added to every argument list and small value, to make logs grow.
     pub padding_bytes: usize,
 }
