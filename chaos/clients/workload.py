@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import upwell
-from chaos.clients import extras, ordinary, programs, races, shortcuts
+from chaos.clients import extras, imaged, ordinary, programs, races, shortcuts
 from chaos.clients.maker import Maker
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
@@ -91,6 +91,7 @@ class Workload:
             self.swarm: 0.6,
             self.ordinary_program: 3,
             self.unreplayable_programs: 0.5,
+            self.imaged_program: 0.6,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
@@ -320,6 +321,11 @@ class Workload:
     def ordinary_program(self) -> None:
         kind, count = self.random.choice(ordinary.KINDS), self.random.randint(*ORDINARY_ITEMS)
         act = functools.partial(ordinary.run, kind, count, self.random.choice(ORDINARY_PAUSES_S), self._marker())
+        self.recorder.do("ordinary", act, dict, program=kind, count=count)
+
+    def imaged_program(self) -> None:
+        kind, count = self.random.choice(list(imaged.KINDS)), self.random.randint(*ORDINARY_ITEMS)
+        act = functools.partial(imaged.run, kind, count, self._marker())
         self.recorder.do("ordinary", act, dict, program=kind, count=count)
 
     def unreplayable_programs(self) -> None:
