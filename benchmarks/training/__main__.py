@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--start-at", type=float, metavar="UNIX_TIME", help="begin measuring then, and not once all are warm")
     add("--section-nodes", type=int, default=SECTION_NODES, help="the most nodes in a section (default: %(default)s)")
     add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
+    add("--mujoco", action="store_true", help="another job: real MuJoCo, which cannot be pickled, for the busy loops")
     add("--run-ahead", action="store_true", help="let the whole job run ahead of the log, which weakens the promises")
 
     add = parser.add_argument_group("a fault, half way unless it is said").add_mutually_exclusive_group().add_argument
@@ -105,7 +106,11 @@ def start_cluster(args: argparse.Namespace, progress: Progress) -> Cluster:
 
 
 def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progress) -> dict:
-    engine = Engine(args.engine, args.declared)
+    engine, rate = Engine(args.engine, args.declared), 0.0
+    if args.mujoco:
+        from . import physics  # Nothing else needs MuJoCo.
+
+        rate = physics.calibrate()
     engine.connect(args.run_ahead, address=cluster.address if cluster else args.address)
     nodes = engine.working_nodes()
     cpus = round(sum(nodes.values()))
@@ -119,7 +124,7 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
         fault = functools.partial(run_command, args.fault, progress)
 
     progress.say(f"training with {simulators} simulators for {args.seconds:g} s, seed {args.seed}")
-    driver = Driver(engine, args.declared, args.seed, simulators, progress, args.section_nodes)
+    driver = Driver(engine, args.declared, args.seed, simulators, progress, args.section_nodes, physics_per_ms=rate)
     window = driver.run(args.seconds, fault, args.start_at, faults_at_s=args.faults_at)
     if args.record:
         args.record.write_bytes(pickle.dumps(driver.records[0]))
@@ -127,7 +132,7 @@ def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progres
     tallies = driver.judge(window, spared)
     engine.api.shutdown()
     return {
-        **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared", "run_ahead")},
+        **{name: getattr(args, name) for name in ("engine", "seed", "seconds", "declared", "run_ahead", "mujoco")},
         "durability": args.durability if cluster and args.engine == "upwell" else None,
         **{"nodes": len(nodes), "cores": cores, "simulators": simulators, "updates": len(driver.records[0].updates)},
         **figures(tallies, window, cores),

@@ -4,7 +4,9 @@ The learner is replayed from the samples that the record says it was given, the 
 and the replay shards from the episodes' fragments. The shards must then give those very samples, which closes the loop.
 """
 
+import os
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -39,8 +41,9 @@ def check(record: Record, seeds: list[int] | None = None) -> Verdict:
     verdict = Verdict([0] * len(record.episodes), list(record.failures))
     seeds = seeds or weights_seeds(record)
     _replay_learner(record, verdict)
-    for index in range(len(record.episodes)):
-        _replay_simulator(record, index, seeds, verdict)
+    # Real physics takes as long again as it did, but MuJoCo lets other threads run.
+    with ThreadPoolExecutor(os.cpu_count() if record.physics_per_ms else 1) as pool:
+        list(pool.map(lambda index: _replay_simulator(record, index, seeds, verdict), range(len(record.episodes))))
     for index in range(record.shards):
         _replay_shard(record, index, verdict)
     if record.final is None:
@@ -89,8 +92,19 @@ def _replay_learner(record: Record, verdict: Verdict) -> None:
     _judge(verdict, "the learner", fault, learner.state(), record.final and record.final.learner)
 
 
+def _simulator(record: Record, index: int) -> tuple[Callable[[int, float], int], Callable[[], int]]:
+    """How to step it, and how to ask for its state."""
+    if not record.physics_per_ms:
+        simulator = model.Simulator(record.seed, index)
+        return lambda action, _ms: simulator.step(action), simulator.state
+    from .physics import World  # Nothing else needs MuJoCo.
+
+    world = World(record.seed, index, record.physics_per_ms)
+    return world.step, world.state
+
+
 def _replay_simulator(record: Record, index: int, seeds: list[int], verdict: Verdict) -> None:
-    simulator = model.Simulator(record.seed, index)
+    step, state = _simulator(record, index)
     observation, version, draw, stopped, fault = 0, 0, 0, False, None
     for number, episode in enumerate(record.episodes[index]):
         if stopped or version >= len(seeds):
@@ -99,8 +113,8 @@ def _replay_simulator(record: Record, index: int, seeds: list[int], verdict: Ver
         weights_seed = seeds[version]
         length = model.weights_length(weights_seed)
         observations = [observation]
-        for _ in model.steps_ms(record.seed, index, number):
-            observation = simulator.step(model.word(weights_seed, observation % length) ^ draw)
+        for ms in model.steps_ms(record.seed, index, number):
+            observation = step(model.word(weights_seed, observation % length) ^ draw, ms)
             observations.append(observation)
         rewards_digest = model.mix(*map(model.reward, observations[:-1]))
         shuffle = episode.shuffle if model.is_shuffled(record.seed, index, number) else 0
@@ -121,7 +135,7 @@ def _replay_simulator(record: Record, index: int, seeds: list[int], verdict: Ver
             version, stopped = episode.offer.version, episode.offer.stop
     if not fault and not stopped:
         fault = "its episodes ended before the learner said to stop"
-    _judge(verdict, f"simulator {index}", fault, simulator.state(), record.final and record.final.simulators[index])
+    _judge(verdict, f"simulator {index}", fault, state(), record.final and record.final.simulators[index])
 
 
 def _replay_shard(record: Record, index: int, verdict: Verdict) -> None:

@@ -65,6 +65,7 @@ class Driver:
         progress: Progress,
         section_nodes: int = SECTION_NODES,
         lasting: bool = False,
+        physics_per_ms: float = 0,
     ):
         """A `lasting` run takes no timings and keeps its record on disk, so that only the engine could grow."""
         self._engine, self._api, self._progress = engine, engine.api, progress
@@ -72,12 +73,15 @@ class Driver:
         self._nodes = engine.working_nodes()
         # The same path on every machine, whatever its nodes' environments say.
         folder = None if lasting else f"/dev/shm/upwell-training-{secrets.token_hex(8)}"
-        self._layouts = lay_out(work.Setup(engine.name, declared, seed, folder), self._nodes, simulators, section_nodes)
+        setup = work.Setup(engine.name, declared, seed, folder, physics_per_ms=physics_per_ms)
+        self._layouts = lay_out(setup, self._nodes, simulators, section_nodes)
         new_list = Spool if lasting else list
         self.records = [
             Record(layout.setup.seed, layout.shards, [new_list() for _ in range(layout.simulators)], new_list())
             for layout in self._layouts
         ]
+        for record in self.records:
+            record.physics_per_ms = physics_per_ms
         self._unfinished = [set(range(layout.simulators)) for layout in self._layouts]
         self._episodes = 0
 

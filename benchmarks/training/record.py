@@ -84,6 +84,7 @@ class Record:
     # For each simulator, in order.
     episodes: list[list[Episode]]
     updates: list[Update] = field(default_factory=list)
+    physics_per_ms: float = 0
     stop: Receipt | None = None
     final: FinalStates | None = None
     # Calls that raised, or never returned.

@@ -37,7 +37,8 @@ def render(result: dict) -> str:
     lines = [
         "",
         f"{result['engine']}: {result['nodes']} nodes, {result['cores']} cores, {result['simulators']} simulators, "
-        f"{describe_mode(result['declared'], result['run_ahead'])}, seed {result['seed']}",
+        f"{describe_mode(result['declared'], result['run_ahead'])}, seed {result['seed']}"
+        + (", with MuJoCo" if result.get("mujoco") else ""),
         "",
         "Measured before the fault" if fault else f"Measured over {result['seconds']:g} s",
         _row("useful utilisation", _percent(result["utilisation"])),

@@ -76,10 +76,14 @@ class Section:
                 classes[cls] = engine.actor(cls, deterministic=True, num_cpus=cpus)
             return engine.near(node, classes[cls]).remote(*args)
 
+        kind: type = work.Simulator
+        if setup.physics_per_ms:
+            from .physics import Simulator  # Nothing else needs MuJoCo.
+
+            kind = Simulator
+
         with engine.batch():
-            self._simulators = [
-                start(work.Simulator, home, layout.cpus_each, setup, index) for index, home in enumerate(homes)
-            ]
+            self._simulators = [start(kind, home, layout.cpus_each, setup, index) for index, home in enumerate(homes)]
         self._services = work.Services(
             learner=start(work.Herald, layout.nodes[-1], 0, setup, weights)
             if weights

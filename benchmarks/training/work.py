@@ -27,6 +27,8 @@ class Setup(NamedTuple):
     trace_folder: str | None
     # A section numbers its simulators from 0, and the trace from this.
     first_simulator: int = 0
+    # With MuJoCo, how many of its steps stand for a millisecond of a busy loop.
+    physics_per_ms: float = 0
 
     @property
     def trace_name(self) -> str:
