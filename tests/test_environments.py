@@ -162,6 +162,41 @@ def test_libraries_are_told_how_many_cores_their_task_has(monkeypatch):
     assert upwell.get(threads.options(num_cpus=2.5).remote("and a child's")) == ["2", "1"]
 
 
+def test_a_cancellation_does_not_leave_a_worker_between_two_environments(tmp_path):
+    (tmp_path / "things.py").write_text("class Thing: pass")
+    (tmp_path / "program.py").write_text(
+        """
+import importlib, pathlib, sys, time, upwell
+from things import Thing
+
+changing = pathlib.Path(__file__).with_name("changing")
+
+class SlowFinder:
+    find_spec = staticmethod(lambda *_: None)
+
+    def invalidate_caches(self):
+        sys.meta_path.remove(self)
+        changing.touch()
+        time.sleep(1)
+
+@upwell.remote
+def is_current(slows_next_change=False):
+    sys.meta_path += [SlowFinder()] * slows_next_change
+    return Thing is importlib.import_module("things").Thing
+
+upwell.init(num_cpus=1)
+upwell.get(is_current.remote(True))
+other = is_current.options(runtime_env={"env_vars": {"OTHER": "1"}}).remote()
+while not changing.exists() and not upwell.wait([other], timeout=0.01)[0]:
+    pass
+upwell.cancel(other)
+upwell.wait([other])
+assert upwell.get(is_current.remote())
+"""
+    )
+    subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=120)
+
+
 def test_a_function_keeps_one_copy_of_a_module_however_many_environments_its_worker_has_seen(tmp_path):
     (tmp_path / "things.py").write_text("class Thing: pass")
     (tmp_path / "program.py").write_text(

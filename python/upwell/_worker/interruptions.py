@@ -9,6 +9,7 @@ import time
 from typing import TYPE_CHECKING
 
 from upwell._process import process
+from upwell._worker.library import ENTERING
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -61,7 +62,10 @@ def listen(performer: Performer) -> None:
 
 
 def _is_importing(frame: FrameType | None) -> bool:
-    """An import that is cut short can leave a package broken for the worker's later tasks, or swallow the exception."""
-    while frame and not frame.f_code.co_filename.startswith("<frozen importlib."):
+    """An import that is cut short can leave a package broken for the worker's later tasks, or swallow the exception.
+
+    So can a change from one program's modules to another's.
+    """
+    while frame and not (frame.f_code is ENTERING or frame.f_code.co_filename.startswith("<frozen importlib.")):
         frame = frame.f_back
     return frame is not None

@@ -87,6 +87,10 @@ class Library:
                     cache.pop(key, None)
 
 
+ENTERING = Library._enter.__code__
+"""What no cancellation may cut short."""
+
+
 def _remember(cache: dict[bytes, Loaded], key: bytes, loaded: Loaded) -> None:
     cache[key] = loaded
     for oldest in list(cache)[:-_CACHE_LIMIT]:
