@@ -507,6 +507,9 @@ code. The argument that equalled that PID was left out of the comparison. The re
 A re-run now looks each value up by its content, whether or not it has asked.
 `test_a_number_that_equals_a_pid_by_chance_is_no_divergence_though_only_a_cold_worker_asked` gives the same warning without that.
 
+The first cure covered only tasks. In a later run an async actor died because a replayed reply differed, just after it had drawn 1140, which could have
+been its PID. A staged test gave the same death, so calls are covered too. That the run met this very case is an inference.
+
 ## Cached code outlived the modules that it was loaded with
 
 One `make chaos` run had a task fail with `cannot pickle 'generator' object`, for a function that it had submitted many times. A worker sets the user's
@@ -514,6 +517,9 @@ modules aside when it changes to another program or `runtime_env`, and keeps eig
 function could use a copy of a module that imports no longer gave. Its classes then failed `isinstance`, and its helpers were pickled by value. The
 cache now forgets a function with its modules. The generator was a second bug: `upwell.unrecorded()` kept one in each function that it decorated, so
 such a function could never be sent from a script. Each has a test, in `test_environments.py` and `test_inputs.py`.
+
+A run that probably had this cure failed once more with a `TypeError` from a submission, whose message was not kept. Reading found a second way to the
+same state: a cancellation could strike while the modules were being exchanged. It now waits, as it does for an import. That too has a test.
 
 ## Found on sixty machines
 

@@ -450,6 +450,36 @@ def test_a_number_that_equals_a_pid_by_chance_is_no_divergence_though_only_a_col
     assert sent == ["first", number - 1, number, number + 1] and not testbed.warnings()
 
 
+@upwell.remote
+class Echo:
+    """Its generator keeps it from being checkpointed, so it is always replayed from the start."""
+
+    def __init__(self):
+        self.obstacle = (_ for _ in ())
+
+    def ask_pid(self, cache):
+        with upwell.unrecorded():
+            is_cold = not cache.exists()
+        if is_cold:
+            pid = os.getpid()
+            with upwell.unrecorded():
+                cache.write_text(str(pid))
+
+    def echo(self, number):
+        return f"drew {number}"
+
+
+@pytest.mark.parametrize("max_concurrency", [1, 2])
+def test_a_reply_that_holds_a_pid_by_chance_is_no_divergence_though_only_a_cold_worker_asked(testbed, max_concurrency):
+    cache = pathlib.Path(testbed.cluster.directory, "pid")
+    actor = Echo.options(max_concurrency=max_concurrency).remote()
+    upwell.get(actor.ask_pid.remote(cache))
+    upwell.get(actor.echo.remote(cache.read_text()))
+    testbed.kill_node_of("Echo")
+    assert upwell.get(actor.echo.remote(1)) == "drew 1"
+    assert "checkpoint" in " ".join(testbed.warnings())
+
+
 def test_a_function_that_is_decorated_as_unrecorded_can_travel_by_value(testbed):
     @upwell.unrecorded()
     def draw():

@@ -17,7 +17,8 @@ FAILED = dumps("failed")
 
 
 def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failure]:
-    if _locations.told and returns == 1:
+    may_mask = _locations.told or _locations.reruns
+    if may_mask and returns == 1:
         returned = _locations.masked(returned)
     if returns == 1 and (simple := pickle_simple(returned)):
         return [simple]
@@ -26,7 +27,7 @@ def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failu
     values = [returned] if returns == 1 else list(returned)
     if len(values) != returns:
         raise ValueError(f"{label} returned {len(values)} values, but num_returns={returns}.")
-    if _locations.told and returns > 1:
+    if may_mask and returns > 1:
         values = list(map(_locations.masked, values))
     thread.returning = True
     try:

@@ -168,6 +168,8 @@ class Worker:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
         kind, digest_of, checkpoint = run.kind, None, None
+        if run.replaying or run.finished:
+            _locations.reruns.add(run.id)
         if run.gpus:
             gpus.use(run.gpus)
         results: list[Outgoing | Failure]
@@ -186,8 +188,6 @@ class Worker:
                     function = thread.function = loaded.target
                     thread.attachment = loaded.attachment
                     self._output.driver = run.driver
-                    if run.replaying and not run.deterministic:
-                        _locations.reruns.add(run.id)
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)

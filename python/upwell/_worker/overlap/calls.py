@@ -79,6 +79,8 @@ class Overlap(abc.ABC):
         self._performer.act_for(None)
         self._open[run.id] = performance
         self._lulls.begin_call(run.id)
+        if run.replaying or run.finished:
+            _locations.reruns.add(run.id)
         self._begin(Call(run, performance.label), performance, lambda: find_method(performance.label))
         if self._performer.is_cancelled(run.id):
             self.cancel(run.id)
@@ -108,6 +110,7 @@ class Overlap(abc.ABC):
     def _forget(self, call: Call) -> None:
         call.is_over = True
         _locations.readers.pop(call.id, None)
+        _locations.reruns.discard(call.id)
         self._lulls.end_call(call.id)
         del self._open[call.id]
         if self._is_awaited or self._leaving:  # To take the lock for every call would halve their rate.
