@@ -347,6 +347,10 @@ class Recorder:
         """Whether the step has yet to get past all that it did in earlier attempts."""
 
     @staticmethod
+    def has_diverged() -> bool:
+        """Whether a replay in this process has differed, and has gone on."""
+
+    @staticmethod
     def set_paused(is_paused: bool) -> bool:
         """Returns whether it was."""
 

@@ -296,6 +296,35 @@ def test_a_replay_that_cannot_follow_its_turns_names_the_method(testbed, on_dive
     assert "nap ended sooner than before" in until(testbed.warnings)[0]
 
 
+def test_a_replay_that_has_differed_does_not_wait_long_for_a_thread_that_it_no_longer_feeds(testbed):
+    @remote(on_divergence="warn")
+    class Logger(Replayed):
+        def __init__(self):
+            self.reader, self.writer = os.pipe()
+            self.news = queue.Queue()
+            threading.Thread(target=self.copy, daemon=True).start()
+
+        def copy(self):
+            while self.news.get():
+                os.read(self.reader, 1)
+
+        def log(self, sink):
+            is_first_run = not upwell.get_runtime_context().was_current_actor_reconstructed
+            get(sink.add.remote(is_first_run))
+            os.write(self.writer, b"." * is_first_run)
+            self.news.put(True)
+            time.sleep(0.2)
+            get(sink.add.remote("logged"))
+            time.sleep(600 * is_first_run)
+
+    logger, sink = Logger.remote(), Sink.remote()
+    logging = logger.log.remote(sink)
+    until(lambda: "logged" in get(sink.read.remote()))
+    testbed.kill_node_of("Logger")
+    get(logging, timeout=50)
+    assert "Logger.log was run again" in until(testbed.warnings)[0]
+
+
 def test_a_librarys_thread_that_runs_the_actors_code_is_not_lost_to_a_checkpoint(testbed):
     @remote
     class Ticker:

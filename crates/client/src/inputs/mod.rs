@@ -39,6 +39,8 @@ pub struct Inputs {
     is_concurrent: bool,
     /// Its steps take turns with other threads or coroutines.
     pub has_strands: bool,
+    /// The replay of one of its steps has differed, and it has gone on regardless.
+    has_diverged: bool,
 }
 
 #[derive(Default)]
@@ -87,6 +89,7 @@ impl RecordedInputs for Inputs {
     }
 
     fn handle_caught_up(&mut self, step: TaskId, forked: bool) {
+        self.has_diverged |= forked;
         self.advance(step, |inputs| (inputs.has_history, inputs.has_forked) = (false, forked));
     }
 

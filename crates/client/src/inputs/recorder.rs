@@ -141,6 +141,10 @@ impl Recorder<'_> {
         inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_forked))
     }
 
+    pub fn has_diverged(self) -> bool {
+        self.0.author.exchange.lock().is_ok_and(|state| state.session.inputs.has_diverged)
+    }
+
     pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
         self.with_tape(site, |tape, key, timeline| tape.read_clock(key, clock, timeline))
             .unwrap_or_else(|| self.peek_clock(clock))

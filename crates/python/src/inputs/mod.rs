@@ -85,6 +85,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn has_diverged() -> bool {
+        recorder().is_some_and(|it| it.has_diverged())
+    }
+
+    #[staticmethod]
     fn set_paused(is_paused: bool) -> bool {
         client::Recorder::set_paused(is_paused)
     }

@@ -15,7 +15,7 @@ import time
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from upwell._native import Performer, SessionLost
+from upwell._native import Performer, Recorder, SessionLost
 from upwell._worker.overlap import blocking
 from upwell._worker.overlap.origins import Origin, origins, users_frames
 from upwell._worker.overlap.positions import position_of
@@ -52,6 +52,11 @@ class _Mutex(_thread.RLock):  # type: ignore[misc]
     """Keeps the methods that `blocking` replaces."""
 
     __enter__, __exit__ = _thread.RLock.__enter__, _thread.RLock.__exit__
+
+
+def _turn_patience_s() -> float:
+    """After a divergence a strand may well be waiting for something that nobody will do this time."""
+    return _SEARCH_S if Recorder.has_diverged() else _TURN_PATIENCE_S
 
 
 class Turns:
@@ -287,7 +292,7 @@ class Turns:
                 holder.trap.set(frames[0])
             holder.part.turns.popleft()
             self._preempt(holder)
-        elif not holder.is_pinned and held_s > _TURN_PATIENCE_S + _SEARCH_SLOWDOWN * took_s:
+        elif not holder.is_pinned and held_s > _turn_patience_s() + _SEARCH_SLOWDOWN * took_s:
             self.diverge(holder, "did not come to the place where it had let others run")
 
     def _has_searched(self, holder: Strand, held_s: float, took_s: float) -> bool:
