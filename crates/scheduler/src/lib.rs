@@ -4,6 +4,7 @@
 //! load reports.
 
 mod bundles;
+mod cost;
 mod gang;
 mod global;
 mod gpus;

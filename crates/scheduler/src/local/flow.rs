@@ -2,9 +2,10 @@
 
 use upwell_protocol::{Class, Duration, NodeId, Parcel, Shape, ShardId, TaskId, Time, Want};
 
-use super::queue::{End, PATIENCE, Queue, TRIFLE};
+use super::queue::{End, Queue};
 use super::{Local, Mobility};
 use crate::RunTime;
+use crate::cost::{BULK_MOVE_WORK, LEAST_MOVE_TIME};
 
 /// Brief tasks wait for a move's time divided by this, so that several leave together.
 const GATHERING: u32 = 2;
@@ -30,7 +31,7 @@ impl Local {
     /// One of this shard's own tasks has been surrendered for credit at `node`, which has `cpu` in all.
     pub fn note_credit_spent(&mut self, now: Time, task: TaskId, node: NodeId, cpu: i64, want: &Want) {
         if self.overflow.has_begun() && can_flow(&want.shape) && want.may_queue {
-            self.helpers.widen(now, node, cpu, want, self.move_time);
+            self.helpers.widen(now, node, cpu, want, self.costs.move_time());
             self.helpers.note_departure(now, task, node, want);
         }
     }
@@ -51,18 +52,24 @@ impl Local {
             self.last_run_time = run_time;
         }
         let is_assumed = !run_time.is_known && self.last_run_time.is_known && self.overflow.is_lasting();
-        if is_assumed && self.last_run_time.usual >= TRIFLE && can_flow(shape) { self.last_run_time } else { run_time }
+        if is_assumed && self.last_run_time.usual >= BULK_MOVE_WORK && can_flow(shape) {
+            self.last_run_time
+        } else {
+            run_time
+        }
     }
 
     fn flows(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> bool {
-        self.overflow.is_lasting() && *mobility == Mobility::Free && queue.run_time >= TRIFLE && can_flow(shape)
+        self.overflow.is_lasting() && *mobility == Mobility::Free && queue.run_time >= BULK_MOVE_WORK && can_flow(shape)
     }
 
     /// From the first sign of lasting overflow, so that the first helpers too are found for parcels.
     pub(super) fn parcel(&self, (shape, mobility): &(Shape, Mobility), queue: &Queue) -> Option<Parcel> {
-        let may_flow =
-            self.overflow.has_begun() && *mobility == Mobility::Free && queue.run_time >= TRIFLE && can_flow(shape);
-        if may_flow { queue.flow_parcel(self.move_time) } else { queue.parcel(self.move_time) }
+        let may_flow = self.overflow.has_begun()
+            && *mobility == Mobility::Free
+            && queue.run_time >= BULK_MOVE_WORK
+            && can_flow(shape);
+        if may_flow { queue.flow_parcel(self.costs) } else { queue.parcel(self.costs) }
     }
 
     /// The queues that a helper has room for, and when each should make use of it. The results of another shard's tasks
@@ -72,8 +79,8 @@ impl Local {
             self.flows(key, queue) && queue.shallowest().owner() == here && self.helpers.have_room_for(&key.0)
         });
         open.map(|(key, queue)| {
-            let gathering = queue.flow_parcel(self.move_time).map_or(Duration::ZERO, |parcel| parcel.takes / GATHERING);
-            (key, queue, queue.shallowest_since() + gathering.max(PATIENCE))
+            let gathering = queue.flow_parcel(self.costs).map_or(Duration::ZERO, |parcel| parcel.takes / GATHERING);
+            (key, queue, queue.shallowest_since() + gathering.max(LEAST_MOVE_TIME))
         })
     }
 
@@ -88,7 +95,7 @@ impl Local {
         let (helper, mut tasks) = (self.helpers.best(&key.0)?, Vec::new());
         // Younger tasks share the trip, unless they are next for a core here.
         let should_leave = |queue: &Queue| {
-            let is_due = queue.shallowest_since() + PATIENCE <= now || queue.len > cores;
+            let is_due = queue.shallowest_since() + LEAST_MOVE_TIME <= now || queue.len > cores;
             is_due && queue.shallowest().owner() == here
         };
         // A parcel leaves whole, even if that overfills the window, or trips would become ever smaller.
@@ -106,7 +113,7 @@ impl Local {
 
     /// For a queue of brief tasks that flows: how many of them its helpers can be left to deal with.
     pub(super) fn left_to_helpers(&self, key: &(Shape, Mobility), queue: &Queue) -> Option<u32> {
-        let parcel = queue.flow_parcel(self.move_time).filter(|_| self.flows(key, queue))?;
+        let parcel = queue.flow_parcel(self.costs).filter(|_| self.flows(key, queue))?;
         Some((FLOOD_ROUND_TRIPS * self.helpers.windows()).saturating_mul(parcel.jobs))
     }
 
@@ -116,7 +123,7 @@ impl Local {
         match self.left_to_helpers(key, queue) {
             Some(left) if queue.len <= left => {
                 overflows_at.max(self.helpers.granted_at)
-                    + self.move_time * self.helpers.count().pow(2) / USUAL_HELPERS.pow(2)
+                    + self.costs.move_time() * self.helpers.count().pow(2) / USUAL_HELPERS.pow(2)
             }
             _ => overflows_at,
         }

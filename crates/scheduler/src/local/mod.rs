@@ -13,12 +13,11 @@ use upwell_protocol::{Class, Duration, Load, Resources, Seat, Shape, TaskId, Tim
 
 use self::helpers::Helpers;
 use self::overflow::OverflowMeter;
-use self::queue::{Arrival, BRIEF, End, PATIENCE, Queue, TRIFLE, travels_in_parcels};
+use self::queue::{Arrival, End, Queue};
 use crate::RunTime;
+use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME, LONGEST_USUAL, MOST_KEPT_WORK};
 use crate::gpus::Gpus;
 
-/// A job that moves gets its result home about this many saves later than one that starts at once.
-const SAVES_PER_MOVE: u32 = 3;
 /// Jobs that have been passed on twice stay, unless none has started for this long.
 /// They must not starve beside idle cores.
 const RELUCTANCE: Duration = Duration::from_secs(1);
@@ -26,8 +25,6 @@ const RELUCTANCE: Duration = Duration::from_secs(1);
 const STARVATION: Duration = Duration::from_millis(100);
 /// ...and each such turn may leave one more parent blocked, so they are rationed.
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
-/// A worker keeps children while they come to no more than this, which a few round trips to other workers would cost.
-pub(crate) const MOST_KEPT_WORK: Duration = Duration::from_micros(600);
 /// How far [`Mobility::Guest`]s may overcommit a node.
 const GUEST_CPU: i64 = 2 * UNIT;
 
@@ -52,7 +49,7 @@ pub struct Local {
     gpus: Gpus,
     queues: BTreeMap<(Shape, Mobility), Queue>,
     next_starved_turn: Time,
-    move_time: Duration,
+    costs: Costs,
     overflow: OverflowMeter,
     helpers: Helpers,
     /// Of the latest task of this node's own whose function was known.
@@ -63,8 +60,8 @@ impl Local {
     pub fn new(total: Resources) -> Self {
         let gpus = Gpus::new(total.gpus());
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
-        let (queues, next_starved_turn, overflow, helpers, last_run_time) = Default::default();
-        Local { load, gpus, queues, next_starved_turn, move_time: PATIENCE, overflow, helpers, last_run_time }
+        let (queues, next_starved_turn, costs, overflow, helpers, last_run_time) = Default::default();
+        Local { load, gpus, queues, next_starved_turn, costs, overflow, helpers, last_run_time }
     }
 
     pub fn load(&self) -> &Load {
@@ -73,11 +70,11 @@ impl Local {
 
     /// Tells how slow the network and the disks are, and so what moving a job costs.
     pub fn set_save_time(&mut self, save_time: Duration) {
-        self.move_time = (save_time * SAVES_PER_MOVE).max(PATIENCE);
+        self.costs = Costs { save_time };
     }
 
     pub fn move_time(&self) -> Duration {
-        self.move_time
+        self.costs.move_time()
     }
 
     /// Those that actors do not hold, or else one.
@@ -88,23 +85,27 @@ impl Local {
     /// How much work a worker may keep to itself, if tasks that take this long are worth keeping at all. Where tasks
     /// have only one core, one that is submitted can start no sooner than its parent would reach it, except by a move.
     pub fn allowance(&self, takes: Duration) -> Option<Duration> {
-        let allowance = if self.task_cores() == 1 { self.move_time } else { MOST_KEPT_WORK };
+        let allowance = if self.task_cores() == 1 { self.costs.move_time() } else { MOST_KEPT_WORK };
         // Kept children take CPU that the node cannot pass on, and that its producers need to keep their pace.
-        (takes <= allowance.min(BRIEF)).then_some(if self.overflow.is_heavy() { Duration::ZERO } else { allowance })
+        (takes <= allowance.min(LONGEST_USUAL)).then_some(if self.overflow.is_heavy() {
+            Duration::ZERO
+        } else {
+            allowance
+        })
     }
 
     /// Whether jobs are waiting that take less time than a letter does.
     pub fn has_brief_queue(&self) -> bool {
         self.queues
             .iter()
-            .any(|((_, mobility), queue)| *mobility == Mobility::Visitor || queue.is_dear_to_move(self.move_time))
+            .any(|((_, mobility), queue)| *mobility == Mobility::Visitor || queue.is_dear_to_move(self.costs))
     }
 
     /// Whether all that waits here will have run before a task from elsewhere could arrive.
     pub fn is_calm(&self) -> bool {
         self.queues.iter().all(|((_, mobility), queue)| match mobility {
-            Mobility::Visitor => queue.is_short_visit(self.move_time, self.task_cores()),
-            _ => queue.is_short(self.move_time, self.task_cores()),
+            Mobility::Visitor => queue.is_short_visit(self.costs, self.task_cores()),
+            _ => queue.is_short(self.costs, self.task_cores()),
         })
     }
 
@@ -129,7 +130,7 @@ impl Local {
     /// For a job that another node has passed on, and that is still [`Mobility::Free`].
     pub fn push_visitor(&mut self, now: Time, job: TaskId, shape: Shape, depth: u16, run_time: impl Into<RunTime>) {
         let run_time = run_time.into();
-        let mobility = if run_time.usual >= TRIFLE && travels_in_parcels(run_time.quick, self.move_time) {
+        let mobility = if run_time.usual >= BULK_MOVE_WORK && self.costs.outweigh(run_time.quick) {
             Mobility::Visitor
         } else {
             Mobility::Free
@@ -157,7 +158,9 @@ impl Local {
         };
         let starved = (now >= self.next_starved_turn).then(|| startable.find(is_starved)).flatten();
         let has_given_way = |((shape, mobility), queue): &(&(Shape, Mobility), &Queue)| {
-            *mobility == Mobility::Visitor && *shape == first.0 && now - queue.shallowest_since() >= self.move_time / 2
+            *mobility == Mobility::Visitor
+                && *shape == first.0
+                && now - queue.shallowest_since() >= self.costs.move_time() / 2
         };
         let first =
             self.queues.iter().find(has_given_way).filter(|_| first.1 == Mobility::Free).map_or(first, |(key, _)| key);
@@ -275,13 +278,13 @@ impl Local {
             let since = queue.shallowest_since();
             match mobility {
                 Mobility::Pinned => None,
-                Mobility::Guest => Some((key, queue, since + PATIENCE)),
+                Mobility::Guest => Some((key, queue, since + LEAST_MOVE_TIME)),
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since.max(queue.served_at) + RELUCTANCE)),
-                Mobility::Visitor => Some((key, queue, queue.visit_ends_at(self.move_time, self.task_cores()))),
+                Mobility::Visitor => Some((key, queue, queue.visit_ends_at(self.costs, self.task_cores()))),
                 Mobility::Free => {
-                    Some((key, queue, self.asks_at(key, queue, queue.overflows_at(self.move_time, self.task_cores()))))
+                    Some((key, queue, self.asks_at(key, queue, queue.overflows_at(self.costs, self.task_cores()))))
                 }
             }
         })
@@ -311,7 +314,7 @@ impl Local {
     /// Gives up a job of the kind that credit was asked for, if one is still waiting.
     pub fn surrender(&mut self, now: Time, want: &Want) -> Option<TaskId> {
         let is_willing = |mobility, queue: &Queue, at| {
-            at <= now || (mobility == Mobility::Free && !queue.is_worth_keeping(self.move_time, self.task_cores()))
+            at <= now || (mobility == Mobility::Free && !queue.is_worth_keeping(self.costs, self.task_cores()))
         };
         let mut alike = self
             .movable()

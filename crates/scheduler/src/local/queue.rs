@@ -5,16 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use upwell_protocol::{Duration, Parcel, TaskId, Time};
 
 use crate::RunTime;
+use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 
-/// How long a job waits here, at least, before another node is worth a move.
-pub(super) const PATIENCE: Duration = Duration::from_micros(1000);
-/// A queue of jobs that are known to be briefer than this is left alone while waiting is quicker than moving.
-pub(super) const BRIEF: Duration = Duration::from_micros(900);
 /// The longest that a trifle waits here.
 const LONG_PATIENCE: Duration = Duration::from_millis(200);
-/// Moving a task costs the two nodes more than running one this brief does, so a queue of them is left to drain...
-pub(super) const TRIFLE: Duration = Duration::from_micros(100);
-/// ...unless none has started for this long, because other work has the cores.
+/// A queue of trifles is left to drain, unless none has started for this long, because other work has the cores.
 pub(super) const STALL: Duration = Duration::from_millis(3);
 
 /// Jobs by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing on
@@ -45,10 +40,6 @@ pub(super) enum End {
     Deepest,
 }
 
-pub(super) fn travels_in_parcels(quick_time: Duration, move_time: Duration) -> bool {
-    quick_time < (move_time / 2).max(BRIEF) && move_time > PATIENCE
-}
-
 impl Queue {
     pub fn new(RunTime { usual, quick, .. }: RunTime) -> Self {
         Queue { run_time: usual, quick_time: quick, ..Queue::default() }
@@ -77,58 +68,62 @@ impl Queue {
     }
 
     /// When a job that is free to leave should, if `cores` serve the queue.
-    pub fn overflows_at(&self, move_time: Duration, cores: u32) -> Time {
+    pub fn overflows_at(&self, costs: Costs, cores: u32) -> Time {
         let since = self.shallowest_since();
         let stalls_after = |time| (since.max(self.served_at) + time).min(since + LONG_PATIENCE);
         match self.run_time {
-            run_time if run_time < TRIFLE => stalls_after(STALL.max(move_time)),
-            _ if self.is_short(move_time, cores) => stalls_after(move_time),
-            _ => since + PATIENCE,
+            run_time if run_time < BULK_MOVE_WORK => stalls_after(STALL.max(costs.move_time())),
+            _ if self.is_short(costs, cores) => stalls_after(costs.move_time()),
+            _ => since + LEAST_MOVE_TIME,
         }
     }
 
     /// A queue that overflows gives up half of what set it off, or it would do so again with every job that came.
-    pub fn is_worth_keeping(&self, move_time: Duration, cores: u32) -> bool {
-        self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time / 2
+    pub fn is_worth_keeping(&self, costs: Costs, cores: u32) -> bool {
+        self.is_dear_to_move(costs) && self.drains_in(cores) < costs.move_time() / 2
     }
 
     /// Enough jobs to keep a core busy for half as long as their move takes.
-    pub fn parcel(&self, move_time: Duration) -> Option<Parcel> {
-        let jobs = || (move_time / 2).div_duration_f32(self.run_time).ceil() as u32;
-        self.is_dear_to_move(move_time).then(|| Parcel { jobs: jobs(), takes: move_time })
+    pub fn parcel(&self, costs: Costs) -> Option<Parcel> {
+        let jobs = || (costs.move_time() / 2).div_duration_f32(self.expected()).ceil() as u32;
+        self.is_dear_to_move(costs).then(|| Parcel { jobs: jobs(), takes: costs.move_time() })
     }
 
     /// The same for a queue that flows, whose node has no CPU to spare for packets: enough to keep a core busy for as long
     /// as the move takes, and of tasks that are not quite brief too.
-    pub fn flow_parcel(&self, move_time: Duration) -> Option<Parcel> {
-        let jobs = || move_time.div_duration_f32(self.quick_time.max(TRIFLE)).ceil() as u32;
-        travels_in_parcels(self.quick_time, move_time).then(|| Parcel { jobs: jobs(), takes: move_time })
+    pub fn flow_parcel(&self, costs: Costs) -> Option<Parcel> {
+        let jobs = || costs.move_time().div_duration_f32(self.quick_time.max(BULK_MOVE_WORK)).ceil() as u32;
+        costs.outweigh(self.quick_time).then(|| Parcel { jobs: jobs(), takes: costs.move_time() })
     }
 
     /// When a queue of [`super::Mobility::Visitor`]s should leave, which costs them a second move.
-    pub fn visit_ends_at(&self, move_time: Duration, cores: u32) -> Time {
+    pub fn visit_ends_at(&self, costs: Costs, cores: u32) -> Time {
         let since = self.shallowest_since();
-        match self.is_short_visit(move_time, cores) {
-            true => (since.max(self.served_at) + move_time).min(since + LONG_PATIENCE),
-            false => since + PATIENCE,
+        match self.is_short_visit(costs, cores) {
+            true => (since.max(self.served_at) + costs.move_time()).min(since + LONG_PATIENCE),
+            false => since + LEAST_MOVE_TIME,
         }
     }
 
-    pub fn is_short_visit(&self, move_time: Duration, cores: u32) -> bool {
-        self.quick_time * self.len / cores < 2 * move_time
+    pub fn is_short_visit(&self, costs: Costs, cores: u32) -> bool {
+        self.quick_time * self.len / cores < 2 * costs.move_time()
     }
 
-    pub fn is_dear_to_move(&self, move_time: Duration) -> bool {
-        (TRIFLE..BRIEF).contains(&self.run_time) && move_time > PATIENCE
+    pub fn is_dear_to_move(&self, costs: Costs) -> bool {
+        self.run_time >= BULK_MOVE_WORK && costs.outweigh(self.expected())
     }
 
     /// Whether it is of brief jobs that will run here sooner than they would elsewhere.
-    pub fn is_short(&self, move_time: Duration, cores: u32) -> bool {
-        self.is_dear_to_move(move_time) && self.drains_in(cores) < move_time
+    pub fn is_short(&self, costs: Costs, cores: u32) -> bool {
+        self.is_dear_to_move(costs) && self.drains_in(cores) < costs.move_time()
     }
 
     fn drains_in(&self, cores: u32) -> Duration {
-        self.run_time * self.len / cores
+        self.expected() * self.len / cores
+    }
+
+    fn expected(&self) -> Duration {
+        RunTime { usual: self.run_time, quick: self.quick_time, is_known: true }.expected()
     }
 
     pub fn shallowest(&self) -> TaskId {

@@ -20,7 +20,8 @@ use upwell_protocol::{
 
 pub use self::litters::Newborn;
 use self::litters::{Kept, Litter, Litters, State};
-use self::pace::{Pace, TRIFLE};
+use self::pace::Pace;
+use crate::cost::SUBMIT_WORK;
 
 /// Children that nobody has asked for are submitted after this long, plus the time that it takes to make and run them.
 const PATIENCE: Duration = Duration::from_millis(50);
@@ -132,7 +133,7 @@ impl Nursery {
         });
         let new = spec.map(|spec| Litter::new(&child, spec, parent.children, work));
         parent.children += 1;
-        self.due_at = if self.litters.has_waiting() { self.due_at + 2 * TRIFLE } else { now + PATIENCE };
+        self.due_at = if self.litters.has_waiting() { self.due_at + 2 * SUBMIT_WORK } else { now + PATIENCE };
         Some(self.litters.add(child.args, new))
     }
 

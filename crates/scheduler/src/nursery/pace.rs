@@ -3,10 +3,8 @@
 use upwell_protocol::{Duration, Value};
 
 use crate::bundles::usual_after;
+use crate::cost::SUBMIT_WORK;
 
-/// Submitting a task that is briefer than this costs the parent and the node more than running it,
-/// so any number are kept.
-pub const TRIFLE: Duration = Duration::from_micros(12);
 /// A run counts as at most this many times the mean, since it may only have lost its core. Nor does a worker's clock
 /// tell anything finer than the tick.
 const MAX_SURPRISE: u32 = 2;
@@ -45,7 +43,7 @@ impl Pace {
     }
 
     fn work(&self) -> Option<Duration> {
-        self.brief.as_ref().map(|(_, mean)| if *mean < TRIFLE { Duration::ZERO } else { *mean })
+        self.brief.as_ref().map(|(_, mean)| if *mean < SUBMIT_WORK { Duration::ZERO } else { *mean })
     }
 
     /// The code for a child that was kept as this much work, unless it was kept as a trifle and no longer is one.
@@ -60,7 +58,7 @@ impl Pace {
             self.runs = (self.runs + 1).clamp(2, MEMORY);
             let took = took.min(*mean * MAX_SURPRISE + TICK);
             // Any number of trifles are kept, so only their mean will do.
-            *mean = if took < TRIFLE || *mean < TRIFLE {
+            *mean = if took < SUBMIT_WORK || *mean < SUBMIT_WORK {
                 (*mean * (self.runs - 1) + took) / self.runs
             } else {
                 usual_after(*mean, took)

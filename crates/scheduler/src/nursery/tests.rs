@@ -1,7 +1,7 @@
 use upwell_protocol::{CallerId, Epoch, ShardId};
 
 use super::*;
-use crate::local::MOST_KEPT_WORK;
+use crate::cost::MOST_KEPT_WORK;
 
 const CALLER: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 const CODE: TaskId = id(0);
@@ -63,7 +63,7 @@ fn transcript(news: News) -> Vec<String> {
 
 #[test]
 fn trifles_are_kept_without_limit_and_other_children_only_until_they_are_worth_spreading() {
-    for (takes, expected) in [(TRIFLE / 2, 1000), (MOST_KEPT_WORK / 3, 3)] {
+    for (takes, expected) in [(SUBMIT_WORK / 2, 1000), (MOST_KEPT_WORK / 3, 3)] {
         let mut nursery = nursery(takes);
         assert_eq!((10..1010).filter(|position| keep(&mut nursery, *position)).count(), expected);
     }
