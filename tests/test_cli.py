@@ -243,3 +243,27 @@ def test_an_embedded_node_ends_with_its_script_and_leaves_no_files(foreground, h
         assert node.stdout.readline().startswith("unix:")
     node.wait()
     assert not home.exists()
+
+
+def test_nodes_stay_in_the_session_that_started_them_and_outlive_its_terminal(tmp_path):
+    source = f"""
+import os, subprocess, time, upwell
+os.open(os.ttyname(0), os.O_RDWR)  # It becomes this session's terminal.
+subprocess.run([{str(UPWELL)!r}, "up", "--nodes=1", "--cpus=1", "--dir={tmp_path}"], stdout=subprocess.DEVNULL)
+print("ready", flush=True)
+time.sleep(600)
+"""
+    cluster, (keyboard, terminal) = Cluster(tmp_path), os.openpty()
+    pipes = {"stdin": terminal, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", source], start_new_session=True, **pipes) as shell:
+        assert shell.stdout.readline() == "ready\n"
+        os.close(keyboard)
+        os.close(terminal)
+    try:
+        assert shell.returncode == -signal.SIGHUP
+        address = json.loads(succeed("status", "--dir", tmp_path, "--json"))["address"]
+        assert drive(address, "import os; print(upwell.get(upwell.remote(lambda: os.getsid(0)).remote()))") == str(
+            shell.pid
+        )
+    finally:
+        cluster.down()

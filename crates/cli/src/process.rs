@@ -5,6 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{collections::HashMap, fs, io, thread};
 
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
@@ -73,17 +74,17 @@ impl Process {
     }
 }
 
-/// Starts a process in a session of its own, with none of our descriptors:
-/// our caller may be waiting for a pipe to close.
+/// Starts a process out of the terminal's reach, with none of our descriptors: our caller may be waiting for a pipe to
+/// close.
 pub fn spawn_detached(command: &mut Command, log: fs::File) -> io::Result<Child> {
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let detach = || {
-        rustix::process::setsid()?;
+        leave_terminal();
         // SAFETY: this only marks descriptors, to be closed by the coming exec. Kernels before 5.11 refuse, harmlessly.
         unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC) };
         Ok(())
     };
-    // SAFETY: `detach` makes two system calls, and neither allocates nor locks.
+    // SAFETY: `detach` only makes system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(detach) }.spawn()
 }
 
@@ -92,7 +93,7 @@ pub fn spawn_detached(command: &mut Command, log: fs::File) -> io::Result<Child>
 pub fn leave_terminal() {
     // It fails only for a session's leader, which would hang up on all the rest.
     if rustix::process::setpgid(None, None).is_ok()
-        && let Ok(terminal) = fs::File::open("/dev/tty")
+        && let Ok(terminal) = rustix::fs::open(c"/dev/tty", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
     {
         // Otherwise one task that prompted for a password would have all workers stopped, as a background job is.
         // SAFETY: this request takes no argument.
