@@ -32,14 +32,14 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [recomputing without a storm](recovery-lane.md)
 
-**Scheduling.** [When a queue spills](spilling-by-expected-wait.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
+**Scheduling.** [When a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
 **Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
 [a save](cost-of-a-save.md) · [round trips](round-trips.md) · [a busy node](a-busy-node.md) · [blobs' files](reusing-blob-files.md) ·
 [other workloads](other-shapes.md) · [pickling](python-pickling.md) ·
 [who reads a socket](client-threads-and-sockets.md) · [connections between nodes](connections-between-nodes.md) ·
-[thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
+[threads for sockets](io-threads.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
 [what exact recovery costs](cost-of-recovery.md) · [simulators and endless loops](snapshots.md)
 
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·

@@ -47,5 +47,8 @@ The third design was expected to win, since it would also serve a node that `upw
 but on 32 cores not its speed, for a reason that we have not found. And it makes workers give way to every other session: on a
 machine full of compilers they had 3% of eight cores, where they had had 28%.
 
-**What is left.** A node that `upwell up` starts still has a session of its own, because it must outlive the terminal and whatever
-clears up that terminal's session. [The guide](../docs/operating.md#on-one-machine) says what to do beside one.
+**Nodes that `upwell up` starts now do the same.** They had kept a session of their own, in order to outlive the terminal. But a process
+group that has given up its terminal hears no hang-up either, and a test now closes the terminal under one. FIGURES
+
+**What is left.** A driver in another session, such as a second terminal, still shares the cores equally with the workers.
+[The guide](../docs/operating.md#on-one-machine) says what to do then.

@@ -45,10 +45,21 @@ impl Spinner {
         if self.score < SCORE_TO_SPIN {
             return None;
         }
+        let is_busy = self.credit >= CREDIT_TO_BE_BUSY;
+        let load = self.load(now);
+        let is_worthwhile = load.is_light() || (is_busy && load.spares_a_core());
+        is_worthwhile.then_some(now + self.window)
+    }
+
+    /// Whether the thread is busy, and the machine has a core for another to share its work.
+    pub fn wants_help(&mut self) -> bool {
+        self.credit >= CREDIT_TO_BE_BUSY && self.load(Instant::now()).spares_a_core()
+    }
+
+    fn load(&mut self, now: Instant) -> &Load {
         let load = self.load.get_or_insert_with(|| Load::new(now));
         load.look(now);
-        let is_worthwhile = load.is_light() || (self.credit >= CREDIT_TO_BE_BUSY && load.spares_a_core());
-        is_worthwhile.then_some(now + self.window)
+        load
     }
 
     /// A thread that never calls this is never busy.

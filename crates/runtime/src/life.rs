@@ -20,7 +20,7 @@ use crate::disk::VolumeWriter;
 use crate::host::Host;
 use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
-use crate::net::{Door, Parcel, Peers, Receivers, Senders, Source};
+use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, heap::HeapTrimmer, signals};
 use crate::sessions::{Sessions, Template};
@@ -72,6 +72,7 @@ pub struct Life<C> {
     blobs: Blobs,
     sessions: Sessions,
     peers: Peers,
+    io_threads: IoThreads,
     senders: Senders,
     receivers: Receivers,
     partials: Arc<Partials>,
@@ -132,10 +133,12 @@ impl<C: Core> Life<C> {
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
         let door = Door::open(tcp, host.tls.clone(), peer, mailbox.clone())?;
         let partials = Arc::<Partials>::default();
+        let io_threads = IoThreads::start(IoThreads::count_for(options), &mailbox)?;
         Ok(Life {
             core: new_core(config, image, clock::now()),
-            sessions: Sessions::new(host.unix.try_clone()?, template, registry)?,
-            peers: Peers::new(peer.address, door, registry, tokens::PEERS)?,
+            sessions: Sessions::new(host.unix.try_clone()?, template, registry, io_threads.queue.clone())?,
+            peers: Peers::new(peer.address, door, registry, tokens::PEERS, io_threads.queue.clone())?,
+            io_threads,
             senders: Senders::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
             receivers: Receivers::new(blobs.store.clone(), partials.clone(), mailbox.clone()),
             partials,
@@ -166,6 +169,7 @@ impl<C: Core> Life<C> {
             }
             self.write(clock::now());
             self.spinner.handle_work(woke_at.elapsed());
+            self.io_threads.set_in_use(|| self.spinner.wants_help());
             self.wait(&mut events)?;
             woke_at = Instant::now();
             self.read(clock::now(), &events)?;
@@ -231,6 +235,8 @@ impl<C: Core> Life<C> {
                     writer(&mut self.volumes, volume).handle_thread_done(ticket, &mut self.inbox)
                 }
                 Event::Met(meeting) => self.meet(now, meeting),
+                Event::Returned(it) if tokens::kind(it.token) == tokens::PEERS => self.peers.take_back(it),
+                Event::Returned(it) => self.sessions.take_back(it),
                 Event::Room { session, blob, buffer } => self.sessions.grant(session, blob, buffer, &self.blobs),
                 Event::Loaded { session, buffer } => self.sessions.loaded(session, buffer),
                 Event::TemplateEnded(how) => self.sessions.template.ended(now, &how),

@@ -10,12 +10,13 @@ use upwell_protocol::{BlobId, Peer, SessionId, Volume, watch::Query, wire::Hello
 
 use crate::Error;
 use crate::blobs::{BlobFile, Buffer, Content};
-use crate::net::Connection;
+use crate::net::{Connection, Returned};
 
 pub enum Event {
     News(News),
     Failed(Error),
     Met(Meeting),
+    Returned(Returned),
     /// A volume's thread has finished its batch, which had this sync.
     Written {
         volume: Volume,

@@ -37,6 +37,9 @@ pub struct Costs {
     /// For a node to read from or write to one client, or to hand work to one of its own threads.
     #[arg(long, default_value_t = 8.0)]
     pub syscall_us: f64,
+    /// For a busy node to have one of its own threads, which is awake, do a read or a write instead.
+    #[arg(long, default_value_t = 1.0)]
+    pub lending_us: f64,
     /// For a node to act on the first request that a client has written. With warm caches it is 3.
     #[arg(long, default_value_t = 14.0)]
     pub request_us: f64,

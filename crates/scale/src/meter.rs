@@ -12,6 +12,8 @@ use crate::client::Datum;
 pub enum Count {
     /// What the node's one thread was charged.
     NodeCpuUs,
+    /// What each of the threads that read and write for it was charged, on average.
+    IoThreadCpuUs,
     /// What the node's code really took on this computer. It is the one count that differs between like runs.
     HostCpuUs,
     /// What the node, its clients and its packets took of the host's cores.

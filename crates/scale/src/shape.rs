@@ -17,6 +17,9 @@ pub struct Shape {
     /// That each node offers to tasks and actors.
     #[arg(long, default_value_t = 64)]
     pub cores: u32,
+    /// That read and write for a node while it is busy. The default is one for each 16 cores.
+    #[arg(long)]
+    pub io_threads: Option<u32>,
     /// This many neighbouring nodes share a host: its cores and its link.
     #[arg(long, default_value_t = 1)]
     pub nodes_each: usize,

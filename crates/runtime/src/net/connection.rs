@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::time::Duration;
+use std::{mem, sync::Arc, time::Duration};
 
 use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use serde::{Serialize, de::DeserializeOwned};
@@ -39,15 +39,20 @@ pub struct Connection {
     incoming: FrameReader,
     outgoing: Vec<u8>,
     sent_bytes: usize,
+    /// Set if this stands in for a connection that is lent, which had so much still to send.
+    lent_backlog_bytes: Option<usize>,
     /// Each goes with a write of its own, as early as it can, and so no later than the frame that speaks of it.
     enclosures: VecDeque<OwnedFd>,
 }
 
 impl Connection {
     pub fn plain(socket: impl Into<OwnedFd>) -> Self {
-        let socket = Socket(socket.into());
+        Self::over(Socket(Arc::new(socket.into())))
+    }
+
+    fn over(socket: Socket) -> Self {
         let (incoming, outgoing, enclosures) = Default::default();
-        Connection { socket, tls: None, incoming, outgoing, sent_bytes: 0, enclosures }
+        Connection { socket, tls: None, incoming, outgoing, sent_bytes: 0, lent_backlog_bytes: None, enclosures }
     }
 
     pub fn secure(socket: impl Into<OwnedFd>, tls: impl Into<rustls::Connection>) -> io::Result<Self> {
@@ -56,6 +61,22 @@ impl Connection {
         let connection = Connection { tls: Some(tls), ..Self::plain(socket) };
         tune(&connection.socket)?;
         Ok(connection)
+    }
+
+    /// Leaves a stand-in, on which frames can be queued meanwhile.
+    pub fn lend(&mut self) -> Self {
+        let stand_in = Self::over(Socket(self.socket.0.clone()));
+        mem::replace(self, Connection { lent_backlog_bytes: Some(self.backlog_bytes()), ..stand_in })
+    }
+
+    pub fn is_lent(&self) -> bool {
+        self.lent_backlog_bytes.is_some()
+    }
+
+    pub fn take_back(&mut self, lent: Self) {
+        let mut stand_in = mem::replace(self, lent);
+        self.outgoing.append(&mut stand_in.outgoing);
+        self.enclosures.append(&mut stand_in.enclosures);
     }
 
     /// Reads once. A short read shows that the socket is drained, which saves asking again. The end is an error.
@@ -100,11 +121,11 @@ impl Connection {
     }
 
     pub fn backlog_bytes(&self) -> usize {
-        self.outgoing.len() - self.sent_bytes
+        self.outgoing.len() - self.sent_bytes + self.lent_backlog_bytes.unwrap_or(0)
     }
 
     pub fn wants_write(&self) -> bool {
-        self.backlog_bytes() > 0 || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        self.backlog_bytes() > 0 || self.is_lent() || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }
 
     /// Writes once.
@@ -179,7 +200,7 @@ pub fn adjust_timeout(tcp: impl AsFd) -> io::Result<()> {
 }
 
 /// Of either family. It never raises SIGPIPE, whatever the host process does about that.
-pub struct Socket(OwnedFd);
+pub struct Socket(Arc<OwnedFd>);
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {

@@ -3,6 +3,7 @@
 
 mod connection;
 mod door;
+mod io_threads;
 mod peers;
 mod receivers;
 mod senders;
@@ -10,6 +11,7 @@ mod switchboard;
 
 pub use connection::Connection;
 pub use door::Door;
+pub use io_threads::{IoQueue, IoThreads, Returned};
 pub use peers::Peers;
 pub use receivers::Receivers;
 pub use senders::{Parcel, Senders, Source};

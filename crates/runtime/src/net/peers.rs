@@ -1,7 +1,7 @@
 //! Messages to and from other nodes. Two nodes share one connection, so that TCP's acknowledgements ride on answers.
 
 use std::net::SocketAddr;
-use std::{io, mem};
+use std::{io, mem, sync::Arc};
 
 use mio::{Registry, Token, event::Event};
 use upwell_link::{Error, frame};
@@ -9,7 +9,7 @@ use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
 use super::connection::adjust_timeout;
-use super::{Connection, Door, Switchboard};
+use super::{Connection, Door, IoQueue, Returned, Switchboard};
 use crate::log::log;
 use crate::mailbox::Inbox;
 
@@ -68,8 +68,14 @@ impl Attempt {
 }
 
 impl Peers {
-    pub fn new(me: SocketAddr, door: Door, registry: &Registry, base: Token) -> io::Result<Self> {
-        let links = Switchboard::new(registry, base)?;
+    pub fn new(
+        me: SocketAddr,
+        door: Door,
+        registry: &Registry,
+        base: Token,
+        io_queue: Arc<IoQueue>,
+    ) -> io::Result<Self> {
+        let links = Switchboard::new(registry, base)?.with_io_queue(io_queue);
         let (routes, attempts, sweep_at, traffic) = Default::default();
         Ok(Peers { me, door, links, routes, attempts, sweep_at, traffic })
     }
@@ -148,6 +154,10 @@ impl Peers {
 
     pub fn notice(&mut self, event: &Event) {
         self.links.notice(event);
+    }
+
+    pub fn take_back(&mut self, returned: Returned) {
+        self.links.take_back(returned);
     }
 
     pub fn receive(&mut self, now: Time, inbox: &mut Inbox) {

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, AsRawFd};
-use std::{io, mem};
+use std::{io, mem, sync::Arc};
 
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
 use upwell_link::Error;
 
 use super::connection::{Connection, Flow, TURN_BYTES};
+use super::io_threads::{Direction, IoQueue, Outcome, Returned};
 
 pub struct Line<T> {
     pub connection: Connection,
     pub state: T,
     unread: bool,
+    /// Of a read that another thread has done, and whose frames are yet to be taken.
+    finished_read: Option<Result<Flow, Error>>,
     writing: Writing,
     /// The end has been announced, and will not be again, so a short read is not the last.
     hung_up: bool,
@@ -20,6 +23,7 @@ pub struct Line<T> {
 
 enum Writing {
     Idle,
+    /// Or to be listed once the connection is no longer lent.
     Listed,
     /// Only now is the socket watched for room. Otherwise each read by a Unix client would wake this thread.
     Blocked,
@@ -36,6 +40,7 @@ pub struct Switchboard<T> {
     unread: Vec<u64>,
     unsent: Vec<u64>,
     scratch: Vec<u8>,
+    io_queue: Arc<IoQueue>,
 }
 
 impl<T> Switchboard<T> {
@@ -48,14 +53,21 @@ impl<T> Switchboard<T> {
             unread: Vec::new(),
             unsent: Vec::new(),
             scratch: vec![0; TURN_BYTES],
+            io_queue: Arc::default(),
         })
+    }
+
+    /// Whatever is lent to it must be passed to [`Switchboard::take_back`].
+    pub fn with_io_queue(self, io_queue: Arc<IoQueue>) -> Self {
+        Switchboard { io_queue, ..self }
     }
 
     pub fn add(&mut self, connection: Connection, state: T) -> io::Result<u64> {
         self.last += 1;
         crate::os::watch(&self.registry, &connection, Token(self.base + self.last as usize))?;
         // It may come with frames that are already buffered.
-        let line = Line { connection, state, unread: true, writing: Writing::Listed, hung_up: false };
+        let line =
+            Line { connection, state, unread: true, finished_read: None, writing: Writing::Listed, hung_up: false };
         self.lines.insert(self.last, line);
         self.unread.push(self.last);
         self.unsent.push(self.last);
@@ -113,15 +125,24 @@ impl<T> Switchboard<T> {
 
     /// After an error the line should be removed, once its remaining frames are taken.
     pub fn read(&mut self, number: u64) -> Result<(), Error> {
-        let Some(line) = self.lines.get_mut(&number) else { return Ok(()) };
-        let flow = line.connection.read(&mut self.scratch);
+        let Some(line) = self.lines.get_mut(&number).filter(|line| !line.connection.is_lent()) else { return Ok(()) };
+        // What is announced while another thread reads may come too late for that read.
+        let (flow, is_announced) = match line.finished_read.take() {
+            Some(flow) => (flow, line.unread),
+            None if !mem::take(&mut line.unread) => return Ok(()),
+            None if self.io_queue.is_in_use() => {
+                self.io_queue.push(Token(self.base + number as usize), line.connection.lend(), Direction::Read);
+                return Ok(());
+            }
+            None => (line.connection.read(&mut self.scratch), false),
+        };
         if let (Ok(Flow::Blocked) | Err(Error::Io(_)), Writing::Failed(kind)) = (&flow, &line.writing) {
             return Err(Error::Io((*kind).into()));
         }
         line.unread = match flow? {
             Flow::More => true,
-            Flow::Done => line.hung_up,
-            Flow::Blocked => false,
+            Flow::Done => is_announced || line.hung_up,
+            Flow::Blocked => is_announced,
         };
         if line.unread {
             self.unread.push(number);
@@ -135,17 +156,45 @@ impl<T> Switchboard<T> {
 
     pub fn flush(&mut self) {
         for number in mem::take(&mut self.unsent) {
-            let Some(line) = self.lines.get_mut(&number) else { continue };
-            let flow = if line.connection.wants_write() { line.connection.write() } else { Ok(Flow::Done) };
-            match flow {
-                Ok(Flow::Done) => line.writing = Writing::Idle,
-                Ok(Flow::More) => self.unsent.push(number),
-                Ok(Flow::Blocked) => {
-                    line.writing = Writing::Blocked;
-                    self.set_interest(number, Interest::READABLE | Interest::WRITABLE);
-                }
-                Err(error) => self.fail(number, error),
+            let is_due = |line: &&mut Line<T>| matches!(line.writing, Writing::Listed) && !line.connection.is_lent();
+            let Some(line) = self.lines.get_mut(&number).filter(is_due) else { continue };
+            line.writing = Writing::Idle;
+            if !line.connection.wants_write() {
+                continue;
+            } else if self.io_queue.is_in_use() {
+                self.io_queue.push(Token(self.base + number as usize), line.connection.lend(), Direction::Write);
+            } else {
+                let flow = line.connection.write();
+                self.handle_written(number, flow);
             }
+        }
+    }
+
+    fn handle_written(&mut self, number: u64, flow: io::Result<Flow>) {
+        match flow {
+            Ok(Flow::Done) => {}
+            Ok(Flow::More) => _ = self.writer(number),
+            Ok(Flow::Blocked) => {
+                self.lines.get_mut(&number).expect("it was just written").writing = Writing::Blocked;
+                self.set_interest(number, Interest::READABLE | Interest::WRITABLE);
+            }
+            Err(error) => self.fail(number, error),
+        }
+    }
+
+    pub fn take_back(&mut self, Returned { token, connection, outcome }: Returned) {
+        let number = (token.0 - self.base) as u64;
+        let Some(line) = self.lines.get_mut(&number) else { return };
+        line.connection.take_back(connection);
+        if matches!(line.writing, Writing::Listed) {
+            self.unsent.push(number);
+        }
+        if line.unread || matches!(outcome, Outcome::Read(_)) {
+            self.unread.push(number);
+        }
+        match outcome {
+            Outcome::Read(flow) => line.finished_read = Some(flow),
+            Outcome::Written(flow) => self.handle_written(number, flow),
         }
     }
 

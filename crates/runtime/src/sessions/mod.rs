@@ -28,7 +28,7 @@ use upwell_protocol::{BlobId, Duration, Map, SessionId, Set, Time, Value, earlie
 use crate::blobs::{Blobs, Buffer};
 use crate::log::{Throttle, log};
 use crate::mailbox::{Inbox, News};
-use crate::net::{Connection, Line, Switchboard};
+use crate::net::{Connection, IoQueue, Line, Returned, Switchboard};
 use crate::os::{self, process::Process};
 use crate::tokens;
 
@@ -59,9 +59,14 @@ pub struct Sessions {
 }
 
 impl Sessions {
-    pub fn new(listener: UnixListener, template: Template, registry: &Registry) -> io::Result<Self> {
+    pub fn new(
+        listener: UnixListener,
+        template: Template,
+        registry: &Registry,
+        io_queue: Arc<IoQueue>,
+    ) -> io::Result<Self> {
         os::watch(registry, &listener, tokens::LISTENER)?;
-        let lines = Switchboard::new(registry, tokens::SESSIONS)?;
+        let lines = Switchboard::new(registry, tokens::SESSIONS)?.with_io_queue(io_queue);
         let (draining, stranded, departed, trays, favours, complaints) = Default::default();
         Ok(Sessions {
             listener,
@@ -115,6 +120,10 @@ impl Sessions {
 
     pub fn notice(&mut self, event: &Event) {
         self.lines.notice(event);
+    }
+
+    pub fn take_back(&mut self, returned: Returned) {
+        self.lines.take_back(returned);
     }
 
     /// The socket alone would not tell, if the process has left a child that inherited it.

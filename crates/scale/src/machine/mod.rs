@@ -1,6 +1,7 @@
 //! One machine: a node's process, its clients, and its own clock and queue of events. Several may share a [`Host`].
 
 mod disk;
+mod io_threads;
 mod network;
 mod pauses;
 mod runtime;
@@ -34,6 +35,8 @@ pub enum Event {
     /// It has come as far as the host's link.
     Approaching(Packet),
     Packet(Packet),
+    /// One of the node's other threads has read this.
+    Read(Box<Event>),
     Synced(Volume, u64),
     Replay(Box<Replay>),
     BlobArrived(BlobId, Content),

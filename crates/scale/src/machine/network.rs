@@ -6,6 +6,7 @@ use upwell_protocol::{Map, Message, Peer, Piece, PlacementMessage, Time, codec};
 use upwell_sim::host_at;
 
 use super::Context;
+use super::io_threads::IoThreads;
 use super::pauses::Pauses;
 use crate::client::Content;
 use crate::cluster::Mailboxes;
@@ -100,7 +101,7 @@ impl Link {
         self.connections.values().filter(|used_at| **used_at >= time).count()
     }
 
-    /// Returns the CPU that it takes, in microseconds. Unless it is `shared`, the receiver gets its own copy.
+    /// Returns what its bytes cost, in microseconds. Unless it is `shared`, the receiver gets its own copy.
     pub fn queue(&mut self, to: SocketAddr, message: Message, shared: bool, costs: &Costs, meter: &mut Meter) -> f64 {
         self.encoding.clear();
         codec::encode_into(&message, &mut self.encoding);
@@ -116,16 +117,21 @@ impl Link {
         }
         self.unsent.push((to, vec![(message, size_bytes)]));
         meter.add(Count::Packets, 1);
-        cost_us + costs.packet_us
+        cost_us
     }
 
-    /// Sends one packet to each machine that messages are queued for, and returns how many that is.
-    pub fn flush(&mut self, now: Time, from: Peer, cx: &mut Context) -> usize {
+    pub fn unsent_packets(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Sends one packet to each machine that messages are queued for.
+    pub fn flush(&mut self, now: Time, from: Peer, io_threads: &mut IoThreads, cx: &mut Context) {
         let mut unsent = std::mem::take(&mut self.unsent);
-        let packets = unsent.len();
-        unsent.drain(..).for_each(|(to, messages)| self.send(now, from, to, Cargo::Messages(messages), cx));
+        for (to, messages) in unsent.drain(..) {
+            let written_at = io_threads.perform(now, to as u64, cx.shape.costs.packet_us, cx).unwrap_or(now);
+            self.send(written_at, from, to, Cargo::Messages(messages), cx);
+        }
         self.unsent = unsent;
-        packets
     }
 
     pub fn send(&mut self, now: Time, from: Peer, to: usize, cargo: Cargo, cx: &mut Context) {

@@ -12,6 +12,7 @@ use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Map, Message, Partial
 use upwell_sim::host_at;
 
 use super::disk::Disk;
+use super::io_threads::IoThreads;
 use super::network::{self, Cargo, Link, Packet};
 use super::sessions::Sessions;
 use super::{Context, Event};
@@ -33,6 +34,7 @@ pub struct Runtime {
     blobs: Map<BlobId, Content>,
     partials: Map<PartialBlob, Content>,
     sessions: Sessions,
+    io_threads: IoThreads,
 
     inbox: Vec<Input>,
     /// What reading the inbox will cost.
@@ -56,6 +58,7 @@ impl Runtime {
             blobs,
             partials,
             sessions,
+            io_threads: IoThreads::default(),
             inbox,
             owed_us,
             packets_heard: 0,
@@ -84,7 +87,17 @@ impl Runtime {
     }
 
     pub fn handle(&mut self, event: Event, cx: &mut Context) {
+        let Some((connection, cost_us)) = read_for(&event, cx) else { return self.handle_read(event, cx) };
+        self.owed_us += self.io_threads.loop_share_us(cost_us, cx);
+        match self.io_threads.perform(self.busy_until.max(cx.agenda.now()), connection, cost_us, cx) {
+            Some(done_at) => cx.agenda.add(done_at, Event::Read(event.into())),
+            None => self.handle_read(event, cx),
+        }
+    }
+
+    fn handle_read(&mut self, event: Event, cx: &mut Context) {
         match event {
+            Event::Read(event) => self.handle_read(*event, cx),
             Event::Approaching(mut packet) if packet.passes_links(cx.shape) => {
                 let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
                 cx.meter.note_queue(cx.host.incoming.backlog(now));
@@ -100,10 +113,7 @@ impl Runtime {
                 let session = self.sessions.open(None);
                 self.input(Input::WorkerStarted(session), cx);
             }
-            Event::FromClient(session, uploads) => {
-                self.owed_us += cx.shape.costs.syscall_us;
-                self.accept(session, uploads, cx);
-            }
+            Event::FromClient(session, uploads) => self.accept(session, uploads, cx),
             Event::InTray(session, uploads) => {
                 let due = self.next_turn.min(self.busy_until + TRAY_GAP);
                 self.accept(session, uploads, cx);
@@ -140,7 +150,6 @@ impl Runtime {
             }
             Cargo::Receipt(ticket) => self.input(Input::PieceSent { ticket, has_arrived: true }, cx),
             Cargo::Messages(messages) => {
-                self.owed_us += costs.packet_us;
                 self.packets_heard += 1;
                 cx.meter.add(Count::Packets, 1);
                 for (message, size_bytes) in messages {
@@ -167,7 +176,9 @@ impl Runtime {
 
     pub fn take_turn(&mut self, cx: &mut Context) {
         let (now, costs) = (cx.agenda.now(), &cx.shape.costs);
-        let mut cost_us = std::mem::take(&mut self.owed_us) + if now > self.busy_until { costs.wake_us } else { 0.0 };
+        let waited = now.max(self.busy_until) - self.busy_until;
+        let has_slept = !waited.is_zero() && !self.io_threads.are_in_use();
+        let mut cost_us = std::mem::take(&mut self.owed_us) + if has_slept { costs.wake_us } else { 0.0 };
         let host_us = self.think(now);
 
         let mut outputs = std::mem::take(&mut self.outputs);
@@ -175,7 +186,10 @@ impl Runtime {
         for output in outputs.drain(..) {
             cost_us += match output {
                 Output::Send { to, message } => self.link.queue(to, message, cx.shape.share_memory, costs, cx.meter),
-                Output::Reply { session, reply } => self.queue_reply(session, reply, cx),
+                Output::Reply { session, reply } => {
+                    self.queue_reply(session, reply, cx);
+                    0.0
+                }
                 Output::CompleteBlob(partial) => {
                     lasting.retain(|output| !matches!(output, Output::RemoveBlob(blob) if *blob == partial.blob));
                     self.blobs.extend(self.partials.remove(&partial).map(|content| (partial.blob, content)));
@@ -194,6 +208,8 @@ impl Runtime {
             };
         }
         self.outputs = outputs;
+        cost_us += self.link.unsent_packets() as f64 * self.io_threads.loop_share_us(costs.packet_us, cx);
+        cost_us += self.sessions.unsent_writes() as f64 * self.io_threads.loop_share_us(costs.syscall_us, cx);
 
         let cost_us = if costs.charge_host_time { cost_us.max(host_us) } else { cost_us };
         self.busy_until = now + micros(cost_us.max(1.0));
@@ -201,12 +217,14 @@ impl Runtime {
         cx.meter.tally[Count::NodeCpuUs] += cost_us;
         cx.meter.tally[Count::HostCpuUs] += host_us;
 
-        let packets = self.link.flush(self.busy_until, self.me, cx) + std::mem::take(&mut self.packets_heard);
+        let packets = self.link.unsent_packets() + std::mem::take(&mut self.packets_heard);
+        self.sessions.flush(self.busy_until, &mut self.io_threads, cx);
+        self.link.flush(self.busy_until, self.me, &mut self.io_threads, cx);
         let taken = micros(cost_us + costs.tunnel_us * packets as f64);
         cx.meter.add(Count::CoreUs, taken.as_micros() as u64);
         cx.host.cores.run(&mut self.core, now, taken);
         lasting.into_iter().for_each(|output| self.perform(self.busy_until, output, cx));
-        self.sessions.flush(self.busy_until, cx);
+        self.io_threads.handle_turn(waited, self.busy_until - now, cx);
         self.next_turn = self.node.deadline().unwrap_or(NEVER).max(self.busy_until);
     }
 
@@ -225,11 +243,10 @@ impl Runtime {
         began.elapsed().as_nanos() as f64 / 1e3
     }
 
-    /// Returns the CPU that it takes, in microseconds.
-    fn queue_reply(&mut self, session: SessionId, reply: Reply, cx: &mut Context) -> f64 {
+    fn queue_reply(&mut self, session: SessionId, reply: Reply, cx: &mut Context) {
         let blobs = reply.values().filter_map(Value::blob);
         let loans = blobs.filter_map(|blob| Some((blob.id, self.content(blob.id, cx)?))).collect();
-        if self.sessions.queue(session, Delivery { reply, loans }) { cx.shape.costs.syscall_us } else { 0.0 }
+        self.sessions.queue(session, Delivery { reply, loans });
     }
 
     fn content(&self, blob: BlobId, cx: &mut Context) -> Option<Content> {
@@ -279,5 +296,19 @@ impl Runtime {
                 unreachable!("writes are queued during the turn, and no node is told to drain")
             }
         }
+    }
+}
+
+/// The connection that must be read to learn of this, and what that costs.
+fn read_for(event: &Event, cx: &Context) -> Option<(u64, f64)> {
+    match event {
+        Event::Approaching(packet) if packet.passes_links(cx.shape) => None,
+        Event::Approaching(packet) | Event::Packet(packet) if matches!(packet.cargo, Cargo::Messages(_)) => {
+            Some((packet.sender() as u64, cx.shape.costs.packet_us))
+        }
+        Event::FromClient(session, _) => Some((session.0, cx.shape.costs.syscall_us)),
+        // It must not overtake what came by the socket.
+        Event::InTray(session, _) => Some((session.0, 0.0)),
+        _ => None,
     }
 }

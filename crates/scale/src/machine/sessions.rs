@@ -3,6 +3,7 @@
 use upwell_protocol::{Map, SessionId, Time};
 use upwell_session::ChannelId;
 
+use super::io_threads::IoThreads;
 use super::{Context, Event};
 use crate::client::{Delivery, End, Process};
 use crate::costs::micros;
@@ -54,17 +55,21 @@ impl Sessions {
         self.with(other, |client| client.offered.push_back(End { channel, peer: one }));
     }
 
-    /// Returns whether it takes a write of its own.
-    pub fn queue(&mut self, session: SessionId, delivery: Delivery) -> bool {
-        if let Some((_, deliveries)) = self.replies.iter_mut().rev().find(|(other, _)| *other == session) {
-            deliveries.push(delivery);
-            return false;
+    pub fn queue(&mut self, session: SessionId, delivery: Delivery) {
+        match self.replies.iter_mut().rev().find(|(other, _)| *other == session) {
+            Some((_, deliveries)) => deliveries.push(delivery),
+            None => self.replies.push((session, vec![delivery])),
         }
-        self.replies.push((session, vec![delivery]));
-        true
     }
 
-    pub fn flush(&mut self, now: Time, cx: &mut Context) {
-        self.replies.drain(..).for_each(|(to, deliveries)| cx.agenda.add(now, Event::ToClient(to, deliveries)));
+    pub fn unsent_writes(&self) -> usize {
+        self.replies.len()
+    }
+
+    pub fn flush(&mut self, now: Time, io_threads: &mut IoThreads, cx: &mut Context) {
+        for (to, deliveries) in self.replies.drain(..) {
+            let written_at = io_threads.perform(now, to.0, cx.shape.costs.syscall_us, cx).unwrap_or(now);
+            cx.agenda.add(written_at, Event::ToClient(to, deliveries));
+        }
     }
 }
