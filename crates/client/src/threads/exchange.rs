@@ -180,7 +180,7 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let bell = state.waiters.bell.clone();
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
     let is_reply = matches!(want, Want::Heard(want) if want != session::Want::Arrival);
-    let asked_at = is_reply.then(Instant::now);
+    let asked_at = (is_reply || want == Want::Order).then(Instant::now);
     let awake_until = state.pool.vigil.until().or_else(|| state.spinner.until(asked_at?));
     let channel = state.session.listens_on().and_then(|channel| state.channels.get(channel)).cloned();
     let hotline = channel.as_ref().map(|end| end.as_fd());
