@@ -71,3 +71,20 @@ Three runs of each in turn on 32 cores, as the median and range. The later commi
 In the new mode blobs and letters wait for the disks, and all of these nodes share one. A second comparison, on a quieter host, puts the loss
 there. With `337cc93`, just before that mode, there were 60 broadcasts a second and a skewed p99 of 3.6 ms, against 27 and 7.3 with `1cfe678`.
 The ordinary main job kept 61.4% (59.2–62.2) and 62.2% (60.1–62.3) in those runs.
+
+## The round trip was won back elsewhere
+
+Profiles of one task at a time showed no new item that could explain 15 µs. They did show that half of the round trip was one wake-up: the
+driver and the node stay awake while waits are short and most cores are idle, but the worker slept. It now follows the same rule for its next
+order. These are microseconds for a call on an idle virtual machine of eight cores, without link-time optimisation, in three runs in turn.
+Each run is the best of eight spells of 0.15 s.
+
+| Embedded | `17597a7` | Before | The worker stays awake |
+|---|---|---|---|
+| Tasks one at a time | 61, 53, 60 | 62, 60, 66 | **30, 33, 32** |
+| Actor calls one at a time | 55, 49, 55 | 62, 55, 55 | **33, 32, 34** |
+| Tasks in a loop | 5.6, 4.3, 3.9 | 5.4, 4.6, 4.2 | 5.0, 4.6, 4.8 |
+| Actor calls in a loop | 5.2, 4.6, 5.4 | 6.8, 5.2, 5.8 | 7.1, 5.6, 5.6 |
+
+**The loops have not been won back**, and the workers in a loop of tasks now use twice the processor time, on cores that were idle. The
+node's thread bounds both loops. Its largest new item is the check of each request, at 0.2 µs, and the rest is spread over dozens of functions.

@@ -48,7 +48,9 @@ but on 32 cores not its speed, for a reason that we have not found. And it makes
 machine full of compilers they had 3% of eight cores, where they had had 28%.
 
 **Nodes that `upwell up` starts now do the same.** They had kept a session of their own, in order to outlive the terminal. But a process
-group that has given up its terminal hears no hang-up either, and a test now closes the terminal under one. FIGURES
+group that has given up its terminal hears no hang-up either, and a test now closes the terminal under one. On eight cores of a busy machine, with
+four nodes and `--address`, the driver made 2.6 to 7.3 updates a second before, in six runs. Afterwards it made 105 and 320 in two runs,
+but 2.7 to 10.7 in five others, in which the workers still had 20 to 45% of the cores. Other programs may have been using those cores.
 
 **What is left.** A driver in another session, such as a second terminal, still shares the cores equally with the workers.
 [The guide](../docs/operating.md#on-one-machine) says what to do then.
