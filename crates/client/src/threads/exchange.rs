@@ -161,7 +161,9 @@ impl Exchange {
                     break;
                 }
             } else {
-                state.unlocked(|| timeout.map_or_else(thread::park, thread::park_timeout));
+                state.unlocked(|| {
+                    upwell_link::lab::asleep(false, || timeout.map_or_else(thread::park, thread::park_timeout))
+                });
             }
             if timeout == Some(Duration::ZERO) {
                 break;
