@@ -4,7 +4,6 @@
 pub mod blob;
 pub mod cores;
 pub mod frame;
-pub mod lab;
 pub mod tls;
 pub mod tray;
 pub mod unix;

@@ -190,15 +190,10 @@ impl<C: Core> Life<C> {
             self.alarm.ring_by(deadline)?;
         }
         let began = Instant::now();
-        let awake_until = self.spinner.until(began).or(upwell_link::lab::on('l').then(|| began + SPIN_WINDOW));
-        upwell_link::lab::dodge();
+        let awake_until = self.spinner.until(began);
         loop {
             let is_spinning = awake_until.is_some_and(|until| Instant::now() < until);
-            if !is_spinning {
-                upwell_link::lab::vacate();
-            }
             self.listen(events, is_spinning.then_some(Duration::ZERO))?;
-            upwell_link::lab::occupy();
             if !is_spinning || !events.is_empty() {
                 self.spinner.handle_wait(began.elapsed());
                 return Ok(());

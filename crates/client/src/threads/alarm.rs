@@ -97,33 +97,14 @@ impl Bell {
         awake_until: Option<Instant>,
         timeout: Option<Duration>,
     ) -> Woken {
-        if awake_until.is_some_and(|until| Instant::now() < until) {
-            if upwell_link::lab::on('m') {
-                return upwell_link::lab::asleep(true, || {
-                    let _spinning = upwell_link::lab::Spinning::new();
-                    while awake_until.is_some_and(|until| Instant::now() < until) {
-                        let woken = self.sleep(interest.as_ref(), hotline, Some(Duration::ZERO));
-                        if woken != Woken::default() {
-                            return woken;
-                        }
-                        std::thread::yield_now();
-                    }
-                    self.sleep(interest.as_ref(), hotline, timeout)
-                });
-            }
-            upwell_link::lab::vacate();
-        }
         while awake_until.is_some_and(|until| Instant::now() < until) {
             let woken = self.sleep(interest.as_ref(), hotline, Some(Duration::ZERO));
             if woken != Woken::default() {
-                if upwell_link::lab::tid() == std::process::id() {
-                    upwell_link::lab::occupy();
-                }
                 return woken;
             }
             std::thread::yield_now();
         }
-        upwell_link::lab::asleep(true, || self.sleep(interest.as_ref(), hotline, timeout))
+        self.sleep(interest.as_ref(), hotline, timeout)
     }
 }
 

@@ -161,9 +161,7 @@ impl Exchange {
                     break;
                 }
             } else {
-                state.unlocked(|| {
-                    upwell_link::lab::asleep(false, || timeout.map_or_else(thread::park, thread::park_timeout))
-                });
+                state.unlocked(|| timeout.map_or_else(thread::park, thread::park_timeout));
             }
             if timeout == Some(Duration::ZERO) {
                 break;

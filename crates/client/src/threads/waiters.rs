@@ -24,7 +24,6 @@ pub enum Want {
 pub struct Waiter {
     pub thread: Thread,
     pub want: Want,
-    tid: u32,
 }
 
 pub struct Waiters {
@@ -40,7 +39,7 @@ impl Waiters {
     }
 
     pub fn join(&mut self, thread: Thread, want: Want) {
-        self.asleep.push(Waiter { thread, want, tid: upwell_link::lab::tid() });
+        self.asleep.push(Waiter { thread, want });
     }
 
     pub fn leave(&mut self, thread: ThreadId) {
@@ -70,9 +69,6 @@ impl Waiters {
 
     pub fn wake(&self, waiter: &Waiter) {
         if self.leader != Some(waiter.thread.id()) {
-            if upwell_link::lab::on('u') {
-                upwell_link::lab::place(waiter.tid);
-            }
             waiter.thread.unpark();
         } else if self.leader != Some(thread::current().id()) {
             self.bell.ring();

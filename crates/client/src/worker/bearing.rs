@@ -37,11 +37,6 @@ impl Bearing {
     pub fn handle_call(&mut self, took_us: u32, is_by_hotline: bool) {
         let took = Duration::from_micros(took_us.into());
         // A call that is long because it waits would itself want to be woken promptly.
-        thread_local! { static LONG: std::cell::Cell<bool> = const { std::cell::Cell::new(false) }; }
-        let long = upwell_link::lab::on('b') && took >= HEAVY_CALL;
-        if LONG.replace(long) != long {
-            cores::set_slice(None, if long { SHARING_SLICE } else { ACTOR_SLICE });
-        }
         let is_heavy = is_by_hotline && took >= HEAVY_CALL && self.take_time_worked() >= took / 2;
         let is_for = is_heavy && self.crowd.get_or_insert_with(Crowd::new).is_dense();
         self.score = if is_for { CONVICTION.min(self.score + 1) } else { self.score.saturating_sub(1) };

@@ -27,16 +27,12 @@ impl Vigil {
         let Some(spec) = order.spec() else { return };
         self.has_core |= spec.demand().is_some_and(|demand| 2 * demand.resources.cpu > UNIT);
         if let Some(since) = self.idle_since.take() {
-            self.misses = if upwell_link::lab::on('s') || since.elapsed() < 2 * self.length {
-                0
-            } else {
-                self.misses.saturating_add(1)
-            };
+            self.misses = if since.elapsed() < 2 * self.length { 0 } else { self.misses.saturating_add(1) };
         }
     }
 
     pub fn handle_finish(&mut self, is_sharing: bool) {
-        self.length = if is_sharing || upwell_link::lab::on('s') { SHARING_LENGTH } else { LENGTH };
+        self.length = if is_sharing { SHARING_LENGTH } else { LENGTH };
         self.idle_since = self.has_core.then(Instant::now);
     }
 

@@ -9,7 +9,7 @@ use rustix::process::{
 use upwell_link::cores;
 
 /// It becomes readable when the process ends.
-pub struct Process(OwnedFd, pub Pid);
+pub struct Process(OwnedFd, Pid);
 
 impl Process {
     pub fn open(pid: u32) -> io::Result<Self> {

@@ -228,9 +228,6 @@ impl Sessions {
 
     pub fn send(&mut self, id: SessionId, frame: NodeFrame, blobs: &Blobs) {
         if let Some(line) = self.lines.get(id.0) {
-            if let Some(p) = &line.state.process {
-                upwell_link::lab::place_leader(p.1.as_raw_pid() as u32);
-            }
             line.state.outbox.push_frame(frame);
             self.pump(id, blobs);
         }
