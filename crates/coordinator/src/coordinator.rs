@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use upwell_protocol::coordination::{Body, Message, Position, Request};
+use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
     Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, Timeouts, View, earliest,
 };
@@ -40,6 +41,7 @@ pub struct Coordinator {
     /// The position that the parts above were last brought into line with.
     aligned: Position,
     view: Option<Arc<View>>,
+    logged_leader: Option<NodeId>,
     courier: Courier,
     petitions: Petitions,
     /// When `poll` next has work to do, on the coordinator's own clock.
@@ -82,6 +84,7 @@ impl Coordinator {
             office: Office::new(timeouts),
             aligned: Position::default(),
             view: None,
+            logged_leader: None,
             courier: Courier::default(),
             petitions: Petitions::default(),
             due: Some(now),
@@ -259,7 +262,7 @@ impl Coordinator {
                     leader.handle_pong(now, from, &mut self.office.delays);
                 }
             }
-            Body::Request { request, forwarded } => self.handle_request(now, request, forwarded),
+            Body::Request { request, forwarded } => self.handle_request(now, from, request, forwarded),
             Body::Pull => self.ledger.answer_pull(from.address, position, &mut self.outbox),
             Body::News(deltas) => deltas.into_iter().for_each(|delta| self.ledger.commit(delta, &mut self.outbox)),
             Body::State(state) => self.ledger.adopt(state, &mut self.outbox),
@@ -276,9 +279,10 @@ impl Coordinator {
         }
     }
 
-    fn handle_request(&mut self, now: Time, request: Request, forwarded: bool) {
+    fn handle_request(&mut self, now: Time, from: Peer, request: Request, forwarded: bool) {
         if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
-            return leader.handle_request(now, &state.view, request, &self.office.delays);
+            let source = Suspicion::Reported { by: from.node, forwarded };
+            return leader.handle_request(now, &state.view, request, source, &self.office.delays);
         }
         match (self.leader_peer(), request) {
             // If the leader is dead, this is refused, and the election need not wait for a timeout.
@@ -326,6 +330,7 @@ impl Coordinator {
             }
         }
         self.publish_view();
+        self.log_leader();
     }
 
     fn poll_life(&mut self, now: Time) {
@@ -343,6 +348,7 @@ impl Coordinator {
     }
 
     fn report_slow(&mut self, now: Time, neighbour: NodeId, round_trip: Duration) {
+        self.outbox.log(LogEvent::SlowLink { to: neighbour, round_trip });
         let between = [self.info.peer.node, neighbour];
         between.into_iter().for_each(|node| self.office.delays.note(now, node, round_trip));
         let slow = Body::Slow { between, round_trip_ms: round_trip.as_millis() as u32, forwarded: false };
@@ -393,6 +399,14 @@ impl Coordinator {
         {
             self.view = Some(state.view.clone());
             self.outbox.announce(Event::ViewChanged);
+        }
+    }
+
+    fn log_leader(&mut self) {
+        // A node that is alone has nobody to lead.
+        let leader = self.leader().filter(|_| self.view.as_ref().is_some_and(|view| view.members.len() > 1));
+        if std::mem::replace(&mut self.logged_leader, leader) != leader {
+            self.outbox.log(LogEvent::Leader { leader, view: self.aligned.version });
         }
     }
 

@@ -12,6 +12,7 @@ use std::{
 };
 
 use upwell_protocol::coordination::{Body, Council, State};
+use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{Duration, Peer, Time, Timeouts};
 
 use crate::delays::{self, Delays};
@@ -55,25 +56,29 @@ pub(crate) struct Inquest {
     closed: BTreeMap<Peer, Time>,
     /// The voters that have been pinged for comparison, and have yet to answer.
     controls: BTreeSet<Peer>,
+    unlogged: Vec<LogEvent>,
 }
 
 impl Inquest {
     pub fn new(timeouts: Timeouts) -> Self {
-        let (cases, answered, closed, controls) = Default::default();
-        Inquest { timeouts, cases, answered, closed, controls }
+        let (cases, answered, closed, controls, unlogged) = Default::default();
+        Inquest { timeouts, cases, answered, closed, controls, unlogged }
     }
 
     /// For a node that has been silent for a while already.
-    pub fn open(&mut self, now: Time, peer: Peer) {
-        self.case(now, peer).accused.get_or_insert(now);
+    pub fn open(&mut self, now: Time, peer: Peer, why: Suspicion) {
+        self.case(now, peer, why).accused.get_or_insert(now);
     }
 
     /// For one of which nothing is known. It has the whole timeout, and may need it: the leader has no connection to it.
-    pub fn check(&mut self, now: Time, peer: Peer) {
-        self.case(now, peer);
+    pub fn check(&mut self, now: Time, peer: Peer, why: Suspicion) {
+        self.case(now, peer, why);
     }
 
-    fn case(&mut self, now: Time, peer: Peer) -> &mut Case {
+    fn case(&mut self, now: Time, peer: Peer, why: Suspicion) -> &mut Case {
+        if !self.cases.contains_key(&peer) {
+            self.unlogged.push(LogEvent::Suspected { suspect: peer, why });
+        }
         let (accused, widened, convicted, controls) = Default::default();
         self.cases.entry(peer).or_insert(Case { opened: now, accused, next_ping: now, widened, convicted, controls })
     }
@@ -83,8 +88,10 @@ impl Inquest {
     }
 
     pub fn acquit(&mut self, now: Time, peer: Peer, delays: &mut Delays) {
+        let too_late = !self.cases.contains_key(&peer);
         if let Some(opened) = self.cases.remove(&peer).map(|case| case.opened).or_else(|| self.closed.remove(&peer)) {
             delays.note_answer(now, peer.node, now - opened);
+            self.unlogged.push(LogEvent::Answered { suspect: peer, after: now - opened, too_late });
         }
         if self.controls.remove(&peer) {
             self.cases.values_mut().for_each(|case| _ = case.controls.entry(peer).or_insert(now - case.opened));
@@ -94,8 +101,11 @@ impl Inquest {
 
     /// A refusal convicts only a node that is already suspect: on its own it may date from before the node started.
     pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
-        for (_, case) in self.cases.iter_mut().filter(|(peer, case)| peer.address == address && case.opened < now) {
-            case.convicted.get_or_insert(now);
+        for (peer, case) in self.cases.iter_mut().filter(|(peer, case)| peer.address == address && case.opened < now) {
+            if case.convicted.is_none() {
+                case.convicted = Some(now);
+                self.unlogged.push(LogEvent::Refused { suspect: *peer, after: now - case.opened });
+            }
         }
     }
 
@@ -126,17 +136,24 @@ impl Inquest {
         };
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
-            let patience = patience_with(peer, case.control_time(me, council).unwrap_or(timeouts.longest));
+            let (after, voters_took) = (now - case.opened, case.control_time(me, council));
+            let patience = patience_with(peer, voters_took.unwrap_or(timeouts.longest));
             let as_if_accused = case.opened + timeouts.suspicion();
-            if now >= case.accused.map_or(as_if_accused, |at| at.min(as_if_accused)) + patience {
-                case.convicted.get_or_insert(now);
+            if now >= case.accused.map_or(as_if_accused, |at| at.min(as_if_accused)) + patience
+                && case.convicted.is_none()
+            {
+                case.convicted = Some(now);
+                self.unlogged.push(LogEvent::TimedOut { suspect: *peer, after, patience, voters_took });
             }
-            if !case.widened && (case.convicted.is_some() || now - case.opened >= patience / WIDEN_AFTER_ONE_IN) {
+            if !case.widened && (case.convicted.is_some() || after >= patience / WIDEN_AFTER_ONE_IN) {
                 case.widened = true;
-                unwatched.extend(topology::neighbours(state, peer.node));
+                unwatched.extend(topology::neighbours(state, peer.node).into_iter().map(|next| (next, peer.node)));
             }
         }
-        unwatched.into_iter().for_each(|peer| self.check(now, peer));
+        unwatched.into_iter().for_each(|(peer, of)| self.check(now, peer, Suspicion::NeighbourOf(of)));
+        // Reports of a node go on coming for a while after its death.
+        let is_stale = |event: &LogEvent| matches!(event, LogEvent::Suspected { suspect, .. } if *suspect == me || !topology::is_living(&state.view, *suspect));
+        self.unlogged.drain(..).filter(|event| !is_stale(event)).for_each(|event| outbox.log(event));
         let over = self.cases.extract_if(.., |peer, _| *peer == me || !topology::is_living(&state.view, *peer));
         self.closed.extend(over.map(|(peer, case)| (peer, case.opened)));
         let mut pinged = BTreeSet::new();

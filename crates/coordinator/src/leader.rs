@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{mem, net::SocketAddr};
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
+use upwell_protocol::events::Suspicion;
 use upwell_protocol::{
     Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, ShardChange, ShardId, Time, Timeouts, View, earliest,
 };
@@ -37,7 +38,7 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new(now: Time, me: Peer, state: &State, timeouts: Timeouts) -> Self {
         let mut inquest = Inquest::new(timeouts);
-        inquest.open(now, state.leader);
+        inquest.open(now, state.leader, Suspicion::FormerLeader);
         Leader {
             me,
             timeouts,
@@ -61,7 +62,9 @@ impl Leader {
         }
         match view.living(info.peer.node) {
             // Two processes cannot share an address, but a life elsewhere may well be going on.
-            Some(other) if other.peer.address != info.peer.address => self.inquest.open(now, other.peer),
+            Some(other) if other.peer.address != info.peer.address => {
+                self.inquest.open(now, other.peer, Suspicion::Duplicate)
+            }
             _ => {
                 self.joins.insert(info.peer.node, (info, replaces));
                 self.has_news = true;
@@ -73,9 +76,9 @@ impl Leader {
         self.joins.len()
     }
 
-    pub fn handle_request(&mut self, now: Time, view: &View, request: Request, delays: &Delays) {
+    pub fn handle_request(&mut self, now: Time, view: &View, request: Request, source: Suspicion, delays: &Delays) {
         match request {
-            Request::Suspect(peer) => self.inquest.open(now, peer),
+            Request::Suspect(peer) => self.inquest.open(now, peer, source),
             Request::Withdraw(peer, duty) => {
                 if view.duty(peer.node) < duty && !self.withdrawals.contains(&(peer, duty)) {
                     self.withdrawals.push((peer, duty));
@@ -180,7 +183,7 @@ impl Leader {
         let seats = plan::choose_voters(view, present, self.me, seated, is_present);
         self.candidates = plan::choose_voters(view, staying, self.me, &seats, is_present);
         self.candidates.retain(|peer| !is_present(*peer));
-        self.candidates.iter().for_each(|peer| self.inquest.check(now, *peer));
+        self.candidates.iter().for_each(|peer| self.inquest.check(now, *peer, Suspicion::Candidate));
         seats
     }
 }

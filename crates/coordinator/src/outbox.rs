@@ -4,6 +4,7 @@ use std::{collections::VecDeque, net::SocketAddr};
 
 use upwell_protocol::DiskOp;
 use upwell_protocol::coordination::{Body, ClusterId, Message, Position, State};
+use upwell_protocol::events::LogEvent;
 
 #[derive(Debug)]
 pub enum Event {
@@ -13,6 +14,7 @@ pub enum Event {
         message: Message,
     },
     Disk(DiskOp),
+    Log(LogEvent),
     /// [`crate::Coordinator::view`] has a new answer.
     ViewChanged,
     /// This incarnation was declared dead or superseded, and the node must restart as a new one.
@@ -93,6 +95,10 @@ impl Outbox {
 
     pub fn announce(&mut self, event: Event) {
         self.events.push(event);
+    }
+
+    pub fn log(&mut self, event: LogEvent) {
+        self.events.push(Event::Log(event));
     }
 
     pub fn take_message_to_self(&mut self) -> Option<Message> {

@@ -1,6 +1,7 @@
 //! Each member's part in failure detection. It only raises suspicions, and reports slow links: the leader decides.
 
 use upwell_protocol::coordination::{Beat, Body};
+use upwell_protocol::events::LogEvent;
 use upwell_protocol::{Duration, NodeId, Peer, Time, Timeouts, earliest};
 
 use crate::delays::{self, NOTABLE, Peak};
@@ -17,6 +18,7 @@ struct Neighbour {
     last_sent_at: Option<Time>,
     /// Put off by each beat that shows the link to work in both directions.
     suspect_at: Time,
+    is_suspect: bool,
     /// The latest round trip. Of beats that arrive together after a break, only the last says how the link is now.
     sample: Option<Duration>,
     last_round_trip: Duration,
@@ -73,6 +75,7 @@ impl Watch {
                     last_beat: now,
                     last_sent_at: None,
                     suspect_at: now,
+                    is_suspect: false,
                     sample: None,
                     last_round_trip: Duration::ZERO,
                     round_trip: round_trip.unwrap_or_default(),
@@ -94,6 +97,7 @@ impl Watch {
         (neighbour.last_beat, neighbour.last_sent_at) = (now, Some(Time(sent_at_us)));
         neighbour.sample = echo_us.map(|echo_us| (now - Time(echo_us)).min(self.timeouts.longest));
         if heard {
+            neighbour.is_suspect = false;
             neighbour.suspect_at = now + neighbour.patience(now, self.timeouts);
         }
     }
@@ -113,6 +117,10 @@ impl Watch {
         for neighbour in self.neighbours.iter_mut().filter(|neighbour| now >= neighbour.suspect_at) {
             neighbour.suspect_at = now + BEAT_INTERVAL;
             suspects.push(neighbour.peer);
+            if !std::mem::replace(&mut neighbour.is_suspect, true) {
+                let (silent_for, patience) = (now - neighbour.last_beat, neighbour.patience(now, self.timeouts));
+                outbox.log(LogEvent::Reported { suspect: neighbour.peer, silent_for, patience });
+            }
         }
         suspects
     }

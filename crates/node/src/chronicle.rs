@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use upwell_protocol::events::LogEvent;
 use upwell_protocol::session::{Notice, Warning};
 use upwell_protocol::watch::{Account, ErrorGroup, Incident, Print, Query, Remark, Span, Subject, Totals, What};
 use upwell_protocol::{Duration, Duty, Map, NodeId, Peer, SessionId, ShardId, Spec, Time, View};
@@ -22,6 +23,8 @@ const TRACEBACK_BYTES: usize = 8 << 10;
 #[derive(Default)]
 pub(crate) struct Chronicle {
     pub totals: Totals,
+    /// For the operator's log. The node takes them each time that it is polled.
+    pub unlogged: Vec<LogEvent>,
     spans: VecDeque<Span>,
     /// Each brief span that is kept moves this on by [`SPAN_GAP`], and it may not get far ahead of the time.
     spans_paid_until: Time,
@@ -58,6 +61,7 @@ impl Chronicle {
     }
 
     pub fn note(&mut self, now: Time, subject: Subject, what: What) {
+        self.unlogged.push(LogEvent::Incident(subject.clone(), what.clone()));
         let is_cluster = matches!(subject, Subject::Node(..) | Subject::Shard(_));
         let ring = if is_cluster { &mut self.cluster } else { &mut self.jobs };
         push(ring, INCIDENTS, Incident { at_us: now.0, subject, what });

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use upwell_protocol::events::LogEvent;
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
     BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, SessionId,
@@ -124,6 +125,8 @@ pub enum Output {
     /// Gives two workers the ends of a new hotline, if it can. Replies that say what it is for follow.
     Hotline([SessionId; 2]),
 
+    /// Something that has happened to the cluster, for the node's log.
+    Event(Box<LogEvent>),
     /// A line for the node's operator.
     Log(String),
     /// The same, about a panic that the node has caught and outlived.

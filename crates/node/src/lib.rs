@@ -7,6 +7,7 @@ mod chronicle;
 mod context;
 mod departure;
 mod disks;
+mod event_log;
 mod io;
 mod node;
 mod panics;

@@ -17,6 +17,7 @@ use crate::chronicle::Chronicle;
 use crate::context::{Commons, Context, Outbox};
 use crate::departure::{Departure, Step};
 use crate::disks::Disks;
+use crate::event_log::{self, SaveMonitor};
 use crate::shard::{Reached, Shard, Ticket};
 use crate::shards::Shards;
 use crate::{Config, Hook, Input, Output, panics, relaying, scheduling};
@@ -26,6 +27,7 @@ pub struct Node {
     global: Global,
     silence: SilenceDetector,
     attestations: Attestations,
+    saves: SaveMonitor,
     commons: Commons,
     shards: Shards,
     stage: Stage,
@@ -52,6 +54,7 @@ impl Node {
             global: Global::default(),
             silence: SilenceDetector::default(),
             attestations: Attestations::default(),
+            saves: SaveMonitor::default(),
             commons: Commons {
                 view: None,
                 copies,
@@ -151,6 +154,7 @@ impl Node {
         if self.stage == Stage::Living {
             self.commons.blobs.poll_transfers(now, &mut self.commons.outbox);
         }
+        self.poll_event_log(now);
         self.poll_retirement();
         for output in &self.commons.outbox.outputs {
             if let Output::Close(session) = output {
@@ -327,6 +331,7 @@ impl Node {
         match event {
             coordinator::Event::Send { to, message } => self.commons.outbox.send(to, Message::Coordination(message)),
             coordinator::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Coordinator, op)),
+            coordinator::Event::Log(event) => self.commons.chronicle.unlogged.push(event),
             coordinator::Event::Expelled { reason } => self.restart(reason),
             coordinator::Event::ViewChanged => return self.handle_view(now),
         }
@@ -338,6 +343,7 @@ impl Node {
         let Some(view) = self.coordinator.view().cloned() else { return false };
         let (me, commons) = (self.id(), &mut self.commons);
         let before = commons.view.replace(view.clone());
+        event_log::describe_view(commons.outbox.me, before.as_deref(), &view, &mut commons.chronicle.unlogged);
         commons.chronicle.note_view(now, me, before.as_deref(), &view);
         commons.copies.handle_view(now, &view);
         commons.outbox.bypasses.handle_view(&view);
@@ -349,14 +355,17 @@ impl Node {
     }
 
     fn handle_replication(&mut self, now: Time, event: copies::Event) -> bool {
-        let stirs =
-            !matches!(event, copies::Event::Send { .. } | copies::Event::Attest { .. } | copies::Event::Disk(_));
+        let stirs = !matches!(
+            event,
+            copies::Event::Send { .. } | copies::Event::Attest { .. } | copies::Event::Disk(_) | copies::Event::Log(_)
+        );
         match event {
             copies::Event::Send { to, message } => self.commons.outbox.send(to, Message::Replication(message)),
             copies::Event::Attest { to, attestation } => {
                 self.commons.outbox.send(to, Message::Attestation(attestation))
             }
             copies::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Log, op)),
+            copies::Event::Log(event) => self.commons.chronicle.unlogged.push(*event),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
             copies::Event::Promoted { shard, epoch, contents } => {
                 self.shards.promote(now, &mut self.commons, shard, epoch, contents)
@@ -441,6 +450,15 @@ impl Node {
             self.stage = Stage::Retiring(reason);
         }
         self.shards.clear();
+    }
+
+    fn poll_event_log(&mut self, now: Time) {
+        let Commons { view, chronicle, outbox, .. } = &mut self.commons;
+        if let Some(view) = view.as_ref().filter(|_| self.stage == Stage::Living) {
+            let saves = self.shards.iter().filter_map(Shard::pending_save);
+            self.saves.poll(now, outbox.me.node, view, saves, &mut chronicle.unlogged);
+        }
+        outbox.outputs.extend(chronicle.unlogged.drain(..).map(|event| Output::Event(Box::new(event))));
     }
 
     fn poll_retirement(&mut self) {

@@ -2,6 +2,7 @@
 
 pub mod codec;
 pub mod coordination;
+pub mod events;
 pub mod hotline;
 pub mod replication;
 pub mod session;

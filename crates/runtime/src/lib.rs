@@ -44,11 +44,12 @@ fn drive<C: Core>(
     mut new_core: impl FnMut(Config, DiskImage, Time) -> C,
 ) -> Result<(), Error> {
     let _guard = os::threads::AbortOnPanic;
+    let _flush = log::start()?;
     let mut host = Host::open(options)?;
     on_listening(host.listening.clone());
     os::threads::hurry();
     while let Ending::Restart { reason } = Life::begin(&mut host, &mut new_core)?.run()? {
-        log::log!("node {} starts again: {reason}", host.listening.node);
+        tracing::warn!("node {} starts again: {reason}", host.listening.node);
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::time::Instant;
 use std::{io, mem, thread};
 
 use mio::{Events, Poll};
+use tracing::{error, info, warn};
 use upwell_link::Spinner;
 use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
@@ -18,7 +19,7 @@ use upwell_protocol::{
 use crate::blobs::{Blobs, Partials};
 use crate::disk::VolumeWriter;
 use crate::host::Host;
-use crate::log::log;
+use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::net::{Door, IoThreads, Parcel, Peers, Receivers, Senders, Source};
 use crate::os::threads::{self, Priority};
@@ -29,6 +30,8 @@ use crate::{Error, tokens};
 const EVENTS_PER_TURN: usize = 1_024;
 /// How long the loop may stay awake for its next event. That covers a write to a quick disk.
 const SPIN_WINDOW: Duration = Duration::from_micros(500);
+/// One heartbeat's interval. No more than four lines a second can come of it.
+const NOTABLE_STALL: Duration = Duration::from_millis(250);
 
 /// What the loop asks of a [`Node`]. Tests put a puppet in its place.
 pub trait Core {
@@ -81,6 +84,7 @@ pub struct Life<C> {
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
+    event_log: EventLog,
     spinner: Spinner,
     mailbox: Mailbox,
     mail: Receiver<Event>,
@@ -144,6 +148,7 @@ impl<C: Core> Life<C> {
             partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
+            event_log: EventLog::default(),
             spinner: Spinner::new(SPIN_WINDOW),
             blobs,
             volumes,
@@ -168,8 +173,10 @@ impl<C: Core> Life<C> {
                 return ending;
             }
             self.write(clock::now());
-            self.spinner.handle_work(woke_at.elapsed());
+            let took = woke_at.elapsed();
+            self.spinner.handle_work(took);
             self.io_threads.set_in_use(|| self.spinner.wants_help());
+            self.log_stall(took, "a turn of the node's loop took long");
             self.wait(&mut events)?;
             woke_at = Instant::now();
             self.read(clock::now(), &events)?;
@@ -195,11 +202,21 @@ impl<C: Core> Life<C> {
             let is_spinning = awake_until.is_some_and(|until| Instant::now() < until);
             self.listen(events, is_spinning.then_some(Duration::ZERO))?;
             if !is_spinning || !events.is_empty() {
+                if let Some(deadline) = deadline.filter(|_| !is_spinning) {
+                    self.log_stall(clock::now() - deadline, "the node woke late");
+                }
                 self.spinner.handle_wait(began.elapsed());
                 return Ok(());
             }
             // What the loop is waiting for may need this very core, as the end of a write does.
             thread::yield_now();
+        }
+    }
+
+    /// Others take a node that is held up for dead, so this is the first thing to look for after a false death.
+    fn log_stall(&self, delay: Duration, what: &str) {
+        if delay >= NOTABLE_STALL && self.volumes.is_some() {
+            warn!(delay_ms = delay.as_millis() as u64, "{what}");
         }
     }
 
@@ -290,7 +307,7 @@ impl<C: Core> Life<C> {
             News::Rotten(blob) => self.blobs.rewrite(blob, &mut self.inbox),
             News::Missing(blob) => {
                 if !self.blobs.contains(blob) {
-                    log!("the blob {blob:?} is wanted, but is not here");
+                    warn!("the blob {blob:?} is wanted, but is not here");
                     self.core.handle(now, Input::BlobDamaged(blob));
                 }
             }
@@ -380,11 +397,15 @@ impl<C: Core> Life<C> {
             Output::Favour(session) => self.sessions.favour(now, session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Hotline(workers) => self.sessions.join(now, workers, &self.blobs),
-            Output::Log(line) | Output::Panicked(line) => log!("{line}"),
+            Output::Event(event) if self.volumes.is_some() => self.event_log.write(now, *event),
+            // An embedded node has no cluster to tell of, and its script hears of its own jobs.
+            Output::Event(_) => {}
+            Output::Log(line) => warn!("{line}"),
+            Output::Panicked(line) => error!("{line}"),
             Output::Exit { outcome } => {
                 // An embedded node shares its script's terminal, and has nothing to tell.
                 if self.volumes.is_some() {
-                    log!("the node exits: {outcome}");
+                    info!("the node exits: {outcome}");
                 }
                 self.ending = Some(Ok(Ending::Stop));
             }
@@ -397,6 +418,7 @@ impl<C: Core> Life<C> {
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
+        self.event_log.poll(now);
         self.blobs.scrub(now);
         self.blobs.trim(now);
         self.blobs.measure(now, &mut self.inbox);

@@ -262,6 +262,7 @@ impl Cluster {
                 }
                 Event::Disk(operation) => self.nodes[index].unsynced.push(operation),
                 Event::ViewChanged => checks::record_view(&mut self.views, view.clone().unwrap()),
+                Event::Log(_) => {}
                 Event::Expelled { .. } => {
                     self.nodes[index].expulsions += 1;
                     return self.restart(index);

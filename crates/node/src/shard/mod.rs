@@ -479,6 +479,11 @@ impl Shard {
         self.ledger.is_saved(Lsn(0))
     }
 
+    /// This shard, and when the save began that it is waiting for.
+    pub fn pending_save(&self) -> Option<(ShardId, Time)> {
+        Some((self.ledger.shard, self.ledger.stopwatch.running_since()?))
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.ledger.snapshots.epoch
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use tracing::warn;
 use upwell_protocol::Need;
 use upwell_protocol::codec::FORMAT_VERSION;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
@@ -13,7 +14,6 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 use super::space::Space;
 use super::{BlobFile, Buffer};
 use crate::disk::direct;
-use crate::log::log;
 use crate::os::threads::Chores;
 
 /// The size and then the checksum.
@@ -52,7 +52,7 @@ impl OnDisk {
     pub fn is_intact(&self) -> io::Result<bool> {
         match self.open().and_then(|span| span.check(span.hash()?)) {
             Err(error) if is_damage(&error) => {
-                log!("a blob on disk is damaged: {error}");
+                warn!("a blob on disk is damaged: {error}");
                 Ok(false)
             }
             result => result.map(|()| true),

@@ -22,12 +22,12 @@ pub use shelf::BlobFile;
 use shelf::Shelf;
 use space::Space;
 pub use store::{Content, Store};
+use tracing::warn;
 use upwell_node::Input;
 use upwell_protocol::{BlobId, DiskSpace, Duration, Map, SessionId, Time, earliest};
 
 use crate::Error;
 use crate::disk::{At, Folder};
-use crate::log::log;
 use crate::mailbox::{Event, Inbox, Mailbox, News};
 use crate::os::threads::{ChoreThread, Chores, Priority};
 
@@ -201,7 +201,7 @@ impl Blobs {
         self.janitor.chores.add(move || match disk.is_intact() {
             Ok(true) => {}
             Ok(false) => mailbox.tell(News::Rotten(blob)),
-            Err(error) => log!("cannot check the file of {blob:?}: {error}"),
+            Err(error) => warn!("cannot check the file of {blob:?}: {error}"),
         });
     }
 

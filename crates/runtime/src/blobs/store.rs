@@ -8,11 +8,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
+use tracing::warn;
 use upwell_protocol::Map;
 
 use super::arena::{Arena, Buffer};
 use super::files::{OnDisk, SpillFiles, is_damage};
-use crate::log::{Throttle, log};
+use crate::log::Throttle;
 use crate::mailbox::{Event, Mailbox, News};
 use crate::os::threads::Priority;
 
@@ -120,7 +121,7 @@ impl Store {
                 return Some(buffer);
             }
             Err(error) if is_damage(&error) => {
-                log!("a blob on disk is damaged: {error}");
+                warn!("a blob on disk is damaged: {error}");
                 self.mailbox.tell(News::Damaged(content.clone()));
             }
             Err(error) => self.mailbox.post(Event::Failed(error.into())),

@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 use std::{io, mem, sync::Arc};
 
 use mio::{Registry, Token, event::Event};
+use tracing::warn;
 use upwell_link::{Error, frame};
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
 use super::connection::adjust_timeout;
 use super::{Connection, Door, IoQueue, Returned, Switchboard};
-use crate::log::log;
 use crate::mailbox::Inbox;
 
 /// A peer that is this far behind loses its connection and all that was queued on it.
@@ -95,7 +95,7 @@ impl Peers {
                 self.traffic.message_bytes_sent += (link.connection.backlog_bytes() - backlog_bytes) as u64;
                 return;
             }
-            log!("{to} is not keeping up, so its connection is dropped");
+            warn!("{to} is not keeping up, so its connection is dropped");
             self.hang_up(now, number, inbox);
         }
         let frames = &mut self.attempts.entry(to).or_default().frames;
@@ -167,7 +167,7 @@ impl Peers {
                 if let Some(link) = self.links.get(number)
                     && !matches!(error, Error::Io(_))
                 {
-                    log!("the connection with {} is dropped: {error}", link.state.address);
+                    warn!("the connection with {} is dropped: {error}", link.state.address);
                 }
                 self.hang_up(now, number, inbox);
             }

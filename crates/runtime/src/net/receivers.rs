@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use rustix::net::Shutdown;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use tracing::warn;
 use upwell_link::{blob, frame, rustls};
 use upwell_node::Input;
 use upwell_protocol::{Duration, Time, wire::Hello};
@@ -12,7 +13,6 @@ use upwell_protocol::{Duration, Time, wire::Hello};
 use super::connection::{Connection, Socket, TURN_BYTES};
 use super::senders::{STREAMS_LIMIT, surplus};
 use crate::blobs::{Partials, Store};
-use crate::log::log;
 use crate::mailbox::Mailbox;
 use crate::os::clock;
 use crate::os::threads::{self, Priority};
@@ -49,7 +49,7 @@ impl Receivers {
         self.receivers.push(Arc::downgrade(&receiver));
         let work = move || drop(receiver.run(tls, &store, &partials, &mailbox));
         if let Err(error) = threads::spawn("receive", Priority::Urgent, work) {
-            log!("cannot start receiving blobs: {error}");
+            warn!("cannot start receiving blobs: {error}");
         }
     }
 }

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use tracing::warn;
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::tls::{self, Tls};
 use upwell_link::{Error, blob};
@@ -20,7 +21,6 @@ use upwell_protocol::{Duration, Map, Piece, Time, wire::Hello};
 
 use super::connection::{self, TURN_BYTES};
 use crate::blobs::{Buffer, Content, Partial, Store};
-use crate::log::log;
 use crate::mailbox::Mailbox;
 use crate::os::clock;
 use crate::os::threads::{self, Priority};
@@ -122,7 +122,7 @@ impl Senders {
         let has_room = all.len() < STREAMS_LIMIT;
         surplus(all, |stream| stream.queue.lock().unwrap().idle_since).for_each(|stream| stream.close());
         let started = has_room.then(|| self.start(to))?;
-        let stream = started.map_err(|error| log!("cannot start sending blobs to {to}: {error}")).ok()?;
+        let stream = started.map_err(|error| warn!("cannot start sending blobs to {to}: {error}")).ok()?;
         self.streams.entry(to).or_default().push(stream.clone());
         Some(stream)
     }

@@ -18,6 +18,7 @@ use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
 use session::{Role, Session, slice_for};
 pub use template::Template;
+use tracing::warn;
 use trays::Trays;
 use upwell_link::unix;
 use upwell_node::Input;
@@ -26,7 +27,7 @@ use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, SessionId, Set, Time, Value, earliest};
 
 use crate::blobs::{Blobs, Buffer};
-use crate::log::{Throttle, log};
+use crate::log::Throttle;
 use crate::mailbox::{Inbox, News};
 use crate::net::{Connection, IoQueue, Line, Returned, Switchboard};
 use crate::os::{self, process::Process};
@@ -303,7 +304,7 @@ impl Sessions {
         self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
-            log!("a client's session is ended: {fault}");
+            warn!("a client's session is ended: {fault}");
         }
         if matches!(role, Role::Driver | Role::Worker) {
             let died = if role == Role::Worker { !is_dismissed } else { local && hung_up && !is_returning };
@@ -348,7 +349,7 @@ impl Sessions {
     fn give_up(&mut self, id: SessionId, inbox: &mut Inbox) {
         match self.lines.get(id.0).filter(|line| line.state.role == Role::Worker) {
             Some(line) => {
-                log!("a worker is ended: {}", Fault::BlobLost);
+                warn!("a worker is ended: {}", Fault::BlobLost);
                 line.state.outbox = Outbox::default();
                 self.dismiss(id);
             }

@@ -12,9 +12,9 @@ use std::{env, io};
 
 use rustix::net::SendFlags;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use tracing::warn;
 use upwell_protocol::{Duration, Time};
 
-use crate::log::log;
 use crate::mailbox::{Event, Mailbox};
 use crate::os::process::Process;
 use crate::os::threads::{self, Joined, Priority};
@@ -80,7 +80,7 @@ impl Template {
     }
 
     pub fn ended(&mut self, now: Time, how: &str) {
-        log!("the workers' template {:?} {how}; trying again in {:?}", self.command, self.pause);
+        warn!("the workers' template {:?} {how}; trying again in {:?}", self.command, self.pause);
         self.running = None;
         self.retry_at = now + self.pause;
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
@@ -96,7 +96,7 @@ impl Template {
         }
         let running = match self.running.take() {
             Some(running) => {
-                log!("{} worker(s) did not connect within {:?}; asking again", self.owed, self.patience);
+                warn!("{} worker(s) did not connect within {:?}; asking again", self.owed, self.patience);
                 self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
                 running
             }

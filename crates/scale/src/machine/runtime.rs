@@ -285,7 +285,7 @@ impl Runtime {
             Output::Favour(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
             Output::Hotline(workers) => self.sessions.join(workers),
-            Output::Log(_) => {}
+            Output::Event(_) | Output::Log(_) => {}
             Output::Panicked(line) => panic!("{line}"),
             Output::Restart { .. } => self.has_ended = true,
             Output::Replay(replay) => {

@@ -361,7 +361,7 @@ impl Process {
             }
             Output::Reply { session, reply } => self.reply(session, reply, cx),
             Output::Panicked(line) if !line.contains(PLANTED) => cx.oracle.flag(Promise::NoPanic, line),
-            Output::Log(_) | Output::Panicked(_) => {}
+            Output::Event(_) | Output::Log(_) | Output::Panicked(_) => {}
             Output::Close(id) => {
                 if let Some(Session { client: Client::Driver(driver), mut last_reply, .. }) = self.remove(id, cx) {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use upwell_protocol::events::LogEvent;
 use upwell_protocol::replication::{Attestation, Body, Message, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, DiskOp, Epoch, Lsn, ShardChange, ShardId};
 
@@ -19,6 +20,7 @@ pub enum Event {
     },
     Disk(DiskOp),
     Propose(ShardChange),
+    Log(Box<LogEvent>),
     /// This node is now primary. Nothing counts as saved until [`Event::Saved`] says so,
     /// as it will even of an empty log.
     Promoted {

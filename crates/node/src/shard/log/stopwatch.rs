@@ -24,6 +24,10 @@ impl Stopwatch {
         Some(now - since)
     }
 
+    pub fn running_since(&self) -> Option<Time> {
+        self.running.map(|(_, since)| since)
+    }
+
     pub fn mean(&self) -> Duration {
         self.mean
     }

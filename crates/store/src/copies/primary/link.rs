@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 
+use upwell_protocol::events::{LogEvent, Owed};
 use upwell_protocol::replication::{Position, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, Duration, Peer, ShardChange, Time, earliest};
 
@@ -151,6 +152,11 @@ impl Link {
         let proposal = self.wanted_change(context);
         let changed = proposal != self.proposal;
         if changed {
+            if let Some(ShardChange::Evict { shard, copy, .. }) = proposal {
+                let patience = self.patience(context);
+                let owes = self.owed_for(patience).expect("only a copy that has stalled is evicted");
+                events.push(Event::Log(Box::new(LogEvent::CopyStalled { shard, copy: copy.node, owes, patience })));
+            }
             self.proposal = proposal;
             self.proposal_timer.reset();
         }
@@ -166,20 +172,29 @@ impl Link {
 
     /// Whether the follower has owed progress for so long.
     pub fn has_stalled_for(&self, time: Duration) -> bool {
+        self.owed_for(time).is_some()
+    }
+
+    fn owed_for(&self, time: Duration) -> Option<Owed> {
         match &self.streams {
-            None => self.invite_timer.waited() >= time,
-            Some(streams) => streams.feed.waited() >= time || streams.orders.is_overdue(time),
+            None => (self.invite_timer.waited() >= time).then_some(Owed::Greeting),
+            Some(streams) if streams.feed.waited() >= time => Some(Owed::Log),
+            Some(streams) => streams.orders.is_overdue(time).then_some(Owed::Blobs),
         }
     }
 
-    fn wanted_change(&self, context: &Context) -> Option<ShardChange> {
-        let (shard, version) = (context.shard, context.config.version);
+    fn patience(&self, context: &Context) -> Duration {
         let ratio = match self.standing {
             Standing::Learning => LEARNER_PATIENCE_RATIO,
             _ if context.are_all_stalled => COMMON_STALL_RATIO,
             _ => 1,
         };
-        if self.has_stalled_for(context.limits.timeouts.suspicion() * ratio) {
+        context.limits.timeouts.suspicion() * ratio
+    }
+
+    fn wanted_change(&self, context: &Context) -> Option<ShardChange> {
+        let (shard, version) = (context.shard, context.config.version);
+        if self.has_stalled_for(self.patience(context)) {
             return Some(ShardChange::Evict { shard, version, copy: self.peer });
         }
         let complete = self.standing == Standing::Closing && self.streams.as_ref()?.are_complete(context);

@@ -1,0 +1,129 @@
+//! What a node reports for its operator's log, so that an incident can be read afterwards. No decision depends on any
+//! of it, and none of it is sent or stored.
+
+use crate::watch::{Subject, What};
+use crate::{Duration, Epoch, NodeId, Peer, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LogEvent {
+    /// This incarnation has been admitted.
+    Admitted {
+        view: u64,
+        members: usize,
+    },
+    /// `None` during an election.
+    Leader {
+        leader: Option<NodeId>,
+        view: u64,
+    },
+    Voters {
+        voters: Vec<NodeId>,
+        view: u64,
+    },
+
+    /// A neighbour's heartbeats have stopped, or say that it does not hear this node's.
+    Reported {
+        suspect: Peer,
+        silent_for: Duration,
+        patience: Duration,
+    },
+    SlowLink {
+        to: NodeId,
+        round_trip: Duration,
+    },
+    /// The leader has begun to ping a node.
+    Suspected {
+        suspect: Peer,
+        why: Suspicion,
+    },
+    /// If it is `too_late`, the suspect has been taken for dead already.
+    Answered {
+        suspect: Peer,
+        after: Duration,
+        too_late: bool,
+    },
+    /// `voters_took` is how long most voters took to answer the pings that they were sent for comparison.
+    TimedOut {
+        suspect: Peer,
+        after: Duration,
+        patience: Duration,
+        voters_took: Option<Duration>,
+    },
+    /// Nothing listens at the suspect's address.
+    Refused {
+        suspect: Peer,
+        after: Duration,
+    },
+
+    /// A primary has begun to ask that a copy be evicted.
+    CopyStalled {
+        shard: ShardId,
+        copy: NodeId,
+        owes: Owed,
+        patience: Duration,
+    },
+    CopyDropped {
+        shard: ShardId,
+        copy: NodeId,
+        is_alive: bool,
+        view: u64,
+    },
+    /// The copies of a shard that this node leads have changed.
+    Copies {
+        shard: ShardId,
+        epoch: Epoch,
+        backups: Vec<NodeId>,
+        learners: Vec<NodeId>,
+        view: u64,
+    },
+    /// This node has stopped leading a shard.
+    HandedOver {
+        shard: ShardId,
+        to: Option<NodeId>,
+        view: u64,
+    },
+    /// No proven copy is alive. Unless the shard is `lost`, it waits for these nodes.
+    NoPrimary {
+        shard: ShardId,
+        awaited: Vec<NodeId>,
+        lost: bool,
+        view: u64,
+    },
+    SavesStopped {
+        shard: ShardId,
+        waited: Duration,
+        backups: Vec<NodeId>,
+    },
+    SavesResumed {
+        shard: ShardId,
+        after: Duration,
+    },
+
+    /// What watchers are told of too.
+    Incident(Subject, What),
+}
+
+/// Why the leader asks whether a node is alive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspicion {
+    /// If the report was `forwarded`, this is only the node that passed it on.
+    Reported {
+        by: NodeId,
+        forwarded: bool,
+    },
+    /// The node that watched it seems to be dead.
+    NeighbourOf(NodeId),
+    FormerLeader,
+    /// A process elsewhere asks to join with its ID.
+    Duplicate,
+    /// It is about to be made a voter.
+    Candidate,
+}
+
+/// What a primary is waiting for from a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Owed {
+    Greeting,
+    Log,
+    Blobs,
+}
