@@ -174,7 +174,7 @@ BUGS = {
     "never-delete-a-blob": ("node/src/shard/upkeep/keeper.rs", "cx.copies.drop_blob(cx.now, blob);", ""),
     "delete-a-blob-before-that-is-saved": (
         "node/src/shard/upkeep/keeper.rs",
-        "ledger.defer(Mark::Saved, ledger.appended(), Deferred::DropBlob",
+        "ledger.defer(Mark::Saved, needed_until, Deferred::DropBlob",
         "ledger.defer(Mark::Saved, Default::default(), Deferred::DropBlob",
     ),
     "never-delete-a-segment": (
@@ -186,8 +186,8 @@ BUGS = {
     "keep-a-dead-actor": ("store/src/tables/errands.rs", "d.tables.jobs.remove(&actor.task);", ""),
     "keep-old-checkpoints": (
         "store/src/tables/job.rs",
-        "replace(state).iter().flat_map(Value::holds)",
-        "replace(state).iter().flat_map(Value::holds).take(0)",
+        "checkpoint, state).iter().flat_map(Value::holds)",
+        "checkpoint, state).iter().flat_map(Value::holds).take(0)",
     ),
     "remember-a-freed-name": ("store/src/tables/names.rs", "listing.told.insert(shard);", ""),
     "never-give-holds-back": ("node/src/shard/log/sweeper.rs", "if tables.objects().owes() {", "if false {"),
