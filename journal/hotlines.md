@@ -5,7 +5,7 @@ switches, where the spare cores allow 700 µs. The node woke nearly four times a
 
 **Chosen.** The node joins a rollout and its actor by a socket pair, and goes on logging every call and result, afterwards.
 It finds them in a ring of shared memory, whose frames outlive their writer as a socket's do, but wake nobody.
-`crates/protocol/src/hotline.rs` has the argument for safety.
+`crates/protocol/src/exclusive.rs` has the argument for safety.
 
 Two designs were dropped on paper. If workers held their reports back and wrote them in batches, a crash of the rollout would
 leave its actor ahead of the log, and so cost the actor a replay. Running the rollout inside the actor's process would

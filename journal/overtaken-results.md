@@ -23,7 +23,7 @@ replace a result that a lost run has read".
 
 - **A private child** (`log/private.rs`) is one whose ref its parent has given to nobody. Only the parent's own recursive cancellation can
   reach it, and after a crash that ends the parent's worker, so nobody is left to read the error.
-- **A streak's replies** (`booking.rs`). Kills already waited for a booking. They now also wait for the streak's open calls after the task has
+- **A streak's replies** (`exclusive/held.rs`). Kills already waited for a booking. They now also wait for the streak's open calls after the task has
   ended, since the reply may have been handed to a successor, as in the main job. Replies outside a streak, and those of an
   actor in a placement group, wait for their save. That makes a rollout in a placement group slower by one save a step, which was not measured.
 - **A chain's links** (`chains.rs`) are brief declared tasks for which another task is waiting.

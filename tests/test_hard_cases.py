@@ -253,7 +253,7 @@ def test_a_submission_that_arrives_after_its_id_was_read_as_expired_never_runs(c
     assert all(map(is_running, pids))
 
 
-def test_a_booked_actor_is_freed_although_actors_hold_every_surviving_core(cluster, victim, tmp_path):
+def test_a_recovering_session_ends_although_actors_hold_every_surviving_core(cluster, victim, tmp_path):
     @remote(deterministic=True)
     def rollout(counter, running):
         for step in range(3000):

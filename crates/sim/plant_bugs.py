@@ -144,7 +144,11 @@ BUGS = {
         "op.for_each_named(|object| self.reveal(object.task, &mut news));",
         "",
     ),
-    "hide-a-read-from-a-streak": ("scheduler/src/nursery/mod.rs", " && !self.parents[&reader].has_called", ""),
+    "hide-a-read-from-an-exclusive-session": (
+        "scheduler/src/nursery/mod.rs",
+        " && !self.parents[&reader].has_called",
+        "",
+    ),
     "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
     "forget-revealed-children": (
         "store/src/tables/job.rs",
@@ -152,13 +156,13 @@ BUGS = {
         "drop(position)",
     ),
     "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),
-    "let-others-past-a-hotline": (
-        "store/src/tables/booking.rs",
-        "Service::Hotline { task, .. } if *task == caller => Some(spec)",
-        "Service::Hotline { .. } => Some(spec)",
+    "let-others-past-a-channel": (
+        "store/src/tables/exclusive/mod.rs",
+        "session.phase != Phase::Preemptible &&",
+        "matches!(session.phase, Phase::Recovering { .. }) &&",
     ),
-    "kill-across-a-hotline": ("store/src/tables/errands.rs", "booking::must_hold_kills", "|_| false"),
-    "kill-before-a-reply-is-repeated": ("store/src/tables/booking.rs", "actor.unsure_before = end", "_ = end"),
+    "kill-across-a-channel": ("store/src/tables/errands.rs", "exclusive::must_hold_kills", "|_| false"),
+    "kill-before-a-reply-is-repeated": ("store/src/tables/exclusive/mod.rs", "actor.unsure_before = end", "_ = end"),
     "cancel-a-link-that-was-read": ("store/src/tables/chains.rs", "is_unsure_link = true", "is_unsure_link = false"),
     "show-a-shared-child-unsaved": ("node/src/shard/log/private.rs", "self.0.get(&task) == Some(&Unread)", "false"),
     "drop-what-a-dead-actor-answered": (
@@ -204,16 +208,15 @@ BUGS = {
     ),
     "forget-open-reads-on-reconnecting": ("session/src/requests.rs", "self.questions.insert(number, question);", ""),
     "leave-the-first-error-unrecorded": ("session/src/read.rs", "Ok(Some(all)) if !must_record(&all)", "Ok(Some(all))"),
-    "preview-for-a-later-step": ("session/src/replies.rs", "self.readiness.handle_previews(Vec::new());", ""),
     "finish-before-the-turns": ("session/src/session.rs", "if !self.work.turns.is_empty() {", "if false {"),
     "drop-the-rest-of-a-bundle": ("session/src/worker.rs", "self.queue(Some(current), Op::Decline);", ""),
     "speculate-past-the-window": (
         "session/src/direct/caller.rs",
-        "if !self.requests.is_mirrored(leash.rests_on()) {",
-        "if false {",
+        "|call| !self.requests.is_mirrored(*call)",
+        "|_| false",
     ),
-    "keep-a-channel-past-its-streak": ("session/src/direct/caller.rs", " || ends_streak", ""),
-    "respond-past-a-blob": ("session/src/direct/callee.rs", "response.results = None;", ""),
+    "speculate-past-a-wait": ("protocol/src/exclusive.rs", "Op::Wait { .. } | Op::Finish(_)", "Op::Finish(_)"),
+    "call-round-an-open-channel": ("session/src/direct/caller.rs", "is_other_call || ", ""),
 }
 # These can show only with `memory` durability, so they are looked for with `--memory`.
 MEMORY_BUGS = {

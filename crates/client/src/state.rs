@@ -7,7 +7,7 @@ use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use upwell_link::{Spinner, cores};
-use upwell_protocol::hotline::Response;
+use upwell_protocol::exclusive::Response;
 use upwell_protocol::session::Request;
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, Time};

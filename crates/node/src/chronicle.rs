@@ -141,7 +141,7 @@ impl Chronicle {
             Remark::Raised { function, cause, traceback } => self.note_error(now, function, cause, &traceback),
             Remark::Tally(tally) => {
                 self.totals.kept = self.totals.kept.wrapping_add(tally.kept);
-                self.totals.overhead.add(&tally.hotline_overhead);
+                self.totals.overhead.add(&tally.direct_overhead);
             }
         }
     }

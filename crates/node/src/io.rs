@@ -122,8 +122,8 @@ pub enum Output {
     Dismiss(SessionId),
     /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
-    /// Gives two workers the ends of a new hotline, if it can. Replies that say what it is for follow.
-    Hotline([SessionId; 2]),
+    /// Gives two workers the ends of a new channel, if it can. Replies that say what it is for follow.
+    Channel([SessionId; 2]),
 
     /// Something that has happened to the cluster, for the node's log.
     Event(Box<LogEvent>),

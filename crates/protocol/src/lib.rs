@@ -3,7 +3,7 @@
 pub mod codec;
 pub mod coordination;
 pub mod events;
-pub mod hotline;
+pub mod exclusive;
 pub mod replication;
 pub mod session;
 pub mod watch;

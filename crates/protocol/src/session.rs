@@ -59,7 +59,7 @@ pub enum Op {
         /// Present if this and `within` are both declared tasks.
         child: Option<Child>,
     },
-    /// As [`Op::Submit`], for a call that is about to go down the task's [`crate::hotline`]. Confirming it
+    /// As [`Op::Submit`], for a call that is about to go down the task's [direct channel](crate::exclusive). Confirming it
     /// hurries no save.
     Direct {
         spec: Arc<Spec>,
@@ -159,9 +159,9 @@ pub enum Op {
     /// The actor cannot be saved, but its process has no handle to it.
     /// So those in its finished calls need not keep it alive.
     Disown,
-    /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its hotline, and has finished
+    /// Follows each [`Reply::Listen`] in the end: the actor takes no more calls from its channel, and has finished
     /// those that it took, unless it has been told to cancel one. That one's results go to the node alone.
-    HangUp {
+    ChannelClosed {
         unfinished: Option<TaskId>,
     },
     /// Answers [`Reply::Restore`].
@@ -250,7 +250,7 @@ impl Op {
             | Op::Unfit
             | Op::Disown
             | Op::Decline
-            | Op::HangUp { .. }
+            | Op::ChannelClosed { .. }
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }
@@ -427,17 +427,17 @@ pub enum Reply {
     /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
     Cancel(TaskId),
 
-    /// Offers a [`crate::hotline`] to the task whose get has this number. It is void unless the task is still waiting
+    /// Offers a [direct channel](crate::exclusive) to the task whose get has this number. It is void unless the task is still waiting
     /// for that, or if a blob has been sent since.
-    Hotline {
+    OfferChannel {
         number: u64,
         task: TaskId,
         actor: ActorId,
     },
-    /// The actor's next calls come by its hotline.
+    /// The actor's next calls come by its channel.
     Listen,
-    /// Asks for [`Op::HangUp`], unless that has been said.
-    HangUp,
+    /// Asks for [`Op::ChannelClosed`], unless that has been said.
+    CloseChannel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -468,8 +468,8 @@ impl Run {
         Run { spec, values, replaying: false, finished: false, implied: true, gpus: Vec::new(), unhurried: false }
     }
 
-    /// A call that came by hotline. Its place in the order is not saved, so what it submits is not implied.
-    pub fn by_hotline(spec: Arc<Spec>) -> Self {
+    /// A call that came by a direct channel. Its place in the order is not saved, so what it submits is not implied.
+    pub fn direct(spec: Arc<Spec>) -> Self {
         Run { implied: false, ..Run::implied(spec, Vec::new()) }
     }
 }

@@ -46,7 +46,7 @@ impl Request {
                 own(spec.id).and_then(|()| spec.validate())?
             }
             Op::Direct { spec, .. } => {
-                require(spec.callee().is_some(), Invalid::Other("only a call goes by a hotline"))?;
+                require(spec.callee().is_some(), Invalid::Other("only a call goes by a direct channel"))?;
                 own(spec.id).and_then(|()| spec.validate())?
             }
             Op::Put { id, .. } => own(*id)?,

@@ -78,8 +78,8 @@ pub enum NodeFrame {
     },
     /// The next descriptor that has come with these frames is the memory of the worker's tray.
     Tray,
-    /// The next descriptor is the end of the hotline that the next reply speaks of.
-    Hotline,
+    /// The next descriptor is the end of the channel that the next reply speaks of.
+    Channel,
     /// `socket` is where a client on the same machine should connect instead.
     Status {
         status: Box<Status>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::hotline::Response;
+use upwell_protocol::exclusive::Response;
 use upwell_protocol::session::{Branch, Op, Request};
 use upwell_protocol::{BlobId, Body, Failure, ObjectId, Spec, TaskId, Value};
 

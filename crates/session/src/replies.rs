@@ -53,9 +53,9 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Turns { pieces, skipped } => self.work.push(Order::Turns { pieces, skipped }),
             Reply::Farewell => self.work.push(Order::Farewell),
             Reply::Cancel(step) => self.handle_cancel(step),
-            Reply::Hotline { number, task, actor } => self.handle_offer(now, channel, number, task, actor),
+            Reply::OfferChannel { number, task, actor } => self.handle_offer(now, channel, number, task, actor),
             Reply::Listen => self.listen(channel),
-            Reply::HangUp => self.stop_listening(),
+            Reply::CloseChannel => self.stop_listening(),
         }
         Ok(())
     }

@@ -29,8 +29,8 @@ pub struct Client {
     pub requests: u64,
     /// Those that it has been given, and has not finished.
     pub steps: Vec<Arc<Spec>>,
-    /// The worker at the other end of the last hotline that it was given to call by.
-    pub hotline: Option<SessionId>,
+    /// The worker at the other end of the last channel that it was given to call by.
+    pub channel: Option<SessionId>,
 }
 
 pub struct Cluster {
@@ -80,7 +80,7 @@ impl Cluster {
         self.sessions += 1;
         self.clients.insert(
             SessionId(self.sessions),
-            Client { node, caller: None, requests: 0, steps: Vec::new(), hotline: None },
+            Client { node, caller: None, requests: 0, steps: Vec::new(), channel: None },
         );
         SessionId(self.sessions)
     }
@@ -90,8 +90,8 @@ impl Cluster {
     }
 
     pub fn request(&mut self, session: SessionId, request: Request) {
-        let Some(&Client { node, hotline, .. }) = self.clients.get(&session) else { return };
-        if let (Op::Direct { spec, .. }, Some(callee)) = (&request.op, hotline.and_then(|it| self.clients.get_mut(&it)))
+        let Some(&Client { node, channel, .. }) = self.clients.get(&session) else { return };
+        if let (Op::Direct { spec, .. }, Some(callee)) = (&request.op, channel.and_then(|it| self.clients.get_mut(&it)))
         {
             callee.steps.push(spec.clone());
         }
@@ -137,8 +137,8 @@ impl Cluster {
             }
             Output::Close(session) => return drop(self.clients.remove(&session)),
             Output::Reply { session, reply } => return self.hear(session, reply),
-            Output::Hotline([caller, callee]) => {
-                return self.clients.get_mut(&caller).into_iter().for_each(|client| client.hotline = Some(callee));
+            Output::Channel([caller, callee]) => {
+                return self.clients.get_mut(&caller).into_iter().for_each(|client| client.channel = Some(callee));
             }
             Output::Panicked(line) => return self.panics.push(line),
             Output::Restart { reason, .. } => panic!("a node restarts, since {reason}"),

@@ -10,7 +10,7 @@ use super::cluster::Cluster;
 use super::draws::Draws;
 use crate::generate::generate;
 
-/// A call by hotline reaches its actor even if the node refuses it.
+/// A call by a direct channel reaches its actor even if the node refuses it.
 const MAX_RESULTS: u32 = 4;
 
 pub fn arrive(cluster: &mut Cluster, node: usize, draws: &mut Draws) {
@@ -49,7 +49,7 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
         if step.is_some() && matches!(request.op, Op::Finish(_) | Op::Withdraw) {
             client.steps.remove(index);
         }
-        mend(&mut request.op, id, step.as_deref(), client.hotline.is_some(), draws);
+        mend(&mut request.op, id, step.as_deref(), client.channel.is_some(), draws);
     }
     for (value, position) in values_of(&mut request.op).zip(id.position << 32..) {
         if let Body::Blob(blob) = &mut value.body
@@ -62,12 +62,12 @@ pub fn send(cluster: &mut Cluster, draws: &mut Draws) {
     cluster.request(session, request);
 }
 
-fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, has_hotline: bool, draws: &mut Draws) {
+fn mend(op: &mut Op, fresh: TaskId, step: Option<&Spec>, has_channel: bool, draws: &mut Draws) {
     match op {
         Op::Submit { spec, child, digest } => {
             mend_spec(Arc::make_mut(spec), fresh, draws);
             child.take_if(|_| !matches!(spec.kind, Kind::Task(_)));
-            if has_hotline && spec.callee().is_some() && !draws.rarely() {
+            if has_channel && spec.callee().is_some() && !draws.rarely() {
                 *op = Op::Direct { spec: spec.clone(), digest: *digest };
             }
         }

@@ -9,7 +9,7 @@ use upwell_node::{Input, Output};
 use upwell_protocol::codec::{self, encode};
 use upwell_protocol::session::Op;
 use upwell_protocol::wire::{ClientFrame, NodeFrame};
-use upwell_protocol::{DiskOp, Files, Message, Volume, hotline::Response};
+use upwell_protocol::{DiskOp, Files, Message, Volume, exclusive::Response};
 use upwell_sim::{HostId, Passage, Trace, run_seed};
 use upwell_store::copies::read_logs;
 
@@ -45,8 +45,8 @@ fn note_input(input: &Input, seeds: &mut Seeds) {
             let framed = frame::encode(&frame);
             seeds.add("tray", &[&(framed.len() as u128).to_le_bytes(), &framed]);
             match &request.op {
-                Op::Submit { spec, .. } => seeds.add("wire", &[&[wire::HOTLINE_CALL], &encode(spec)]),
-                Op::Finish(finish) => seeds.add("wire", &[&[wire::HOTLINE_RESPONSE], &encode(&Response::of(finish))]),
+                Op::Submit { spec, .. } => seeds.add("wire", &[&[wire::DIRECT_CALL], &encode(spec)]),
+                Op::Finish(finish) => seeds.add("wire", &[&[wire::DIRECT_RESPONSE], &encode(&Response::of(finish))]),
                 _ => {}
             }
         }

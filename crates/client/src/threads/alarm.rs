@@ -43,7 +43,7 @@ impl Relay {
 pub struct Woken {
     pub readable: bool,
     pub writable: bool,
-    pub by_hotline: bool,
+    pub by_channel: bool,
     pub by_signal: bool,
     rung: bool,
 }
@@ -66,16 +66,16 @@ impl Bell {
         _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
-    /// `hotline` is watched only together with the socket.
-    pub fn sleep(&self, interest: Option<&Interest>, hotline: Option<BorrowedFd>, timeout: Option<Duration>) -> Woken {
+    /// `channel` is watched only together with the socket.
+    pub fn sleep(&self, interest: Option<&Interest>, channel: Option<BorrowedFd>, timeout: Option<Duration>) -> Woken {
         let bell = || PollFd::new(&self.0, PollFlags::IN);
         let socket = interest.map(|interest| match &interest.relay {
             Some(relay) if interest.events == PollFlags::IN => PollFd::new(&relay.0, PollFlags::IN),
             _ => PollFd::new(&*interest.socket, interest.events),
         });
-        let hotline = hotline.map(|end| PollFd::from_borrowed_fd(end, PollFlags::IN));
-        let count = if socket.is_some() { 2 + usize::from(hotline.is_some()) } else { 1 };
-        let mut watched = [bell(), socket.unwrap_or_else(bell), hotline.unwrap_or_else(bell)];
+        let channel = channel.map(|end| PollFd::from_borrowed_fd(end, PollFlags::IN));
+        let count = if socket.is_some() { 2 + usize::from(channel.is_some()) } else { 1 };
+        let mut watched = [bell(), socket.unwrap_or_else(bell), channel.unwrap_or_else(bell)];
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         if poll(&mut watched[..count], timeout.as_ref()).is_err() {
             return Woken { by_signal: true, ..Woken::default() };
@@ -86,25 +86,25 @@ impl Bell {
         }
         let happened = |event| watched[1].revents().intersects(event | PollFlags::HUP | PollFlags::ERR);
         let (readable, writable) = (happened(PollFlags::IN), happened(PollFlags::OUT));
-        Woken { readable, writable, by_hotline: !watched[2].revents().is_empty(), by_signal: false, rung }
+        Woken { readable, writable, by_channel: !watched[2].revents().is_empty(), by_signal: false, rung }
     }
 
     /// As [`Bell::sleep`], but until `awake_until` the thread keeps its core, unless another wants it.
     pub fn doze(
         &self,
         interest: Option<Interest>,
-        hotline: Option<BorrowedFd>,
+        channel: Option<BorrowedFd>,
         awake_until: Option<Instant>,
         timeout: Option<Duration>,
     ) -> Woken {
         while awake_until.is_some_and(|until| Instant::now() < until) {
-            let woken = self.sleep(interest.as_ref(), hotline, Some(Duration::ZERO));
+            let woken = self.sleep(interest.as_ref(), channel, Some(Duration::ZERO));
             if woken != Woken::default() {
                 return woken;
             }
             std::thread::yield_now();
         }
-        self.sleep(interest.as_ref(), hotline, timeout)
+        self.sleep(interest.as_ref(), channel, timeout)
     }
 }
 

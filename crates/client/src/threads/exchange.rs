@@ -182,16 +182,16 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let is_reply = matches!(want, Want::Heard(want) if want != session::Want::Arrival);
     let asked_at = (is_reply || want == Want::Order).then(Instant::now);
     let awake_until = state.pool.vigil.until().or_else(|| state.spinner.until(asked_at?));
-    let channel = state.session.listens_on().and_then(|channel| state.channels.get(channel)).cloned();
-    let hotline = channel.as_ref().map(|end| end.as_fd());
-    let woken = state.unlocked(|| bell.doze(interest, hotline, awake_until, timeout));
+    let end = state.session.listens_on().and_then(|channel| state.channels.get(channel)).cloned();
+    let channel = end.as_ref().map(|end| end.as_fd());
+    let woken = state.unlocked(|| bell.doze(interest, channel, awake_until, timeout));
     if let Some(asked_at) = asked_at {
         state.spinner.handle_wait(asked_at.elapsed());
     }
     if woken.readable {
         state.read();
     }
-    if let Some(end) = channel.filter(|end| woken.by_hotline && state.session.listens_on() == Some(end.id))
+    if let Some(end) = end.filter(|end| woken.by_channel && state.session.listens_on() == Some(end.id))
         && let Some(signal) = end.receive(Signal::Call)
     {
         state.session.handle_signal(end.id, signal);

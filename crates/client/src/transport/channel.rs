@@ -10,7 +10,7 @@ use rustix::net::Shutdown;
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::cores;
 use upwell_link::frame::{self, FrameReader};
-use upwell_protocol::hotline::Response;
+use upwell_protocol::exclusive::Response;
 use upwell_session::{ChannelId, Signal};
 
 use super::connection::{Socket, not_ended, unless_blocked};

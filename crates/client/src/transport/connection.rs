@@ -35,7 +35,7 @@ pub struct Connection {
     pub signs_of_life: u64,
     pub tray: Option<Tray>,
     /// For the reply that follows it.
-    hotline: Option<OwnedFd>,
+    channel: Option<OwnedFd>,
     /// Descriptors that await the frames that speak of them.
     enclosures: VecDeque<Enclosure>,
     socket: Socket<Arc<Uninherited>>,
@@ -102,7 +102,7 @@ impl Connection {
             memory: None,
             signs_of_life: 0,
             tray: None,
-            hotline: None,
+            channel: None,
             enclosures: VecDeque::new(),
             socket: Socket(socket),
             relay: None,
@@ -173,7 +173,7 @@ impl Connection {
             match frame {
                 NodeFrame::Reply(reply) => {
                     let deliveries = reply.values().map(|value| self.deliver(value)).collect::<Result<_, _>>()?;
-                    let socket = self.hotline.take_if(|_| matches!(reply, Reply::Hotline { .. } | Reply::Listen));
+                    let socket = self.channel.take_if(|_| matches!(reply, Reply::OfferChannel { .. } | Reply::Listen));
                     return Ok(Some(Heard::Reply(reply, deliveries, socket)));
                 }
                 NodeFrame::Allocated { blob, offset } => return Ok(Some(Heard::Allocated(blob, offset))),
@@ -183,7 +183,7 @@ impl Connection {
                 }
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
                 NodeFrame::Tray => self.tray = self.enclosures.pop_front().flatten().and_then(|it| Tray::map(it).ok()),
-                NodeFrame::Hotline => self.hotline = self.enclosures.pop_front().flatten(),
+                NodeFrame::Channel => self.channel = self.enclosures.pop_front().flatten(),
                 NodeFrame::Status { .. } | NodeFrame::Observation(_) => {
                     return Err(breach("sent its status in a session"));
                 }

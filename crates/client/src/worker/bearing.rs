@@ -34,10 +34,10 @@ pub struct Bearing {
 
 impl Bearing {
     /// Call it from the actor's own thread.
-    pub fn handle_call(&mut self, took_us: u32, is_by_hotline: bool) {
+    pub fn handle_call(&mut self, took_us: u32, is_direct: bool) {
         let took = Duration::from_micros(took_us.into());
         // A call that is long because it waits would itself want to be woken promptly.
-        let is_heavy = is_by_hotline && took >= HEAVY_CALL && self.take_time_worked() >= took / 2;
+        let is_heavy = is_direct && took >= HEAVY_CALL && self.take_time_worked() >= took / 2;
         let is_for = is_heavy && self.crowd.get_or_insert_with(Crowd::new).is_dense();
         self.score = if is_for { CONVICTION.min(self.score + 1) } else { self.score.saturating_sub(1) };
         if self.score == if self.is_sharing { 0 } else { CONVICTION } {
@@ -85,7 +85,7 @@ mod tests {
     use super::*;
 
     /// Whether an actor shares its core after calls that take `took_us` and compute for as long as `works`.
-    fn shares(took_us: u32, works: Duration, is_by_hotline: bool, load: f32) -> bool {
+    fn shares(took_us: u32, works: Duration, is_direct: bool, load: f32) -> bool {
         let crowd = Crowd { load: Some(load), look_at: Instant::now() + Duration::from_secs(3600), ..Crowd::new() };
         let (mut bearing, mut clock) = (Bearing { crowd: Some(crowd), ..Bearing::default() }, Bearing::default());
         for _ in 0..2 * CONVICTION {
@@ -93,13 +93,13 @@ mod tests {
             while worked < works {
                 worked += clock.take_time_worked();
             }
-            bearing.handle_call(took_us, is_by_hotline);
+            bearing.handle_call(took_us, is_direct);
         }
         bearing.is_sharing()
     }
 
     #[test]
-    fn only_heavy_calls_by_a_hotline_on_a_crowded_machine_share_a_core() {
+    fn only_heavy_calls_by_a_direct_channel_on_a_crowded_machine_share_a_core() {
         assert!(shares(1_000, HEAVY_CALL, true, 1.0));
         assert!(!shares(1_000, HEAVY_CALL, true, 0.5));
         assert!(!shares(1_000, HEAVY_CALL, false, 1.0));

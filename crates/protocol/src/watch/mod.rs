@@ -78,7 +78,7 @@ pub struct Totals {
     /// How often a caller was told to wait, because what it submits is backing up.
     pub held_back: u64,
     /// From handing a step to a worker that is free until its result is back, less the time that it ran. That is timed
-    /// by the node or, on a hotline, by the caller. Waiting for a core, and saves that precede a read, are not in it.
+    /// by the node or, on a direct channel, by the caller. Waiting for a core, and saves that precede a read, are not in it.
     pub overhead: Histogram,
     /// A sample of the time from sending a batch of the log until every copy has it.
     pub saves: Histogram,
@@ -131,7 +131,7 @@ pub enum Remark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub kept: u64,
-    pub hotline_overhead: Histogram,
+    pub direct_overhead: Histogram,
 }
 
 /// One run of a task or a call.

@@ -241,9 +241,9 @@ impl Sessions {
             // A frame that waited for a blob would leave its descriptor with no bytes to go with.
             let line = self.lines.get(id.0).filter(|line| line.state.outbox.len() == 0);
             let (Some(line), Ok(theirs)) = (line, end.try_clone()) else { continue };
-            line.state.hotline = Some(end);
+            line.state.channel = Some(end);
             let tray = self.trays.add(now, id, line.state.last_request).map(|memory| (memory, NodeFrame::Tray));
-            for (descriptor, frame) in tray.into_iter().chain([(theirs.into(), NodeFrame::Hotline)]) {
+            for (descriptor, frame) in tray.into_iter().chain([(theirs.into(), NodeFrame::Channel)]) {
                 self.lines.get(id.0).expect("it was looked at").connection.enclose(descriptor);
                 self.send(id, frame, blobs);
             }
@@ -316,7 +316,7 @@ impl Sessions {
         let Some((_, session)) = self.lines.remove(id.0) else { return };
         session.kill_if_worker();
         self.trays.remove(id);
-        if let Some(end) = &session.hotline {
+        if let Some(end) = &session.channel {
             _ = end.shutdown(std::net::Shutdown::Both);
         }
         if let Some(process) = session.process.filter(|_| session.holdings.is_mapped()) {

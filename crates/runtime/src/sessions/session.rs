@@ -25,8 +25,8 @@ pub struct Session {
     pub outbox: Outbox,
     /// The number of the last request that came by its socket.
     pub last_request: u64,
-    /// Its end of its latest hotline, to be shut when it ends, since a child of its own may have inherited that.
-    pub hotline: Option<UnixStream>,
+    /// Its end of its latest channel, to be shut when it ends, since a child of its own may have inherited that.
+    pub channel: Option<UnixStream>,
     /// The node has had it killed, so its death is not its own fault.
     pub is_dismissed: bool,
     /// It is a driver that has come back and has asked nothing yet. If it hangs up, it may only have tired of waiting.

@@ -1,4 +1,4 @@
-//! The trays of workers that have had a hotline. What they leave there is merged with what they write to their sockets.
+//! The trays of workers that have had a direct channel. What they leave there is merged with what they write to their sockets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;

@@ -64,7 +64,7 @@ impl Process {
             (session.caller, session.saves) = (caller, saves);
             return self.script.take().into_iter().for_each(|script| self.start(script, None));
         }
-        let end = self.offered.pop_front_if(|_| matches!(delivery.reply, Reply::Hotline { .. } | Reply::Listen));
+        let end = self.offered.pop_front_if(|_| matches!(delivery.reply, Reply::OfferChannel { .. } | Reply::Listen));
         ends.extend(end);
         let values = delivery.values();
         if let Err(fault) = session.handle_reply(*clock, delivery.reply, values, end.map(|end| end.channel)) {

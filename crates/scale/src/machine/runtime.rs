@@ -284,7 +284,7 @@ impl Runtime {
             Output::StartWorker => self.sessions.fork(now, cx),
             Output::Favour(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
-            Output::Hotline(workers) => self.sessions.join(workers),
+            Output::Channel(workers) => self.sessions.join(workers),
             Output::Event(_) | Output::Log(_) => {}
             Output::Panicked(line) => panic!("{line}"),
             Output::Restart { .. } => self.has_ended = true,

@@ -57,7 +57,7 @@ struct Parent {
     children: u64,
     may_keep: bool,
     environment: u64,
-    /// Its node must then see all its reads, since they end its streaks and bookings.
+    /// Its node must then see all its reads, since they end its exclusive sessions.
     has_called: bool,
 }
 

@@ -1,7 +1,7 @@
 //! An actor's end.
 
 use upwell_protocol::TaskId;
-use upwell_protocol::hotline::Response;
+use upwell_protocol::exclusive::Response;
 use upwell_protocol::session::{Finish, Op, Run};
 
 use super::closing;
@@ -39,7 +39,7 @@ impl<I: RecordedInputs> Session<I> {
             return self.stop_listening();
         };
         callee.taken = Some(spec.id);
-        self.work.push(Order::Run(Run::by_hotline(spec), Vec::new()));
+        self.work.push(Order::Run(Run::direct(spec), Vec::new()));
     }
 
     /// Sends the results of the call that was taken to the node, and then back by the channel.
@@ -61,13 +61,13 @@ impl<I: RecordedInputs> Session<I> {
     pub(super) fn hand_back(&mut self, step: TaskId) {
         if let Some(callee) = self.direct.callee.take_if(|callee| callee.taken == Some(step)) {
             self.outputs.extend(callee.channel.map(closing));
-            self.tell(None, Op::HangUp { unfinished: Some(step) });
+            self.tell(None, Op::ChannelClosed { unfinished: Some(step) });
         }
     }
 
     fn report_if_over(&mut self) {
         if self.direct.callee.take_if(|callee| callee.channel.is_none() && callee.taken.is_none()).is_some() {
-            self.tell(None, Op::HangUp { unfinished: None });
+            self.tell(None, Op::ChannelClosed { unfinished: None });
         }
     }
 }

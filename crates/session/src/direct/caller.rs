@@ -1,22 +1,25 @@
-//! A task's end.
+//! A task's end. While it has one, it keeps the rule of speculation itself, and marks each call by its request's number.
 
 use std::collections::VecDeque;
 
-use upwell_protocol::hotline::{Leash, MAX_PAUSE, Response, can_carry, outlasts};
+use upwell_protocol::exclusive::{Response, Speculation};
 use upwell_protocol::session::Op;
 use upwell_protocol::{ActorId, Duration, ObjectId, TaskId, Time};
 
 use super::{Direct, closing};
 use crate::{ChannelId, Delivery, Output, Progress, RecordedInputs, Session, Signal, Urgency, Want};
 
+/// One call in so many is confirmed. The node does not hurry those saves, since a slow stepper never needs them before
+/// they come. Only if one has not come by the next is a save asked for.
+const CALLS_PER_CONFIRMATION: usize = 8;
+
 pub struct Caller {
     pub channel: ChannelId,
     pub task: TaskId,
-    actor: ActorId,
-    leash: Leash,
+    speculation: Speculation<u64>,
+    calls: usize,
     /// A request that should be saved by the time that the task next reads.
     due: Option<u64>,
-    called_at: Time,
     latest: Option<Call>,
 }
 
@@ -25,7 +28,6 @@ struct Call {
     response: Option<Response>,
     /// When the task first asked for its results.
     asked_at: Option<Time>,
-    is_read: bool,
     /// Other work may be waiting for it, so the node should hear of its results at once.
     is_shared: bool,
 }
@@ -41,10 +43,11 @@ impl Direct {
                 _ => false,
             };
         }
-        let ends_streak = within == Some(caller.task) && !outlasts(op, caller.latest.as_ref().map(|call| call.id));
+        let is_other_call = matches!(op, Op::Submit { spec, .. } if spec.callee().is_some());
+        let is_over = within == Some(caller.task) && (is_other_call || caller.speculation.is_ended_by(op));
         // The task may have gone on from the very get that a new channel will be offered for.
         let is_abandon = matches!(op, Op::Abandon(_));
-        self.close_if(|_| has_blobs || is_abandon || ends_streak, outputs);
+        self.close_if(|_| has_blobs || is_abandon || is_over, outputs);
     }
 
     pub fn awaits_response(&self, channel: ChannelId) -> bool {
@@ -59,8 +62,8 @@ impl Direct {
         }
     }
 
-    pub(super) fn close_if(&mut self, is_over: impl FnOnce(&mut Caller) -> bool, outputs: &mut VecDeque<Output>) {
-        outputs.extend(self.caller.take_if(is_over).map(|caller| closing(caller.channel)));
+    pub(super) fn close_if(&mut self, test: impl FnOnce(&mut Caller) -> bool, outputs: &mut VecDeque<Output>) {
+        outputs.extend(self.caller.take_if(test).map(|caller| closing(caller.channel)));
     }
 }
 
@@ -82,25 +85,24 @@ impl<I: RecordedInputs> Session<I> {
         {
             return self.outputs.push_back(closing(channel));
         }
-        let leash = Leash::default();
-        self.direct.caller = Some(Caller { channel, task, actor, leash, due: None, called_at: now, latest: None });
+        let speculation = Speculation::take_over(now, actor, 0, number);
+        self.direct.caller = Some(Caller { channel, task, speculation, calls: 0, due: None, latest: None });
     }
 
     /// Makes a call by the task's channel, if that can carry the request, and returns its number.
     pub(crate) fn call_directly(&mut self, now: Time, task: TaskId, op: &Op) -> Option<u64> {
         let (Op::Submit { spec, digest, .. }, Some(caller)) = (op, &self.direct.caller) else { return None };
-        let is_in_step = caller.latest.as_ref().is_none_or(|call| call.is_read) && now - caller.called_at <= MAX_PAUSE;
-        if task != caller.task || !is_in_step || !can_carry(caller.actor, spec) {
-            return None;
-        }
-        let confirm = caller.leash.must_confirm_next();
+        let is_in_step = caller.speculation.is_read() && caller.speculation.goes_on_with(now, spec);
+        let actor = spec.callee().filter(|_| task == caller.task && is_in_step && spec.extras.is_none())?;
+        let confirm = caller.calls.is_multiple_of(CALLS_PER_CONFIRMATION);
         let number = self.send(Some(task), confirm, Op::Direct { spec: spec.clone(), digest: *digest }, Vec::new());
         self.write(Urgency::Unread);
         let caller = self.direct.caller.as_mut().expect("a channel outlasts its own calls");
         self.outputs.push_back(Output::Signal(caller.channel, Signal::Call(spec.clone())));
-        caller.called_at = now;
-        caller.latest = Some(Call { id: spec.id, response: None, asked_at: None, is_read: false, is_shared: false });
-        caller.due = caller.leash.note_call(number);
+        caller.latest = Some(Call { id: spec.id, response: None, asked_at: None, is_shared: false });
+        caller.due = caller.speculation.lagging_by(CALLS_PER_CONFIRMATION).filter(|_| confirm && caller.calls > 0);
+        caller.speculation.note_call(now, actor, spec.id, Some(number));
+        caller.calls += 1;
         self.outputs.extend(caller.due.map(|_| Output::Read));
         Some(number)
     }
@@ -118,24 +120,24 @@ impl<I: RecordedInputs> Session<I> {
             self.write(Urgency::Now);
         }
         let caller = self.direct.caller.as_mut().filter(|caller| Some(caller.task) == task);
-        let Some(Caller { channel, leash, called_at, latest: Some(call), .. }) = caller else {
+        let Some(Caller { channel, speculation, latest: Some(call), .. }) = caller else {
             return Progress::Ready(None);
         };
         if objects.iter().any(|object| object.task != call.id) {
             return Progress::Ready(None);
         }
         let asked_at = *call.asked_at.get_or_insert(now);
-        if !self.requests.is_mirrored(leash.rests_on()) {
-            return Progress::Pending(Want::Mirrored(leash.rests_on()), None);
+        if let Some(unsaved) = speculation.rests_on().filter(|call| !self.requests.is_mirrored(*call)) {
+            return Progress::Pending(Want::Mirrored(unsaved), None);
         }
         let Some(response) = &call.response else { return Progress::Pending(Want::Response(*channel), None) };
         let deliver = |object: &ObjectId| Delivery::inline(response.results.as_ref()?.get(object.index as usize)?);
         let shown = objects.iter().map(|object| deliver(object).filter(|delivery| delivery.body.is_ok())).collect();
-        if !std::mem::replace(&mut call.is_read, true) {
+        if !speculation.note_read() {
             // A reply that was there before the task asked for it has kept nobody waiting.
-            let due_at = asked_at.max(*called_at + Duration::from_micros(response.took_us.into()));
+            let due_at = asked_at.max(speculation.called_at() + Duration::from_micros(response.took_us.into()));
             self.outputs.extend(call.is_shared.then_some(Output::Knock));
-            self.unreported.tally.hotline_overhead.note(now - due_at);
+            self.unreported.tally.direct_overhead.note(now - due_at);
             self.report_if_due(now);
         }
         Progress::Ready(shown)

@@ -1,4 +1,4 @@
-//! The two ends of a [`upwell_protocol::hotline`]. A process has one of each at most.
+//! The two ends of an [exclusive session's](upwell_protocol::exclusive) direct channel. A process has one of each at most.
 
 mod callee;
 mod caller;

@@ -147,7 +147,7 @@ impl Caller {
         while let Some(output) = self.session.poll_output() {
             match output {
                 Output::Request(request, blobs) => {
-                    self.wiretap.note_request(&request);
+                    self.wiretap.note_request(&request, cx);
                     let blobs = blobs.into_iter().map(|it| Upload::Blob(it.id, it.bytes.expect("none is placed")));
                     if let Some(pipe) = &mut self.pipe {
                         pipe.queue(blobs.chain([Upload::Request(request.into())]));

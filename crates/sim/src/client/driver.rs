@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::{Duration, SessionId, ShardId, Time};
-use upwell_session::Role;
+use upwell_session::{Fault, Role};
 
 use super::caller::Caller;
 use super::memory::Memory;
@@ -152,7 +152,9 @@ impl Driver {
                 cx.tell(Detail::Faults, format_args!("d{} resumes at n{}", self.id, pipe.life.host));
                 match caller.resume(pipe, *applied, cx) {
                     Ok(()) => caller.flush(cx),
-                    Err(_) => self.leave(false, cx),
+                    Err(fault) => {
+                        cx.oracle.flag(Promise::NeverDropped, format!("d{} cannot resume: {fault:?}", self.id))
+                    }
                 }
             }
             _ => cx.oracle.flag(Promise::Contract, format!("d{} was greeted with {reply:?}", self.id)),
@@ -181,7 +183,8 @@ impl Driver {
         match caller.hear(delivery, cx) {
             Ok(()) if thread.can_go_on(&caller.session) => self.advance(cx),
             Ok(()) => {}
-            Err(_) => self.leave(false, cx),
+            Err(Fault::Terminated(_)) => self.leave(false, cx),
+            Err(fault) => cx.oracle.flag(Promise::Contract, format!("d{} has met {fault:?}", self.id)),
         }
     }
 

@@ -57,7 +57,7 @@ impl Worker {
     pub fn hear_signal(&mut self, channel: ChannelId, signal: Signal, cx: &mut Context) {
         let Some(work) = &mut self.work else { return };
         // A call is over too soon for the nemesis to hit many at the moments that matter.
-        if cx.library.crashes_on_hotlines && cx.rng.percent(2) {
+        if cx.library.crashes_on_channels && cx.rng.percent(2) {
             return self.crash(cx);
         }
         work.caller.hear_signal(channel, signal);

@@ -373,7 +373,7 @@ impl Process {
                     worker.die(false, cx);
                 }
             }
-            Output::Hotline(workers) => self.join(workers, cx),
+            Output::Channel(workers) => self.join(workers, cx),
             Output::Exit { .. } => return Err(Exit::Drained),
             Output::Restart { .. } => return Err(Exit::Restart),
         }
@@ -391,7 +391,7 @@ impl Process {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let blobs = reply.values().filter_map(|value| value.blob());
         let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
-        let channel = session.channel.clone().filter(|_| matches!(reply, Reply::Hotline { .. } | Reply::Listen));
+        let channel = session.channel.clone().filter(|_| matches!(reply, Reply::OfferChannel { .. } | Reply::Listen));
         let delivery = Delivery { loans: loans.collect(), reply, channel };
         let event = match session.client {
             Client::Worker(_) => Event::Host(self.life, HostEvent::ToWorker(id, delivery)),

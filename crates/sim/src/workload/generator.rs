@@ -122,9 +122,9 @@ impl Workload {
         let mut rng = Rng::new(seed, "groups");
         scripts
             .extend((0..rng.pick(&[0, 0, 0, 1, 3])).map(|_| groups::script(&mut rng, &mut generator.library, nodes)));
-        // Only an actor that may be restarted is given a hotline.
+        // Only an actor that may be restarted is given a direct channel.
         if workers_crash {
-            generator.library.crashes_on_hotlines = generator.rng.percent(50);
+            generator.library.crashes_on_channels = generator.rng.percent(50);
             scripts.extend((0..generator.rng.within(0..=2)).map(|_| generator.busy_simulator()));
         }
         if rng.percent(25) {

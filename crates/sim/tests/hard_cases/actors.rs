@@ -36,7 +36,7 @@ fn replies_that_a_declared_rollout_saw_unsaved_are_the_same_after_a_crash_though
 }
 
 #[test]
-fn a_rollout_on_a_hotline_that_is_cut_off_gets_no_further_than_its_booking_will_reach() {
+fn a_rollout_on_a_direct_channel_that_is_cut_off_gets_no_further_than_the_speculation_window() {
     for cut_at in (20..60).step_by(7) {
         stage(
             |library| stepping::interrupted_once(library, GO_AWAY, PAUSE / 10),
@@ -58,12 +58,12 @@ fn a_rollout_that_reads_kept_children_between_its_steps_sees_the_same_replies_af
 }
 
 #[test]
-fn a_rerun_that_asks_for_room_where_the_first_run_did_not_keeps_its_booking() {
+fn a_rerun_that_asks_for_room_where_the_first_run_did_not_keeps_its_exclusive_session() {
     kill_a_shared_simulator(|library| scenes::paced_rollout(library, GO_AWAY));
 }
 
 #[test]
-fn a_booking_outlasts_an_actor_that_is_slow_to_come_back() {
+fn a_recovering_session_outlasts_an_actor_that_is_slow_to_come_back() {
     kill_a_shared_simulator(|library| {
         let slow_start =
             Function { checkpoints: Checkpoints::Never, ..Function::of([Compute(Duration::from_secs(35))]) };
@@ -72,7 +72,7 @@ fn a_booking_outlasts_an_actor_that_is_slow_to_come_back() {
 }
 
 #[test]
-fn a_kill_waits_for_a_booking_however_slow_the_actor_is_to_come_back() {
+fn a_kill_waits_for_a_recovering_session_however_slow_the_actor_is_to_come_back() {
     let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, 6 * PAUSE, Duration::ZERO, PAUSE);
     stage(write, |sim, step| {
         sim.run_for(2 * PAUSE)?;
@@ -86,7 +86,7 @@ fn a_kill_waits_for_a_booking_however_slow_the_actor_is_to_come_back() {
 }
 
 #[test]
-fn a_kill_ends_a_booked_actor_that_hangs_in_a_call() {
+fn a_kill_ends_an_actor_that_hangs_while_its_session_recovers() {
     let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, Duration::ZERO, 100 * PATIENCE, PAUSE);
     stage(write, |sim, step| {
         run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
@@ -119,7 +119,7 @@ fn a_reply_stands_although_the_call_before_it_is_cancelled_just_before_a_crash_o
 }
 
 #[test]
-fn a_call_that_is_running_on_a_hotline_can_be_cancelled() {
+fn a_call_that_is_running_on_a_direct_channel_can_be_cancelled() {
     stage(
         |library| stepping::cancelled_step(library, GO_AWAY),
         |sim, call| {
@@ -132,7 +132,7 @@ fn a_call_that_is_running_on_a_hotline_can_be_cancelled() {
 }
 
 #[test]
-fn a_booking_outlasts_a_restart_that_has_given_up_waiting_for_it() {
+fn a_recovering_session_outlasts_a_restart_that_has_given_up_waiting_for_it() {
     let write = |library: &mut Library| stepping::restarted_late(library, GO_AWAY, 2 * PATIENCE, PAUSE);
     stage(write, |sim, step| {
         run_until_started(sim, step, stepping::FEW_STEPS / 2 - 2)?;

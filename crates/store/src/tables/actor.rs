@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
-use super::booking::Service;
+use super::exclusive::Exclusivity;
 use super::record::Errand;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,10 +25,10 @@ pub struct Actor {
     due: BTreeMap<ShardId, Turn>,
     /// Calls that overtook an earlier one, because the route to the actor changed.
     early: BTreeMap<(ShardId, Turn), Call>,
-    pub(super) service: Service,
+    pub(super) exclusivity: Exclusivity,
     /// The steps before this one may have been answered, to declared code, in a part of the log that was lost.
     pub(super) unsure_before: u64,
-    /// The kills and cancellations that wait for those steps, or for the service to stop being exclusive.
+    /// The kills and cancellations that wait for those steps, or for a session that shuts others out.
     pub(super) held: Vec<Errand>,
     /// Its state rests on this record, besides those that order its calls.
     #[serde(skip)]
@@ -64,7 +64,7 @@ impl Actor {
             restarts: 0,
             due: BTreeMap::new(),
             early: BTreeMap::new(),
-            service: Service::Anyone,
+            exclusivity: Exclusivity::default(),
             unsure_before: 0,
             held: Vec::new(),
             upset_at: Lsn(0),
@@ -98,7 +98,7 @@ impl Actor {
         }
         let mut next = Some(call);
         while let Some(Call { spec, caller, .. }) = next {
-            self.service.admit(caller, spec).for_each(&mut log);
+            self.exclusivity.admit(caller, spec).for_each(&mut log);
             due.number += 1;
             next = self.early.remove(&(from, *due));
         }
@@ -106,14 +106,14 @@ impl Actor {
 
     /// The calls that are here and not in its log.
     pub(super) fn unlogged(&self) -> impl Iterator<Item = &Arc<Spec>> {
-        self.early.values().map(|call| &call.spec).chain(self.service.waiting())
+        self.early.values().map(|call| &call.spec).chain(self.exclusivity.waiting())
     }
 
     /// Returns the calls that were not in its log.
     pub(super) fn bury(&mut self, death: Failure) -> impl Iterator<Item = Arc<Spec>> {
         (self.death, self.checkpoint, self.constructor) = (Some(death), None, None);
         let early = std::mem::take(&mut self.early).into_values().map(|call| call.spec);
-        self.service.end().into_iter().chain(early)
+        self.exclusivity.end().into_iter().chain(early)
     }
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {

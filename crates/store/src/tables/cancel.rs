@@ -11,7 +11,7 @@ use super::delivery::Delivery;
 use super::job::{Answer, Job, Progress, StepId};
 use super::objects::{Marks, Waiter};
 use super::record::{Errand, Letter};
-use super::{Effect, booking, chains, errands, progress, streams};
+use super::{Effect, chains, errands, exclusive, progress, streams};
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -39,14 +39,14 @@ pub(super) fn chase(d: &mut Delivery, task: TaskId) {
 /// `job` is the task itself, or the actor that was called.
 pub(super) fn arrive(d: &mut Delivery, job: TaskId, cancel: Cancel) {
     let actor = d.tables.jobs.actor_mut(job.actor());
-    if let Some(call) = actor.and_then(|actor| actor.service.withdraw(cancel.task)) {
+    if let Some(call) = actor.and_then(|actor| actor.exclusivity.withdraw(cancel.task)) {
         d.fail(&call, &Failure::Cancelled { function: call.label.clone() });
         return d.tables.objects.release_all(call.holds());
     }
     let Some(step) = find(d, job, cancel) else { return };
     match d.tables.jobs.actor(job.actor()) {
-        Some(actor) if actor.service.is_unsure_of(step.index) || step.index < actor.unsure_before => {
-            booking::hold(d, job.actor(), Errand::Cancel(cancel))
+        Some(actor) if actor.exclusivity.is_unsure_of(step.index) || step.index < actor.unsure_before => {
+            exclusive::hold(d, job.actor(), Errand::Cancel(cancel))
         }
         _ => mark(d, step, cancel),
     }
@@ -103,12 +103,12 @@ pub(super) fn skip(d: &mut Delivery, id: StepId, failure: Failure) {
         let savepoint = annex.savepoints.remove(&id.index);
         d.tables.objects.release_all(savepoint.iter().flat_map(|savepoint| savepoint.state.holds()));
     }
-    booking::upset(job, d.lsn);
+    exclusive::upset(job, d.lsn);
     let step = job.step_mut(id.index);
     step.progress = Progress::Skipped;
     let spec = step.spec.clone();
     d.fail(&spec, &failure);
-    booking::note_answer(d, id.job);
+    exclusive::note_answer(d, id.job);
 }
 
 /// Fails a call that is still in its lane, if this is one. What is left of it goes on without its arguments, since

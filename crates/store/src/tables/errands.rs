@@ -4,7 +4,7 @@ use upwell_protocol::{ActorId, Failure, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::record::{Errand, Kill, Letter};
-use super::{Effect, booking, cancel, crashes, groups};
+use super::{Effect, cancel, crashes, exclusive, groups};
 
 pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
     d.send(d.tables.host(actor), Letter::ToActor { actor, errand });
@@ -13,8 +13,8 @@ pub(super) fn send(d: &mut Delivery, actor: ActorId, errand: Errand) {
 /// A kill waits while the actor serves one task alone, or has yet to repeat a reply that may have been shown.
 pub(super) fn run(d: &mut Delivery, actor: ActorId, errand: Errand) {
     match errand {
-        Errand::Kill { .. } | Errand::Orphan if d.tables.job(actor.task).is_some_and(booking::must_hold_kills) => {
-            booking::hold(d, actor, errand)
+        Errand::Kill { .. } | Errand::Orphan if d.tables.job(actor.task).is_some_and(exclusive::must_hold_kills) => {
+            exclusive::hold(d, actor, errand)
         }
         _ => run_at_once(d, actor, errand),
     }
@@ -53,11 +53,11 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             job.accept(call, d.lsn);
             d.effects.push(Effect::Called(actor.task));
             if has_held {
-                booking::release_held(d, actor);
+                exclusive::release_held(d, actor);
             }
         }
         (Errand::Cancel(it), None) => cancel::arrive(d, actor.task, it),
-        (Errand::Unbook { task, calls }, None) => booking::unbook(d, actor, task, calls),
+        (Errand::EndRecovery { task, calls }, None) => exclusive::end_recovery(d, actor, task, calls),
         (Errand::Orphan, None) => {
             let death = state.died("the driver that made it has gone");
             bury(d, actor.task, death, None);
@@ -84,7 +84,7 @@ fn turn_away(d: &mut Delivery, actor: ActorId, errand: Errand, death: &Failure) 
         Errand::Kill { task, .. } => d.answer(task, Value::done()),
         // The actor has ended, and the letter that freed its name may have been lost.
         Errand::Probe { asker, .. } => d.send(asker, Letter::ActorLost(actor)),
-        Errand::Cancel(_) | Errand::Unbook { .. } | Errand::Orphan | Errand::End => {}
+        Errand::Cancel(_) | Errand::EndRecovery { .. } | Errand::Orphan | Errand::End => {}
     }
 }
 

@@ -11,7 +11,7 @@ use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, Ob
 use super::actor::{Actor, Call};
 use super::annex::Annex;
 use super::background::{Background, Extent};
-use super::booking::Partner;
+use super::exclusive::Partner;
 use super::record::{MoveReason, Place, Slot};
 use super::savepoints::Prefix;
 
@@ -274,14 +274,14 @@ impl Job {
         self.steps.extend(calls.into_iter().map(|spec| Step::new(spec, lsn)));
     }
 
-    /// Whether this task's last call began or went on with a streak.
-    pub fn is_in_streak_with(&self, actor: ActorId) -> bool {
-        self.partner.is_some_and(|partner| partner.actor == actor && !partner.is_booked())
+    /// Whether this task's last call began or went on with an exclusive session.
+    pub fn is_in_session_with(&self, actor: ActorId) -> bool {
+        self.partner.is_some_and(|partner| partner.actor == actor && !partner.is_recovering())
     }
 
     /// Whether an actor is keeping other callers waiting for this task.
-    pub fn has_booking(&self) -> bool {
-        self.partner.is_some_and(Partner::is_booked)
+    pub fn is_recovering_session(&self) -> bool {
+        self.partner.is_some_and(Partner::is_recovering)
     }
 
     /// Replaces the steps before `index`, and that much of the background, with `state`.
@@ -369,7 +369,7 @@ impl Job {
 
     pub(super) fn moved(&mut self, from: ShardId, reason: MoveReason) {
         self.hops += 1;
-        self.partner.take_if(|partner| !partner.is_booked());
+        self.partner.take_if(|partner| !partner.is_recovering());
         (self.moves, self.last_move) = match reason {
             MoveReason::Rescue => (0, None),
             _ => (self.moves.saturating_add(1), Some(reason)),

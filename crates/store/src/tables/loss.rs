@@ -138,7 +138,8 @@ pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
         Letter::Group(group, Note::Watch) => groups::ended(d, group),
         Letter::Borrow(id, _) | Letter::Want(id) => replace_lender(d, id),
         Letter::ToActor {
-            errand: Errand::End | Errand::Orphan | Errand::Unbook { .. } | Errand::Cancel(_), ..
+            errand: Errand::End | Errand::Orphan | Errand::EndRecovery { .. } | Errand::Cancel(_),
+            ..
         }
         | Letter::Luggage(_)
         | Letter::Yielded { .. }

@@ -11,7 +11,6 @@ mod absences;
 mod actor;
 mod annex;
 mod background;
-mod booking;
 mod cancel;
 mod chains;
 mod crashes;
@@ -20,6 +19,7 @@ mod delivery;
 mod dependencies;
 mod errands;
 pub mod estates;
+mod exclusive;
 mod forks;
 mod groups;
 mod invariants;
@@ -50,7 +50,7 @@ pub use absences::Absences;
 pub use actor::Actor;
 pub use annex::Annex;
 pub use background::{Background, Extent};
-pub use booking::Queue;
+pub use exclusive::Queue;
 pub use forks::Unrepeated;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
 pub use job::{Act, Answer, Event, Job, Progress, Step, StepId};
@@ -115,7 +115,7 @@ pub enum Effect {
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),
     Cancelled(StepId),
-    /// A kill or a cancellation is waiting for the actor's hotline or booking to end.
+    /// A kill or a cancellation is waiting for the actor's exclusive session to end.
     Held(ActorId),
     /// This many letters have now been written to that shard.
     Posted(ShardId, u64),
@@ -313,23 +313,23 @@ impl Tables {
     }
 
     /// The one task from which this actor's latest calls have all come, and the record of the first.
-    pub fn streak(&self, actor: ActorId) -> Option<(TaskId, Lsn)> {
-        self.jobs.actor(actor)?.service.streak()
+    pub fn speculator(&self, actor: ActorId) -> Option<(TaskId, Lsn)> {
+        self.jobs.actor(actor)?.exclusivity.speculator()
     }
 
-    /// `None` unless the actor is here, and on a hotline.
-    pub fn hotline(&self, actor: ActorId) -> Option<Queue> {
-        booking::queue(self.jobs.actor(actor)?)
+    /// `None` unless the actor is here, and has a direct channel.
+    pub fn channel_queue(&self, actor: ActorId) -> Option<Queue> {
+        exclusive::queue(self.jobs.actor(actor)?)
     }
 
-    /// Whether a kill or a cancellation is waiting for the actor's hotline or booking to end.
+    /// Whether a kill or a cancellation is waiting for the actor's exclusive session to end.
     pub fn has_held(&self, actor: ActorId) -> bool {
         self.jobs.actor(actor).is_some_and(|actor| !actor.held.is_empty())
     }
 
-    /// The calls that a held kill or cancellation is waiting for, once no booking is. The last comes first.
+    /// The calls that a held kill or cancellation is waiting for, once no recovery is. The last comes first.
     pub fn calls_in_the_way(&self, actor: ActorId) -> Vec<StepId> {
-        let indices = self.job(actor.task).map(booking::calls_in_the_way).unwrap_or_default();
+        let indices = self.job(actor.task).map(exclusive::calls_in_the_way).unwrap_or_default();
         indices.into_iter().map(|index| StepId { job: actor.task, index }).collect()
     }
 

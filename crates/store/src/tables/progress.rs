@@ -1,6 +1,6 @@
 //! How a job gets on: its steps finish, its log is cut by checkpoints, and it fails or moves to another shard.
 
-use upwell_protocol::hotline::is_slow;
+use upwell_protocol::exclusive::is_slow;
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Body, Failure, ShardId, TaskId, Value};
 
@@ -11,7 +11,7 @@ use super::loss::Leg;
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
-use super::{Tables, booking, cancel, chains, errands, luggage, streams};
+use super::{Tables, cancel, chains, errands, exclusive, luggage, streams};
 
 pub(super) fn finish_step(
     d: &mut Delivery,
@@ -27,11 +27,11 @@ pub(super) fn finish_step(
     job.crashes = 0;
     let keeps_no_history = job.spec().keeps_no_history();
     if is_overruled || is_slow(took_us) || (keeps_no_history && id.index == 0) {
-        booking::upset(job, d.lsn);
+        exclusive::upset(job, d.lsn);
     }
     let (program, step) = (job.spec().program_ahead(), job.step(id.index).expect("a running step is in its job"));
     // What a task has made of an actor's replies is safe from a kill only once it is saved.
-    let is_protected = if is_actor { booking::protects(job, step) } else { step.history.is_empty() };
+    let is_protected = if is_actor { exclusive::protects(job, step) } else { step.history.is_empty() };
     let basis = job.basis_of(step).max(linked_at.unwrap_or_default());
     let step = job.step_mut(id.index);
     assert_eq!(step.progress, Progress::Open, "a result is sealed once");
@@ -73,7 +73,7 @@ pub(super) fn finish_step(
         }
         None => {}
     }
-    booking::note_answer(d, id.job);
+    exclusive::note_answer(d, id.job);
 }
 
 /// Ends what only some steps have: a stream, and a cancellation. Returns whether the step was cancelled.
@@ -112,7 +112,7 @@ pub(super) fn fail_job(d: &mut Delivery, id: TaskId, failure: Failure) {
 }
 
 fn remove_job(d: &mut Delivery, id: TaskId) -> Job {
-    booking::end(d, id);
+    exclusive::end(d, id);
     let tables = &mut *d.tables;
     let job = tables.jobs.remove(&id).expect("a record names only jobs that are here");
     tables.objects.release_gradually(job.holds(), tables.release_ration());

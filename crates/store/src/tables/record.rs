@@ -195,12 +195,12 @@ pub enum Record {
     /// A new primary has taken over, and the log before this may have lost its end.
     Resume,
     /// The task's re-run has got past all that it could have done unsaved.
-    Unbook(TaskId),
-    /// The actor's streak goes on by a hotline.
-    Hotline(ActorId),
-    /// Every call that the actor answered on its hotline is in the log, with its results.
-    HangUp(ActorId),
-    /// The booked actor seems to hang, so kills and cancellations wait for it no longer.
+    EndRecovery(TaskId),
+    /// The actor's exclusive session goes on by a direct channel.
+    OpenChannel(ActorId),
+    /// Every call that the actor answered on its channel is in the log, with its results.
+    CloseChannel(ActorId),
+    /// The actor of a recovering session seems to hang, so kills and cancellations wait for it no longer.
     Hung(ActorId),
     /// Gives up some of the holds that were put off, and gives other shards back those that are owed to them.
     Settle,
@@ -366,8 +366,8 @@ pub(super) enum Errand {
         task: TaskId,
         manner: Kill,
     },
-    /// The booking ends once the actor has taken this many of the task's calls.
-    Unbook {
+    /// The exclusive session has recovered once the actor has taken this many of the task's calls.
+    EndRecovery {
         task: TaskId,
         calls: u32,
     },

@@ -9,8 +9,8 @@ use super::job::Answer;
 use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, absences, booking, cancel, crashes, estates, forks, groups, loss, progress, restarts, savepoints, streams,
-    submissions, succession,
+    Effect, absences, cancel, crashes, estates, exclusive, forks, groups, loss, progress, restarts, savepoints,
+    streams, submissions, succession,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -95,7 +95,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Forwarded { object, value } => tables.objects.seal(object, value, Marks::default()),
         Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
         Record::Lost(shard) => {
-            booking::end_all(d);
+            exclusive::end_all(d);
             loss::record(d, shard);
             groups::mourn(d, shard);
             absences::mourn(d, shard);
@@ -104,15 +104,15 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
             restarts::lose_all(d);
             d.tables.chains.takeovers += 1;
-            booking::resume(d);
+            exclusive::resume(d);
             groups::lapse(d);
             let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();
             d.effects.extend(marked.into_iter().map(Effect::Cancelled));
         }
-        Record::Hotline(actor) => booking::open_hotline(tables, actor),
-        Record::HangUp(actor) => booking::hang_up(d, actor),
-        Record::Hung(actor) => booking::force_held(d, actor),
-        Record::Unbook(task) => booking::end(d, task),
+        Record::OpenChannel(actor) => exclusive::open_channel(tables, actor),
+        Record::CloseChannel(actor) => exclusive::close_channel(d, actor),
+        Record::Hung(actor) => exclusive::force_held(d, actor),
+        Record::EndRecovery(task) => exclusive::end(d, task),
         Record::Settle => tables.objects.settle(tables.release_ration()),
         Record::Age => {
             tables.leases.age(&mut tables.objects);

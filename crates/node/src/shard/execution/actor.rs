@@ -7,7 +7,7 @@ use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskI
 use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
-use super::hotline::Hotline;
+use super::exclusive::channel::Channel;
 use super::read_ahead::ReadAhead;
 use super::vitals::Vitals;
 use crate::context::Context;
@@ -66,15 +66,15 @@ pub(crate) struct Host {
     pub is_suspending: bool,
     pub keeps_no_history: bool,
     /// While it has one, it is sent nothing else.
-    pub hotline: Option<Hotline>,
-    /// It is offered no hotline before this.
+    pub channel: Option<Channel>,
+    /// It is offered no direct channel before this.
     pub rests_until: Time,
     pub vitals: Vitals,
 }
 
 enum Checkpoint {
     None,
-    /// It is ordered as soon as the actor is off its hotline.
+    /// It is ordered as soon as the actor has closed its channel.
     Granted,
     /// Of the state before step `index`.
     Ordered {
@@ -129,7 +129,7 @@ impl Host {
             is_leaving: false,
             is_suspending: false,
             keeps_no_history: false,
-            hotline: None,
+            channel: None,
             rests_until: now,
             vitals: Vitals::default(),
         }
@@ -331,7 +331,7 @@ impl Host {
 
     /// Whether all that the worker was sent has finished, and has been checkpointed if it can be.
     pub fn is_packed(&self) -> bool {
-        let is_idle = self.in_flight.is_empty() && self.hotline.is_none();
+        let is_idle = self.in_flight.is_empty() && self.channel.is_none();
         is_idle && matches!(self.checkpoint, Checkpoint::None) && self.steps_to_cover().is_none()
     }
 

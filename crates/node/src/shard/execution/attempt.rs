@@ -8,7 +8,7 @@ use upwell_store::tables::{Act, Answer, By, Event, Place, Progress, Slot, Step, 
 
 use super::branches::Unclaimed;
 use super::divergence::{Asks, Question};
-use super::streak::Streak;
+use super::exclusive::Holder;
 use crate::shard::log::Ledger;
 
 pub(crate) struct Attempt {
@@ -25,7 +25,7 @@ pub(crate) struct Attempt {
     pub blocked: u32,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
-    pub streak: Streak,
+    pub exclusive: Holder,
     /// The task that kept this one, and counts as blocked until it is over.
     pub parent: Option<TaskId>,
     /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
@@ -67,7 +67,7 @@ impl Attempt {
             diverged: false,
             blocked: 0,
             followers: VecDeque::new(),
-            streak: Streak::default(),
+            exclusive: Holder::default(),
             parent: None,
             is_timed: false,
             private: Vec::new(),

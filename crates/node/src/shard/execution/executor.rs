@@ -10,14 +10,15 @@ use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
 use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::Blame;
-use super::booking::{self, BOOKING_PATIENCE};
 use super::checkpoints::{Drafts, Effort, Pacer};
 use super::divergence::Replay;
+use super::exclusive::channel;
+use super::exclusive::recovery::{self, RECOVERY_PATIENCE};
 use super::lateness::{self, Lateness};
 use super::pooling::Pooling;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, captures, hotline, outcome};
+use super::{bundle, captures, outcome};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Sight, Waiter};
@@ -46,7 +47,7 @@ pub(crate) struct Executor {
     pub redone: Map<SessionId, TaskId>,
     /// Kept children that have only just been submitted, and need no placing.
     pub adopted: Set<TaskId>,
-    /// When to look at a job again, for the sake of an actor's checkpoint or hotline, or a task's booking.
+    /// When to look at a job again, for the sake of an actor's checkpoint or channel, or a task's recovering session.
     pub alarms: BTreeSet<(Time, TaskId)>,
     /// Large results are always copied, and actors take no more calls unless they cannot move.
     pub is_draining: bool,
@@ -136,7 +137,7 @@ impl Executor {
         while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
             self.alarms.pop_first();
             self.pump(cx, ledger, keeper, job);
-            let look_at = self.attempts.get_mut(&job).and_then(|attempt| booking::watch(cx, ledger, attempt));
+            let look_at = self.attempts.get_mut(&job).and_then(|attempt| recovery::watch(cx, ledger, attempt));
             self.alarms.extend(look_at.map(|at| (at, job)));
         }
         lateness::report(cx, ledger, self);
@@ -256,7 +257,7 @@ impl Executor {
         let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
         attempt.followers = followers;
         if let Some(job) = ledger.tables().job(id) {
-            self.alarms.extend(job.has_booking().then_some((now + BOOKING_PATIENCE, id)));
+            self.alarms.extend(job.is_recovering_session().then_some((now + RECOVERY_PATIENCE, id)));
             self.most_moves = self.most_moves.max(job.moves);
         }
         self.attempts.insert(id, attempt);
@@ -318,10 +319,10 @@ impl Executor {
         host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
         host.warn_if_far_behind(cx, ledger);
         let session = host.session;
-        if host.hotline.is_some() {
+        if host.channel.is_some() {
             self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
         }
-        if hotline::tend(cx, ledger, self, actor) {
+        if channel::tend(cx, ledger, self, actor) {
             return;
         }
         while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
@@ -483,7 +484,7 @@ impl Executor {
         self.staffing.forget(session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
-            hotline::close(cx, ledger, self, actor);
+            channel::close(cx, ledger, self, actor);
             let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
             self.checkpoints.withdraw(actor);
             if let Some(blob) = host.drop_checkpoint() {

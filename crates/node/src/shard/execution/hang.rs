@@ -1,14 +1,14 @@
-//! Tells whether a booked actor hangs in a call. A kill or a cancellation may be meant for that very call, and the
-//! booking that it waits for would then never end.
+//! Tells whether the actor of a recovering exclusive session hangs in a call. A kill or a cancellation may be meant for
+//! that very call, and the recovery that it waits for would then never end.
 //!
-//! Only a call that was not [slow](upwell_protocol::hotline::is_slow) can have been answered unsaved, so one that now
+//! Only a call that was not [slow](upwell_protocol::exclusive::is_slow) can have been answered unsaved, so one that now
 //! runs on and on was not. All that a failure may prolong is left out of account: the wait for a worker, the replay,
 //! and any wait for the engine.
 //!
-//! Such a wait may have no end either, as when no node has room for the actor. Once the booking is over, the calls that
+//! Such a wait may have no end either, as when no node has room for the actor. Once the recovery is over, the calls that
 //! are in the way are then given up as lost. That says truly what became of them, as the error of a kill might not.
 
-use upwell_protocol::hotline::MAX_PAUSE;
+use upwell_protocol::exclusive::MAX_PAUSE;
 use upwell_protocol::session::Notice;
 use upwell_protocol::{ActorId, Duration, Failure, Lsn, SessionId, Time};
 use upwell_store::tables::{Progress, Record, StepId};

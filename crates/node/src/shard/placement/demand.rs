@@ -15,8 +15,8 @@ pub(crate) fn shape_of(job: &Job) -> Shape {
         Some(_) if job.has_state() => Class::DisplacedActor,
         Some(_) => Class::Actor,
     };
-    // Whoever would free a core may be waiting for the actor that the task has booked.
-    let resources = if job.has_booking() { Resources::default() } else { job.demand().resources.clone() };
+    // Whoever would free a core may be waiting for the actor that is kept for the task.
+    let resources = if job.is_recovering_session() { Resources::default() } else { job.demand().resources.clone() };
     let terms = job.demand().terms.clone();
     Shape { class, resources: terms.seat.map(|seat| seat.needs(&resources)).unwrap_or(resources), terms }
 }

@@ -24,7 +24,7 @@ pub(crate) struct Caller {
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
     pub backlog: VecDeque<Request>,
-    /// Its session has ended, for good or not, but its backlog has results that may have been shown by a hotline.
+    /// Its session has ended, for good or not, but its backlog has results that may have been shown by a direct channel.
     pub closed: Option<bool>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,

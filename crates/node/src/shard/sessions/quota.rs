@@ -138,7 +138,7 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
         Op::Submit { spec, child, .. } if !asker.is_replaying => {
             let may_refuse = match spec.kind {
                 Kind::Task(_) => child.is_none_or(|child| child.stage != Stage::Begun),
-                // Its task may be in a streak, which has no gaps.
+                // Its task may be in an exclusive session, which has no gaps.
                 Kind::Call(_) => !asker.is_declared,
                 _ => false,
             };

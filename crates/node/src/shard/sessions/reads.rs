@@ -184,7 +184,7 @@ impl Reads {
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
                             if let [object] = read.objects[..]
-                                && !matches!(read.reader.sight, Sight::InStreak { .. })
+                                && !matches!(read.reader.sight, Sight::Speculative { .. })
                             {
                                 let following = self.read_ahead.after(ledger, object, read.reader.sight);
                                 let previews = previews_of(ledger, following.into_iter());

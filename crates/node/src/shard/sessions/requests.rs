@@ -17,7 +17,8 @@ use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, hotline, judge_background};
+use crate::shard::execution::exclusive::{self, channel};
+use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, judge_background};
 use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
@@ -92,6 +93,9 @@ impl Desk<'_> {
         let is_pin = matches!(op, Op::Pin(_));
         if !is_repeat {
             self.ledger.private.note_request(&op);
+            if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
+                exclusive::note_request(cx, self.ledger, attempt, &op);
+            }
             match (op, refusal) {
                 (Op::Submit { spec, digest, child }, Some(failure)) => {
                     let (question, place) = ((digest, Asks::Submission(&spec)), child.map(|it| it.place as usize));
@@ -133,7 +137,7 @@ impl Desk<'_> {
                 let (call, callee) = (spec.id, spec.callee());
                 self.submit(cx, asker, spec, digest, None);
                 if let Some(actor) = callee {
-                    hotline::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
+                    channel::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
                 }
             }
             Op::Put { id, value, digest, .. } => {
@@ -158,17 +162,16 @@ impl Desk<'_> {
                 self.hold_strays(cx, by, &objects);
                 let sight = match self.executor.attempt(id.session, reader.task) {
                     Some(_) if reader.sight == Sight::Undeclared => Sight::Undeclared,
-                    Some(attempt) => attempt.streak.read(&objects).unwrap_or_else(|| self.end_streak(cx, asker)),
+                    Some(attempt) => attempt.exclusive.note_read().unwrap_or(reader.sight),
                     None if reader.sight == Sight::Driver => Sight::Driver,
                     None => self.executor.sight_of(self.ledger, id.session),
                 };
-                let stepper = reader.task.filter(|_| matches!(sight, Sight::InStreak { .. }));
-                let offered = stepper.and_then(|task| hotline::offer(cx, self.ledger, self.executor, id, task));
+                let stepper = reader.task.filter(|_| matches!(sight, Sight::Speculative { .. }));
+                let offered = stepper.and_then(|task| channel::offer(cx, self.ledger, self.executor, id, task));
                 let sight = if reader.sight.is_ahead() { reader.sight } else { offered.unwrap_or(sight) };
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout, until_error } => {
-                self.end_streak(cx, asker);
                 self.hold_strays(cx, by, &objects);
                 let sight = self.sight_ahead(asker).unwrap_or(reader.sight);
                 self.reads.wait(
@@ -180,7 +183,6 @@ impl Desk<'_> {
                     Wait { objects, count: count as usize, timeout, until_error },
                 );
             }
-            // This ends no streak: it has a time limit, and a re-run in another process may ask at another point.
             Op::AwaitRoom { below } => {
                 let held = self.throttle.handle_request_for_room(id.session);
                 if let Some((_, after)) = held {
@@ -258,8 +260,8 @@ impl Desk<'_> {
                 let took = Duration::from_micros(took_us.into());
                 self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
             }
-            Op::HangUp { unfinished } => {
-                hotline::handle_hang_up(cx, self.ledger, self.executor, id.session, unfinished)
+            Op::ChannelClosed { unfinished } => {
+                channel::handle_closed(cx, self.ledger, self.executor, id.session, unfinished)
             }
             Op::Disown => {
                 if let Some(host) = self.executor.host_on(id.session) {
@@ -376,12 +378,9 @@ impl Desk<'_> {
             Some(Stage::Begun) => self.executor.adopt(cx.now, self.ledger, asker.id.session, asker.reader.task, id),
             Some(Stage::Waiting) | None => {}
         }
-        if let Some((actor, attempt)) = callee.zip(self.executor.attempt(asker.id.session, asker.reader.task)) {
-            let (tables, lsn) = (self.ledger.tables(), self.ledger.appended());
-            let has_joined =
-                id == proposed && tables.job(attempt.step.job).is_some_and(|job| job.is_in_streak_with(actor));
-            let since = tables.streak(actor).filter(|(task, _)| has_joined && *task == attempt.step.job);
-            if attempt.streak.call(cx.now, actor, id, lsn, since.map(|(_, since)| since))
+        if let Some(attempt) = callee.and_then(|_| self.executor.attempt(asker.id.session, asker.reader.task)) {
+            let lsn = self.ledger.appended();
+            if attempt.exclusive.note_call(cx.now, self.ledger.tables(), attempt.step.job, &asked, id, lsn)
                 && !asker.reader.sight.is_ahead()
             {
                 self.ledger.flush_by(Mark::Mirrored, lsn, AT_ONCE);
@@ -409,31 +408,18 @@ impl Desk<'_> {
     }
 
     /// A task that takes the reply to its parent's latest call cannot start until that call is saved, which need not wait
-    /// for the reply. One that takes the actor too is about to take over from its parent, whose hotline is in its way.
+    /// for the reply. One that takes the actor too is about to take over from its parent, whose channel is in its way.
     fn prepare_for(&mut self, cx: &mut Context, asker: Asker, child: &Spec) {
         let attempt = self.executor.attempt(asker.id.session, asker.reader.task);
-        let Some((actor, call_lsn)) = attempt.and_then(|attempt| attempt.streak.latest_among(&child.needs)) else {
+        let Some((actor, call_lsn)) = attempt.and_then(|attempt| attempt.exclusive.latest_among(&child.needs)) else {
             return;
         };
         if !child.runs_ahead {
             self.ledger.flush_by(Mark::Mirrored, call_lsn, AT_ONCE);
         }
         if child.refs.contains(&actor.object()) {
-            hotline::make_way(cx, self.executor, actor.task);
+            channel::make_way(cx, self.executor, actor.task);
         }
-    }
-
-    /// The step is about to wait for something that might itself be waiting for an actor that the step has booked.
-    fn end_streak(&mut self, cx: &mut Context, asker: Asker) -> Sight {
-        if let Some(attempt) = self.executor.attempt(asker.id.session, asker.reader.task) {
-            attempt.streak.end();
-            let (job, tables) = (attempt.step.job, self.ledger.tables());
-            let has_caught_up = tables.step(attempt.step).is_some_and(|step| attempt.is_past(step));
-            if has_caught_up && tables.job(job).is_some_and(Job::has_booking) {
-                self.ledger.commit(cx, Record::Unbook(job));
-            }
-        }
-        asker.reader.sight
     }
 
     /// Records a submission or a put, unless an earlier attempt already did. Returns its true ID.

@@ -102,7 +102,7 @@ def test_large_replies_refs_errors_and_nested_tasks_come_back_as_by_the_node(on_
         get(mixed.remote(Simulator.remote()))
 
 
-def test_a_task_on_a_hotline_lends_out_the_cpu_that_its_actor_is_waiting_for(disconnected):
+def test_a_task_on_a_direct_channel_lends_out_the_cpu_that_its_actor_is_waiting_for(disconnected):
     @remote(deterministic=True)
     def nesting(simulator):
         return [get(simulator.apply.remote(lambda: get(echo.remote(1)))) for _ in range(10)]
@@ -206,12 +206,12 @@ def stuck(simulator, folder):
         get(simulator.apply.remote(function))
 
 
-def test_a_call_that_is_cancelled_behind_a_hotline_takes_no_effect(on_cluster, tmp_path):
+def test_a_call_that_is_cancelled_behind_a_direct_channel_takes_no_effect(on_cluster, tmp_path):
     simulator = Simulator.remote()
     cancel_a_call_that_is_held_up(simulator, stuck.remote(simulator, tmp_path), tmp_path)
 
 
-def test_a_call_that_is_cancelled_behind_a_booking_takes_no_effect(own_cluster, tmp_path):
+def test_a_call_that_is_cancelled_behind_a_recovering_session_takes_no_effect(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)
     victim = own_cluster.other_node()
@@ -225,7 +225,7 @@ def test_a_call_that_is_cancelled_behind_a_booking_takes_no_effect(own_cluster, 
     cancel_a_call_that_is_held_up(simulator, stepping, tmp_path)
 
 
-def test_a_call_that_is_running_on_a_hotline_can_be_cancelled(on_cluster, tmp_path):
+def test_a_call_that_is_running_on_a_direct_channel_can_be_cancelled(on_cluster, tmp_path):
     def until_cancelled():
         (tmp_path / "begun").touch()
         until(upwell.get_runtime_context().is_canceled)
@@ -244,7 +244,7 @@ def test_a_call_that_is_running_on_a_hotline_can_be_cancelled(on_cluster, tmp_pa
     assert get(impatient.remote(Simulator.remote()), timeout=PATIENCE_S / 2) == 7
 
 
-def test_a_cancellation_that_waits_for_a_booking_takes_effect_after_it(own_cluster, tmp_path):
+def test_a_cancellation_that_waits_for_a_recovering_session_takes_effect_after_it(own_cluster, tmp_path):
     own_cluster.up(CLUSTER_NODES, CPUS // 2)
     upwell.init(own_cluster.address)
     victim = next(node for node in own_cluster.nodes() if node["id"] != upwell.get_runtime_context().get_node_id())
@@ -294,11 +294,12 @@ def test_a_kill_after_the_node_has_died_fails_no_call_whose_reply_was_shown(own_
         get(simulator.read.remote())
 
 
-def test_an_actor_outlives_its_driver_until_its_booking_is_over(own_cluster, tmp_path):
+def test_an_actor_outlives_its_driver_until_its_exclusive_session_has_recovered(own_cluster, tmp_path):
     source = """
-        import pathlib, sys, support, test_hotlines, upwell
+        import pathlib, sys, support, upwell
+        from test_exclusive_sessions import Simulator
         upwell.init(sys.argv[1], namespace="shared")
-        simulator = test_hotlines.Simulator.options(name="simulator", **support.on_node(sys.argv[2], True)).remote()
+        simulator = Simulator.options(name="simulator", **support.on_node(sys.argv[2], True)).remote()
         upwell.get(simulator.read.remote())
         pathlib.Path(sys.argv[3], "made").touch()
         support.until(pathlib.Path(sys.argv[3], "held").exists)
@@ -312,7 +313,7 @@ def test_an_actor_outlives_its_driver_until_its_booking_is_over(own_cluster, tmp
         is_first = attempt(tmp_path / "begun") == 1
         if not is_first:
             (tmp_path / "held").touch()
-            time.sleep(7)  # Longer than a gone driver's actors are spared, and shorter than a booking lasts.
+            time.sleep(7)  # Longer than a gone driver's actors are spared, and shorter than a recovery lasts.
         replies = [get(simulator.step.remote(action)) for action in range(6)]
         if is_first:
             os.kill(victim["pid"], signal.SIGSTOP)
@@ -327,7 +328,7 @@ def test_an_actor_outlives_its_driver_until_its_booking_is_over(own_cluster, tmp
         assert get(dying_once.remote(upwell.get_actor("simulator"))) == list(range(1, 13))
 
 
-def test_a_task_can_be_cancelled_while_it_waits_on_its_hotline(on_cluster, tmp_path):
+def test_a_task_can_be_cancelled_while_it_waits_on_its_direct_channel(on_cluster, tmp_path):
     simulator = Simulator.remote()
     stepping = stuck.remote(simulator, tmp_path)
     until((tmp_path / "held").exists)
