@@ -25,7 +25,7 @@ impl Caller<'_> {
     pub fn is_call(self, host: &impl Host, task: TaskId) -> Result<bool, Error> {
         let exchange = &self.0.author.exchange;
         let mut state = exchange.open()?;
-        let question = Question::new(state.now(), state.speak(), None, Op::IsCall(task));
+        let question = Question::new(state.now(), &mut state.session, None, Op::IsCall(task));
         Ok(matches!(exchange.drive(host, state, question)??, Some(Answer::Ready(indices)) if !indices.is_empty()))
     }
 

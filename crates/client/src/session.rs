@@ -216,8 +216,7 @@ impl Session {
         objects: &[ObjectId],
         timeout: Option<Duration>,
     ) -> Result<Option<Vec<Delivery>>, Error> {
-        let mut state = self.author.exchange.open()?;
-        state.speak();
+        let state = self.author.exchange.open()?;
         Ok(
             match self.author.exchange.drive(host, state, Get::new(self.author.contexts.get(), objects, timeout))?? {
                 Got::All(deliveries) => Some(deliveries),
@@ -241,7 +240,7 @@ impl Session {
         timeout: Option<Duration>,
     ) -> Result<Vec<u32>, Error> {
         let (mut state, context) = (self.author.exchange.open()?, self.author.contexts.get());
-        let wait = Wait::new(state.now(), state.speak(), context, objects, count, timeout, false);
+        let wait = Wait::new(state.now(), &mut state.session, context, objects, count, timeout, false);
         Ok(self.author.exchange.drive(host, state, wait)??)
     }
 
@@ -274,7 +273,7 @@ impl Session {
     fn ask(&self, host: &impl Host, op: Op) -> Result<Option<Answer>, Error> {
         let mut state = self.author.exchange.open()?;
         let step = state.session.within(self.author.contexts.get());
-        let question = Question::new(state.now(), state.speak(), step, op);
+        let question = Question::new(state.now(), &mut state.session, step, op);
         Ok(self.author.exchange.drive(host, state, question)??)
     }
 

@@ -122,6 +122,14 @@ impl State {
         &mut self.session
     }
 
+    /// A read may be answered from what is at hand. So its chores follow it, once it is known to need a write.
+    pub fn add_chores_to_question(&mut self) {
+        self.note_use();
+        if self.session.has_output() && self.connection.as_ref().is_some_and(|it| it.outbox.is_empty()) {
+            self.queue_chores();
+        }
+    }
+
     /// Queues the releases and the returned loans that destructors have left.
     pub fn queue_chores(&mut self) {
         if let Some(Connection { outbox, memory: Some(memory), .. }) = &mut self.connection {

@@ -59,7 +59,12 @@ impl<I: RecordedInputs> Session<I> {
         self.nursery.keep_apart(step);
     }
 
-    /// For each object, its value if that is kept here.
+    /// The result of a child that has run here, if this thread may be shown it.
+    pub fn kept_value(&self, context: Context, object: ObjectId) -> Option<&[u8]> {
+        self.nursery.value(self.child_reader(context)?, object)
+    }
+
+    /// The same for each of these.
     pub(crate) fn kept_values(&self, context: Context, objects: &[ObjectId]) -> Vec<Option<Delivery>> {
         let (reader, delivery) = (self.child_reader(context), |bytes| Delivery::plain(Bytes::copy_from_slice(bytes)));
         objects.iter().map(|id| self.nursery.value(reader?, *id).map(delivery)).collect()

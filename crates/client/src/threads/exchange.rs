@@ -122,6 +122,9 @@ impl Exchange {
                 }
                 Progress::Pending(session::Want::Response(channel), _) => self.await_response(host, state, channel),
                 Progress::Pending(want, until) => {
+                    if matches!(want, session::Want::Answer(_)) {
+                        state.add_chores_to_question();
+                    }
                     let deadline = until.and_then(|until| state.instant(until));
                     drop(state);
                     self.wait(host, Want::Heard(want), deadline)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Digest, ObjectId, Spec, codec};
 use upwell_scheduler::Newborn;
-use upwell_session::{self as session, Get, Got, Operation, Order, Progress, ThreadToken};
+use upwell_session::{self as session, Order, ThreadToken};
 
 use super::caller::Caller;
 use crate::machine::Context;
@@ -49,8 +49,5 @@ pub fn run(object: ObjectId, caller: &mut Caller, cx: &mut Context) -> Option<u6
     let results = vec![caller.pack(result.into(), cx)];
     let finish = Finish { results, digest: Digest::default(), checkpoint: None, took_us: length_us, work_us: 0 };
     caller.session.finish(caller.clock, run.spec.id, finish, Vec::new(), true);
-    match Get::new(context, [object], None).poll(caller.clock, &mut caller.session) {
-        Progress::Ready(Ok(Got::All(values))) => values[0].body.as_deref().ok().map(super::word_of),
-        outcome => unreachable!("a word is small enough to keep, but gave {outcome:?}"),
-    }
+    Some(super::word_of(caller.session.kept_value(context, object).expect("a word is small enough to keep")))
 }
