@@ -93,7 +93,6 @@ class Part:
             common = [f"--engine={mode.engine}", f"--address={host.address}", "--json", *mode.flags]
             output = subprocess.check_output(
                 [sys.executable, "-m", f"benchmarks.{program}", *common, *flags],
-                env=os.environ | mode.environment,
                 timeout=PROGRAM_PATIENCE_S,
             )
             report = json.loads([line for line in output.splitlines() if line.startswith(b"{")][-1])

@@ -1,7 +1,7 @@
 """The ways of running that are compared, and the one node that each puts on a host."""
 
 import os
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from ..climb.host import RAY_PORT, Host
 
@@ -12,7 +12,6 @@ class Mode:
     durability: str = "disk"
     # For the programs, not the nodes.
     flags: tuple[str, ...] = ()
-    environment: dict[str, str] = field(default_factory=dict)
 
 
 MODES = {

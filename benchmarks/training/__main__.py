@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--nodes", type=int, default=4, help="how many to start on this machine (default: 4)")
     add("--cpus", type=int, help="for each node (default: an even share of this machine's)")
     add("--durability", choices=["disk", "memory"], default="disk")
+    add("--dir", default=clusters.ON_DISK, help="for the nodes' data; /dev/shm shows what the disk costs")
     add("--address", help="use this running cluster instead; every machine needs this package at the same path")
 
     add = parser.add_argument_group("the job").add_argument
@@ -102,7 +103,7 @@ def start_cluster(args: argparse.Namespace, progress: Progress) -> Cluster:
     progress.say(f"starting {args.nodes} nodes of {args.engine}, with {cpus} CPUs each")
     if args.engine == "ray":
         return clusters.RayCluster(args.nodes, cpus)
-    return clusters.UpwellCluster(args.nodes, cpus, args.durability)
+    return clusters.UpwellCluster(args.nodes, cpus, args.durability, parent=args.dir)
 
 
 def run_job(args: argparse.Namespace, cluster: Cluster | None, progress: Progress) -> dict:

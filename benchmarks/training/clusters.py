@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 import psutil
 
+# A real disk, so that fsync costs.
+ON_DISK = "/var/tmp"
 _ISOLATED = "UPWELL_TRAINING_ISOLATED"
 _MAX_RAY_STORE_BYTES = 8 << 30
 
@@ -43,8 +45,8 @@ def isolate() -> None:
 
 
 class UpwellCluster:
-    def __init__(self, nodes: int, cpus: int, durability: str, *flags: str):
-        self.dir = tempfile.mkdtemp(prefix="upwell-training-", dir="/var/tmp")  # a real disk, so that fsync costs
+    def __init__(self, nodes: int, cpus: int, durability: str, *flags: str, parent: str = ON_DISK):
+        self.dir = tempfile.mkdtemp(prefix="upwell-training-", dir=parent)
         settings = [f"--nodes={nodes}", f"--cpus={cpus}", f"--durability={durability}", *flags]
         self._dashboard: subprocess.Popen | None = None
         self.address: str = json.loads(self._command("up", *settings, "--json"))["address"]

@@ -1,4 +1,4 @@
-"""Runs the main job on Ray and on Upwell in turn, and draws the comparison. `make bench` sets it up.
+"""Runs the main job on Ray and on Upwell's modes in turn, and draws the comparison. `make bench` sets it up.
 
 It runs with an interpreter that has Ray and Matplotlib. The job itself confines Ray to a loopback-only namespace.
 """
@@ -11,6 +11,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psutil
+
 from .chart import draw
 
 ROOT = Path(__file__).parents[2]
@@ -20,14 +22,17 @@ CHART = ROOT / "docs/comparison.svg"
 
 def measure(python: str, flags: list[str]) -> dict:
     command = [python, "-m", "benchmarks.training", "--json", *flags]
+    before = psutil.cpu_times()
     done = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True)
     if done.returncode:
         raise SystemExit(f"{' '.join(command)} failed:\n{done.stdout}")
+    after = psutil.cpu_times()
     result = json.loads(done.stdout.splitlines()[-1])
     return {
         "utilisation": result["utilisation"],
         "task_p99_ms": result["task_overhead"]["p99_ms"],
         "actor_p99_ms": result["actor_overhead"]["p99_ms"],
+        "stolen": round((after.steal - before.steal) / (sum(after) - sum(before)), 4),
     }
 
 
@@ -36,6 +41,11 @@ def compare(upwell: str, nodes: int, seconds: float, rounds: int) -> dict:
         f"Ray {importlib.metadata.version('ray')}": (sys.executable, "--engine=ray"),
         "Upwell, nothing declared": (upwell,),
         "Upwell, declared": (upwell, "--declared"),
+        # The chart leaves these out.
+        "Upwell, memory durability": (upwell, "--durability=memory"),
+        "Upwell, with no disk": (upwell, "--dir=/dev/shm"),
+        "Upwell, running ahead, on 90%": (upwell, "--run-ahead", "--share=0.9"),
+        "Upwell, declared, on 90%": (upwell, "--declared", "--share=0.9"),
     }
     runs: dict[str, list[dict]] = {name: [] for name in contenders}
     for seed in range(rounds):

@@ -15,7 +15,7 @@ P99_GOAL_MS = 5
 
 
 def draw(figures: dict, path: Path) -> None:
-    runs = figures["runs"]
+    runs = dict(list(figures["runs"].items())[: len(COLOURS)])
     with charts.style({"text.color": INK}):
         chart = Figure(figsize=(9.5, 2.4), layout="constrained")
         chart.suptitle(
