@@ -39,7 +39,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [a save](cost-of-a-save.md) · [round trips](round-trips.md) · [a busy node](a-busy-node.md) · [blobs' files](reusing-blob-files.md) ·
 [other workloads](other-shapes.md) · [pickling](python-pickling.md) ·
 [who reads a socket](client-threads-and-sockets.md) · [connections between nodes](connections-between-nodes.md) ·
-[threads for sockets](io-threads.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
+[threads for sockets](io-threads.md) · [placing wake-ups](placing-wake-ups.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
 [what exact recovery costs](cost-of-recovery.md) · [simulators and endless loops](snapshots.md)
 
 **Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) ·
