@@ -528,3 +528,10 @@ same state: a cancellation could strike while the modules were being exchanged. 
 | One rollout of 74,000 raised `RuntimeError: dictionary changed size during iteration` | Most likely the table of the places that a worker has been told of, which one thread read while another added to it. The run kept no traceback. With threads switched each microsecond that table raised the same in 18 of 180 threads | It is copied first, and so are four other shared tables |
 | Living nodes were declared dead beside real deaths | [They had 600 ms to answer over a new connection](failure-detection.md#a-neighbour-is-not-a-suspect) | They have the whole timeout |
 | The driver printed a thousand warnings | Each node said the same of itself | Those that differ only in their nodes are counted |
+
+## The engine's own reading was laid at an actor's door
+
+Five of fourteen chaos runs on `1e723d3` warned that an actor which cannot be pickled had read a file by way of C. It had not. We learn of such reads from
+the kernel's count for the thread, less what the engine owns up to. The first time that a worker's waits were short enough to spin in, it counted its cores, and
+Rust's library read three files of the control group for that, on the actor's thread. `strace` showed them. An actor that pickles only took a needless
+checkpoint, so nothing had shown this before. The cores are now counted as the session opens. `a_thread_that_begins_to_spin_owns_up_to_every_byte_that_it_reads` tests it.

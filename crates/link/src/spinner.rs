@@ -31,13 +31,16 @@ pub struct Spinner {
     window: Duration,
     score: u8,
     credit: Duration,
+    /// Counting them reads files, which later on would be taken for an input of the actor whose thread this is.
+    cores: f32,
     /// Opened when it is first needed, which for most processes is never.
     load: Option<Load>,
 }
 
 impl Spinner {
     pub fn new(window: Duration) -> Self {
-        Spinner { window, score: 0, credit: Duration::ZERO, load: None }
+        let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
+        Spinner { window, score: 0, credit: Duration::ZERO, cores, load: None }
     }
 
     /// Until when to spin, in a wait that begins now.
@@ -57,7 +60,7 @@ impl Spinner {
     }
 
     fn load(&mut self, now: Instant) -> &Load {
-        let load = self.load.get_or_insert_with(|| Load::new(now));
+        let load = self.load.get_or_insert_with(|| Load::new(now, self.cores));
         load.look(now);
         load
     }
@@ -89,8 +92,7 @@ struct Load {
 }
 
 impl Load {
-    fn new(now: Instant) -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
+    fn new(now: Instant, cores: f32) -> Self {
         let full = FULL_THREADS_PER_CORE * cores;
         Load { queues: RunQueues::open(), cores, look_at: now, latest: full, mean: full }
     }
@@ -144,6 +146,16 @@ mod tests {
         assert!(spins(&[100; 1_000], 100, 28.0));
         assert!(!spins(&[100; 1_000], 30, 28.0));
         assert!(!spins(&[100; 1_000], 100, 40.0));
+    }
+
+    #[test]
+    fn a_thread_that_begins_to_spin_owns_up_to_every_byte_that_it_reads() {
+        let counters = || std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        let bytes_in = |counters: &str| counters.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap();
+        let mut spinner = Spinner { score: MAX_SCORE, ..Spinner::new(WINDOW) };
+        let before = counters();
+        spinner.until(Instant::now());
+        assert_eq!(bytes_in(&counters()) - bytes_in(&before) - before.len() as u64, crate::cores::own_reads().0);
     }
 
     #[test]
