@@ -7,7 +7,6 @@ from chaos.checker.history import History, Op, Violation
 
 # The keys of the warnings that the workload earns. The first three draw noise that the engine cannot see.
 EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "checkpoint:ThreadedLedger", "restarted:Trial"}
-EARNED |= {"checkpoint:Opaque"}
 
 
 def check(history: History) -> Iterator[Violation]:

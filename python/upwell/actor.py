@@ -2,7 +2,7 @@
 
 A checkpoint holds the instance, the globals and class attributes of your own code, the global generators, and what the
 actor has done to its process. An actor that holds something that cannot be saved, or uses native code that is not
-known to keep its state in its objects, is saved by snapshots of its whole process instead, and a warning says so.
+known to keep its state in its objects, is saved by snapshots of its whole process instead.
 
 To be pickled, such a class can define `__upwell_save__(self)`, which returns something that pickles, and
 `__upwell_restore__(self, saved)`, which is called on a blank instance in place of `__init__`. Or it can name packages

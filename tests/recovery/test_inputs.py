@@ -472,7 +472,7 @@ class Echo:
 @pytest.mark.parametrize("max_concurrency", [1, 2])
 def test_a_reply_that_holds_a_pid_by_chance_is_no_divergence_though_only_a_cold_worker_asked(testbed, max_concurrency):
     cache = pathlib.Path(testbed.cluster.directory, "pid")
-    actor = Echo.options(max_concurrency=max_concurrency).remote()
+    actor = Echo.options(max_concurrency=max_concurrency, checkpoint="pickle").remote()
     upwell.get(actor.ask_pid.remote(cache))
     upwell.get(actor.echo.remote(cache.read_text()))
     testbed.kill_node_of("Echo")

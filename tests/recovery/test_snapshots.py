@@ -1,6 +1,7 @@
 """What cannot be pickled, or stays in one long step, comes back from where it had got to."""
 
 import ctypes
+import gc
 import os
 import random
 import socket
@@ -130,7 +131,36 @@ def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp
     assert replies == twin_steps(len(replies))
     assert beginnings(tmp_path) == 1
     (warning,) = testbed.warnings()
-    assert "so it is saved by snapshots of its process" in warning
+    assert "so it is saved by snapshots of its process" in warning and "that this native code reads" in warning
+
+
+def test_an_actor_that_has_no_pickle_is_warned_only_if_it_can_have_no_snapshot_either(idle_testbed):
+    @upwell.remote(num_cpus=0)
+    class Keeper:
+        def __init__(self, make):
+            self.kept = make()
+
+    idle_testbed.start()
+    listener = upwell.remote(num_cpus=0)(type("Listener", (Keeper.__ray_actor_class__,), {}))
+    actors = [Keeper.remote(lambda: (_ for _ in ()))]
+    upwell.get(actors[0].__ray_ready__.remote())
+    actors.append(listener.remote(lambda: socket.create_server(("127.0.0.1", 0))))
+    (warning,) = until(idle_testbed.warnings)
+    assert "Listener cannot be checkpointed (" in warning and "can have no snapshot either" in warning
+
+
+def test_a_capture_that_only_looks_for_obstacles_leaves_none_behind(testbed):
+    @upwell.remote(runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "4"}})
+    class Keeper:
+        def __init__(self):
+            gc.disable()
+            self.kept = (_ for _ in ())
+
+        def touch(self):
+            pass
+
+    keeper = Keeper.remote()
+    until(lambda: upwell.get(keeper.touch.remote()) or testbed.listed("Keeper")[0]["restores_from"] == "snapshot")
 
 
 def test_an_endless_method_goes_on_from_its_middle_again_and_again(testbed, tmp_path):

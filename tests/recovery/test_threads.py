@@ -338,7 +338,8 @@ def test_a_librarys_thread_that_runs_the_actors_code_is_not_lost_to_a_checkpoint
             while True:
                 self.ticks.put("tick")
 
-    get(Ticker.remote().__ray_ready__.remote())
+    ticker = Ticker.remote()
+    get(ticker.__ray_ready__.remote())
     assert "a thread that takes no turns is running its tick" in until(testbed.warnings)[0]
 
 

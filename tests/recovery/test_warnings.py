@@ -6,7 +6,7 @@ import upwell
 from support import Counter, here, until
 
 
-@upwell.remote(num_cpus=0)
+@upwell.remote(num_cpus=0, checkpoint="pickle")
 class Unsaveable:
     def __reduce__(self):
         raise TypeError("it holds a simulator")

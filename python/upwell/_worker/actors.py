@@ -37,6 +37,7 @@ if TYPE_CHECKING:
 class HostedActor:
     settings: ActorSettings
     _instance: Any = None
+    _why_no_pickle: Exception | None = None
     _has_replayed = _has_unwatched_database = False
 
     def __init__(
@@ -164,9 +165,8 @@ class HostedActor:
         return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
 
     def save(self) -> Outgoing | None:
-        if self.settings.keeps_no_history or (
-            self.settings.checkpoint == "snapshot" and not self._stage.why_no_snapshot()
-        ):
+        wants_images = self.settings.checkpoint == "snapshot" and not self._stage.why_no_snapshot()
+        if wants_images or self.settings.keeps_no_history:
             self.inputs.is_saveable = False
             return None
         if self.overlap and not self.overlap.await_lull():
@@ -176,7 +176,11 @@ class HostedActor:
         except Exception as error:
             is_excused = self.background and self.background.excuses(error)
             if self.inputs.is_saveable and not is_excused:
-                self._warn("checkpoint", checkpoints.explain(error, self._stage.why_no_snapshot()))
+                self._why_no_pickle = error.with_traceback(None)
+                obstacle = self._stage.why_no_snapshot()
+                # No snapshot goes with a reply, or records what native code reads.
+                if obstacle or self.settings.checkpoint == "every_call" or checkpoints.blames_native_code(error):
+                    self.warn_of_no_pickle(obstacle)
             self.inputs.is_saveable, self.watch = False, None
             return None
         if self.background:
@@ -187,6 +191,10 @@ class HostedActor:
         self.inputs.is_saveable = True
         self._watch_replies()
         return checkpoint
+
+    def warn_of_no_pickle(self, why_no_snapshot: str | None, topic: str = "checkpoint") -> None:
+        error = self._why_no_pickle or RuntimeError('it has checkpoint="snapshot"')
+        self._warn(topic, checkpoints.explain(error, why_no_snapshot))
 
     def _pickle(self, midway: Midway | None) -> Outgoing:
         if not hasattr(self.cls, "__upwell_restore__"):

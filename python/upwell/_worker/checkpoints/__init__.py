@@ -35,6 +35,10 @@ def code_of(checkpoint: Any) -> ObjectRef[Any]:
     return adopt(bytes(checkpoint[2][0]))
 
 
+def blames_native_code(error: Exception) -> bool:
+    return isinstance(error, HiddenStateError) and not error.variable
+
+
 def explain(error: Exception, why_no_snapshot: str | None) -> str:
     """Why an actor cannot be pickled, and what to do about it. It follows the actor's name."""
     cure, caveat = "Give it __upwell_save__ and __upwell_restore__ methods", ""
@@ -42,7 +46,7 @@ def explain(error: Exception, why_no_snapshot: str | None) -> str:
         cure += (
             f", or, if that keeps nothing that matters, the class attribute __upwell_stateless__ = [{error.library!r}]"
         )
-    if isinstance(error, HiddenStateError) and not error.variable:
+    if blames_native_code(error):
         caveat = " A clock or entropy that this native code reads itself is not recorded, so a replay reads another."
     if why_no_snapshot is None:
         instead = "so it is saved by snapshots of its process, which are larger and need a like machine to come back on"

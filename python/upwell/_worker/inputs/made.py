@@ -12,24 +12,31 @@ from typing import Any
 from upwell._process import process, thread
 
 _MAX_FOLDERS = 64
+_MAX_PATHS = 8
+"""Of one folder. Whatever else is there is on the same disk."""
 
-_latest: dict[str, tuple[str, bytes | None]] = {}
-"""In each folder, since whatever else is there is on the same disk. With it, the task that made it."""
+_latest: dict[str, dict[str, bytes | None]] = {}
+"""By folder, each with the task that made it."""
 
 
 def note(path: Any) -> None:
-    with contextlib.suppress(OSError, TypeError):
+    with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
         path = os.path.abspath(os.fsdecode(path))
         if "/.cache/" not in path and "/__pycache__" not in path:
-            _latest.pop(folder := os.path.dirname(path), None)
-            _latest[folder] = path, _task()
-        if len(_latest) > _MAX_FOLDERS:
-            del _latest[next(iter(_latest))]
+            paths = _latest.setdefault(os.path.dirname(path), {})
+            paths[path] = _task()
+            for noted, limit in (paths, _MAX_PATHS), (_latest, _MAX_FOLDERS):
+                for oldest in list(noted)[:-limit]:
+                    del noted[oldest]
 
 
 def by_this_job() -> list[str]:
+    """But for the files that are still open, and their folders, which an image takes along."""
     task = _task()
-    return [path for path, maker in list(_latest.values()) if maker == task]
+    made = [path for paths in list(_latest.values()) for path, maker in list(paths.items()) if maker == task]
+    descriptors = os.listdir("/proc/self/fd") if made else []
+    opened = [os.path.realpath(f"/proc/self/fd/{descriptor}") + os.sep for descriptor in descriptors]
+    return [path for path in made if not any(each.startswith(os.path.realpath(path) + os.sep) for each in opened)]
 
 
 def _task() -> bytes | None:

@@ -66,10 +66,12 @@ def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
 
 def busy_thread() -> str | None:
     """The name of another thread that could not be carried. A library's, or an idle one of a pool, can."""
-    for ident, top in sys._current_frames().items():
+    tops = sys._current_frames()
+    del tops[threading.get_ident()]  # Or else this frame would hold itself, and its callers' variables, in a cycle.
+    for ident, top in tops.items():
         frame: FrameType | None = top
         while frame and (not _is_engines(frame) or frame.f_code.co_filename in _THREAD_STARTERS):
             frame = frame.f_back
-        if ident != threading.get_ident() and (frame or users_frames(top)):
+        if frame or users_frames(top):
             return next((each.name for each in threading.enumerate() if each.ident == ident), str(ident))
     return None

@@ -100,9 +100,12 @@ class Snapshotter:
         assert process.actor is not None
         if process.actor.settings.keeps_no_history or self.obstacle():
             return False
-        self.is_in_use = self._has_no_pickle = True
+        is_news, self.is_in_use, self._has_no_pickle = not self._has_no_pickle, True, True
         first_after_s = 0 if process.actor.settings.checkpoint == "snapshot" else _FIRST_BETWEEN_CALLS_S
-        return self._is_due(first_after_s, has_history=True) and self._take(None)
+        if self._is_due(first_after_s, has_history=True):
+            return self._take(None)
+        # It may be long until one is worth its cost, but its owner should hear now if there can be none.
+        return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
 
     def _consider_step(self) -> None:
         """Is called between two of the main thread's bytecodes, now and then, while any undeclared step is long."""
@@ -122,14 +125,17 @@ class Snapshotter:
         if is_due:
             moments.at_next(sys._getframe().f_back, lambda: thread.run is run and self._take(run))
 
+    def _is_busy(self) -> bool:
+        return self._busy_thread in sys._current_frames() or self.capturer.is_under_way()
+
     def _is_due(self, first_after_s: float, *, has_history: bool) -> bool:
-        if self._busy_thread in sys._current_frames() or self.capturer.is_under_way():
+        if self._is_busy():
             return False
         with _unseen_reads(), contextlib.suppress(OSError):
             return self._pace.is_due(first_after_s, has_history=has_history)
         return False
 
-    def _take(self, run: Run | None) -> bool:
+    def _take(self, run: Run | None, *, is_rehearsal: bool = False) -> bool:
         """True in a restored process."""
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
@@ -137,7 +143,7 @@ class Snapshotter:
         subject, self._busy_thread = _subject(run), _thread.get_ident()
         try:
             with unrecorded(), _unseen_reads():
-                return self._capture(subject, run, cursor)
+                return self._capture(subject, run, cursor, is_rehearsal)
         except Exception as reason:  # Whatever it is, the code that was interrupted must not meet it.
             self._pace.restart()
             self._decline(subject, run, reason)
@@ -146,7 +152,7 @@ class Snapshotter:
             if self._busy_thread == _thread.get_ident():
                 self._busy_thread = None
 
-    def _capture(self, subject: str, run: Run | None, cursor: bytes) -> bool:
+    def _capture(self, subject: str, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         if obstacle := self.obstacle():
             raise Declined(obstacle)
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
@@ -163,6 +169,10 @@ class Snapshotter:
             self._writing = Writing(self._session, self.capturer)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
             self._streams = _standard_streams()
+        elif is_rehearsal:
+            os.close(outcome[1])
+            del outcome  # That ends the writer.
+            return False
         else:
             self.capturer.begin(is_in_step=run is not None)
             resources = process.actor.resources if process.actor else run.resources if run else {}
@@ -236,17 +246,15 @@ class Snapshotter:
         if str(reason) == _TURNED_OFF or (process.actor is None and is_young):
             return
         if run is None:
-            trouble, cure = "can have no snapshot", "Give it __upwell_save__ and __upwell_restore__ methods."
-        elif process.actor and not process.is_script:
-            trouble, cure = "runs for long, and can have no snapshot", "Call upwell.savepoint() in its loop."
-        else:
-            trouble, cure = "runs for long, and can have no snapshot", f"{VARIABLE}=off silences this."
+            assert process.actor is not None
+            return process.actor.warn_of_no_pickle(f"can have no snapshot either ({reason})", "snapshot")
+        may_mark = process.actor and not process.is_script
+        cure = "Call upwell.savepoint() in its loop." if may_mark else f"{VARIABLE}=off silences this."
         warning = (
-            f"{subject} {trouble}, since {reason}. So all that it does is kept, and a recovery would take as long as "
-            f"that did: `upwell list actors` shows both for an actor. {cure}"
+            f"{subject} runs for long, and can have no snapshot, since {reason}. So all that it does is kept, and a "
+            f"recovery would take as long as that did: `upwell list actors` shows both for an actor. {cure}"
         )
-        driver = run.driver if run else process.actor.driver if process.actor else ""
-        self._session.warn_once(driver, f"snapshot:{subject}", warning)
+        self._session.warn_once(run.driver, f"snapshot:{subject}", warning)
 
 
 def _subject(run: Run | None) -> str:
