@@ -2,19 +2,23 @@
 
 import contextlib
 import os
+import random
 import signal
 import subprocess
 import textwrap
+import threading
+import time
 
 import pytest
 
 import upwell
-from support import PATIENCE_S, Counter, echo, here, on_node, run_upwell, script, until
+from support import PATIENCE_S, Counter, attempt, crash, echo, here, on_node, run_upwell, script, until
 from upwell import get, remote
 from upwell.exceptions import GetTimeoutError
 
 # Ample for what must not happen, were it going to.
 GRACE_S = 0.5
+REPORTS = 20
 
 
 def runs_ahead():
@@ -83,6 +87,77 @@ def test_a_driver_that_outlives_its_node_sends_its_provisional_calls_again(clust
         until((tmp_path / "count").exists)
         os.kill(own["pid"], signal.SIGKILL)
     assert get([*counts, counter.add.remote()]) == [1, 2, 3, 4, 5, 6]
+
+
+@remote(num_cpus=0)
+class Sensor:
+    """No two of its replies are alike, and its thread may call others in the middle of any."""
+
+    def __init__(self):
+        self.readings, self.reports = [], []
+
+    def read(self, crash_once_at=None, report_to=None):
+        if crash_once_at and attempt(crash_once_at) == 1:
+            crash()
+        if report_to:
+            threading.Thread(target=self._report, args=report_to, daemon=True).start()
+        self.readings.append((time.time(), random.random(), os.urandom(4)))
+        return self.readings[-1]
+
+    def _report(self, counter):
+        for _ in range(REPORTS):
+            self.reports.append(get(counter.add.remote()))
+
+    def all(self):
+        return self.readings, self.reports
+
+
+def test_ordinary_steps_go_on_while_their_node_is_frozen(cluster):
+    @remote
+    @upwell.unrecorded()
+    def step_through_a_freeze(sensor, pid):
+        for _ in range(6):
+            get(sensor.read.remote())
+        thaw = threading.Timer(GRACE_S, os.kill, (pid, signal.SIGCONT))
+        thaw.start()
+        os.kill(pid, signal.SIGSTOP)
+        for _ in range(6):
+            get(sensor.read.remote())
+        was_frozen = thaw.is_alive()
+        thaw.cancel()
+        os.kill(pid, signal.SIGCONT)
+        return was_frozen
+
+    at_home = on_node(here())
+    sensor, pid = Sensor.options(**at_home).remote(), cluster.node(here())["pid"]
+    until(lambda: get(step_through_a_freeze.options(**at_home).remote(sensor, pid)))
+
+
+@pytest.mark.parametrize("victim", ["actor", "task", "node"])
+def test_an_ordinary_actor_that_is_called_directly_comes_back_with_the_replies_that_were_kept(
+    cluster, tmp_path, victim
+):
+    @upwell.unrecorded()
+    def strike(pid):
+        if attempt(tmp_path / "struck") == 1:
+            os.kill(pid if victim == "node" else os.getpid(), signal.SIGKILL)
+
+    @remote
+    def rollout(sensor, counter, pid):
+        told = []
+        for step in range(200):
+            crash_once_at = tmp_path / "struck" if (step, victim) == (100, "actor") else None
+            told.append(get(sensor.read.remote(crash_once_at, [counter] if step == 90 else None)))
+            if step == 100 and victim != "actor":
+                strike(pid)
+        return told
+
+    node = cluster.other_node()
+    there = on_node(node["id"], soft=True)
+    sensor, counter = Sensor.options(**there).remote(), Counter.options(**on_node(here())).remote()
+    told = get(rollout.options(**there).remote(sensor, counter, node["pid"]))
+    until(lambda: len(get(sensor.all.remote())[1]) == REPORTS)
+    assert get(sensor.all.remote()) == (told, list(range(1, REPORTS + 1)))
 
 
 @pytest.mark.parametrize("other_runs_ahead", [False, True])

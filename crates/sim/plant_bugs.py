@@ -256,6 +256,11 @@ AHEAD_BUGS = {
         "shard, blobs.into_keys());",
         "shard, blobs.into_keys().take(0));",
     ),
+    "log-a-reply-after-what-was-made-of-it": (
+        "node/src/shard/execution/exclusive/channel.rs",
+        "if is_running { standing_of_reply",
+        "if false { standing_of_reply",
+    ),
     "drop-what-a-driver-sends-again": (
         "node/src/shard/sessions/requests.rs",
         "let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);",

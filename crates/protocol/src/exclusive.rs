@@ -20,13 +20,18 @@
 //!   it acts on that worker's death. A request with a blob can hold up those behind it, so a task that sends one closes
 //!   the channel, and an actor that has sent one leaves its next reply to the node.
 //! - It carries one call at a time, and is closed by any call that goes another way.
+//!
+//! A program that [runs ahead](Spec::program_ahead) has sessions for the sake of their channels, declared or not. It is
+//! owed no recovery. But its actors need not repeat a reply, so the log must have each reply before anything that the
+//! task made of it. The task therefore says what it has [`Seen`], and the node serves it no further until the log agrees.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::session::{Finish, Op};
-use crate::{ActorId, Duration, Kind, Spec, TaskId, Time, Value};
+use crate::{ActorId, Digest, Duration, Kind, Spec, TaskId, Time, Value, codec};
 
 /// The speculation window.
 pub const WINDOW_CALLS: usize = 32;
@@ -40,9 +45,13 @@ pub fn is_slow(took_us: u32) -> bool {
     Duration::from_micros(took_us.into()) > MAX_PAUSE
 }
 
+pub fn may_speculate(spec: &Spec) -> bool {
+    spec.deterministic || spec.runs_ahead
+}
+
 /// Whether this call may be part of a session with `actor`. An argument might come from a call that the session holds up.
 pub fn may_include(actor: ActorId, spec: &Spec) -> bool {
-    spec.kind == Kind::Call(actor) && spec.deterministic && spec.needs.is_empty()
+    spec.kind == Kind::Call(actor) && may_speculate(spec) && spec.needs.is_empty()
 }
 
 /// How far one task is ahead of the log. A call's mark `M` is whatever its keeper tells saved from unsaved by.
@@ -151,6 +160,21 @@ impl Response {
     pub fn of(Finish { results, took_us, .. }: &Finish) -> Self {
         let is_plain = results.iter().all(|value| value.holds().next().is_none());
         Response { results: (is_plain && !is_slow(*took_us)).then(|| results.clone()), took_us: *took_us, core: None }
+    }
+}
+
+/// The results of a call, as its caller was shown them by a direct channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub call: TaskId,
+    pub returns: u32,
+    digest: Digest,
+}
+
+impl Seen {
+    pub fn new<'a>(call: TaskId, results: impl Iterator<Item = &'a Value>) -> Self {
+        let results: Vec<_> = results.collect();
+        Seen { call, returns: results.len() as u32, digest: Digest(xxh3_128(&codec::encode(&results)).to_le_bytes()) }
     }
 }
 

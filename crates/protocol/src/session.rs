@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::exclusive::Seen;
 use crate::watch::Remark;
 use crate::{
     ActorId, CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, Spec, TaskId,
@@ -65,6 +66,8 @@ pub enum Op {
         spec: Arc<Spec>,
         digest: Digest,
     },
+    /// Holds up this session until the log has the call's results, and ends it if they are others.
+    Saw(Seen),
     /// Creates `id.result(0)`.
     Put {
         id: TaskId,
@@ -206,6 +209,7 @@ impl Op {
         matches!(
             self,
             Op::Submit { .. }
+                | Op::Direct { .. }
                 | Op::Put { .. }
                 | Op::Cancel(_)
                 | Op::Wait { .. }
@@ -231,6 +235,7 @@ impl Op {
             Op::Cancel(cancel) => visit(cancel.task.result(0)),
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
+            | Op::Saw(_)
             | Op::IsCall(_)
             | Op::Branch(_)
             | Op::Inputs { .. }

@@ -161,6 +161,9 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Queues a request, after the blobs that it names, and returns its number.
     pub fn send(&mut self, within: Option<TaskId>, confirm: bool, mut op: Op, blobs: Vec<Staged>) -> u64 {
+        if op.is_output() && !within.is_some_and(|step| self.is_direct_call(step)) {
+            self.place_after_direct_call();
+        }
         self.send_inputs(within, &op);
         if !self.work.turns.is_empty() {
             // Whatever is sent may show what these have done.

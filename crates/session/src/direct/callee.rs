@@ -24,6 +24,14 @@ impl<I: RecordedInputs> Session<I> {
         self.direct.callee.as_ref().is_some_and(|callee| callee.taken == Some(step))
     }
 
+    /// What the actor's threads do during a direct call may follow from that call, so the node must have read it first.
+    /// Any request of the call's own sees to that.
+    pub(crate) fn place_after_direct_call(&mut self) {
+        if let Some(call) = self.direct.callee.as_ref().and_then(|callee| callee.taken) {
+            self.requests.send(&mut self.outputs, Some(call), false, Op::Flush, Vec::new());
+        }
+    }
+
     pub(crate) fn listen(&mut self, channel: Option<ChannelId>) {
         self.direct.callee = Some(Callee { channel, taken: None });
         self.report_if_over();

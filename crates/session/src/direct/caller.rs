@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::exclusive::{Response, Speculation};
+use upwell_protocol::exclusive::{Response, Seen, Speculation};
 use upwell_protocol::session::Op;
 use upwell_protocol::{ActorId, Duration, ObjectId, TaskId, Time};
 
@@ -30,6 +30,8 @@ struct Call {
     asked_at: Option<Time>,
     /// Other work may be waiting for it, so the node should hear of its results at once.
     is_shared: bool,
+    /// The node is yet to be told that the task has seen them, as it must be in a program that runs ahead.
+    owes_word: bool,
 }
 
 impl Direct {
@@ -99,7 +101,8 @@ impl<I: RecordedInputs> Session<I> {
         self.write(Urgency::Unread);
         let caller = self.direct.caller.as_mut().expect("a channel outlasts its own calls");
         self.outputs.push_back(Output::Signal(caller.channel, Signal::Call(spec.clone())));
-        caller.latest = Some(Call { id: spec.id, response: None, asked_at: None, is_shared: false });
+        let owes_word = spec.runs_ahead;
+        caller.latest = Some(Call { id: spec.id, response: None, asked_at: None, is_shared: false, owes_word });
         caller.due = caller.speculation.lagging_by(CALLS_PER_CONFIRMATION).filter(|_| confirm && caller.calls > 0);
         caller.speculation.note_call(now, actor, spec.id, Some(number));
         caller.calls += 1;
@@ -133,12 +136,17 @@ impl<I: RecordedInputs> Session<I> {
         let Some(response) = &call.response else { return Progress::Pending(Want::Response(*channel), None) };
         let deliver = |object: &ObjectId| Delivery::inline(response.results.as_ref()?.get(object.index as usize)?);
         let shown = objects.iter().map(|object| deliver(object).filter(|delivery| delivery.body.is_ok())).collect();
+        let results = response.results.as_ref().filter(|_| std::mem::take(&mut call.owes_word));
+        let seen = results.map(|results| Seen::new(call.id, results.iter()));
         if !speculation.note_read() {
             // A reply that was there before the task asked for it has kept nobody waiting.
             let due_at = asked_at.max(speculation.called_at() + Duration::from_micros(response.took_us.into()));
             self.outputs.extend(call.is_shared.then_some(Output::Knock));
             self.unreported.tally.direct_overhead.note(now - due_at);
             self.report_if_due(now);
+        }
+        if let Some(seen) = seen {
+            self.queue(task, Op::Saw(seen));
         }
         Progress::Ready(shown)
     }

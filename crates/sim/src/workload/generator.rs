@@ -79,13 +79,19 @@ struct Generator {
 }
 
 impl Workload {
-    /// Programs that share an actor and its node, where only a save may come between them.
-    pub fn add_neighbours(&mut self, seed: u64, nodes: usize) {
+    /// Programs that share an actor and its node, where only a save may come between them, and ordinary rollouts, which
+    /// have direct channels only when they run ahead.
+    pub fn add_scenes_for_running_ahead(&mut self, seed: u64, nodes: usize) {
         let mut rng = Rng::new(seed, "neighbours");
         let placement = Placement::Node { node: NodeId(rng.below(nodes) as u32), soft: true };
         let (steps, declared, pause) = (rng.within(10..=80), rng.percent(40), rng.span_ms(1..=40));
         let script = scenes::neighbour(&mut self.library, steps, declared, pause, placement).script;
-        self.scripts.extend(std::iter::repeat_n(script, rng.pick(&[0, 2, 3])));
+        self.scripts.extend(std::iter::repeat_n(script, rng.pick(&[0, 1, 2, 3])));
+        if self.library.max_retries > 0 {
+            let write = |library: &mut _| stepping::busy_simulator(library, &mut rng, Function::default(), placement);
+            self.scripts.push(self.library.undeclared(write).script);
+            self.scripts.push(stepping::noisy_simulator(&mut self.library, &mut rng, placement).script);
+        }
     }
 
     /// Unless `workers_crash`, nothing is allowed a retry, since losing a machine must never use one up.

@@ -192,6 +192,13 @@ impl Library {
         self.functions.iter().any(Function::lies)
     }
 
+    /// Adds what `write` does, but with no claim of determinism.
+    pub fn undeclared<T>(&mut self, write: impl FnOnce(&mut Library) -> T) -> T {
+        let (first, written) = (self.functions.len(), write(self));
+        self.functions[first..].iter_mut().for_each(|function| function.declared = false);
+        written
+    }
+
     pub fn add(&mut self, function: Function) -> FunctionId {
         self.functions.push(function);
         FunctionId(self.functions.len() - 1)

@@ -103,6 +103,19 @@ pub fn restarted_late(library: &mut Library, placement: Placement, slow_step: Du
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// Short rollouts, one after another, step a simulator that never repeats a reply, and is saved with each. The star is
+/// the step.
+pub fn noisy_simulator(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene {
+    let body = [Compute(rng.span_ms(1..=5)), Unseeded];
+    let star = library.add(Function { checkpoints: Checkpoints::WithEveryReply, ..Function::of(body) });
+    let turn = |reply| [Call(0, star.with(&[], &[])), Get(vec![reply])];
+    let (simulator, steps) = (library.add(Function::default()), rng.within(4..=8));
+    let rollout = library.add(Function::of((1..=steps).flat_map(turn)));
+    let episode = |result| [Task(rollout.with(&[], &[0]), placement), Get(vec![result])];
+    let body = [Actor(simulator.with(&[], &[]), placement, None)].into_iter().chain((1..=20).flat_map(episode));
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// One or two rollouts step a simulator, which the driver calls, restarts or kills meanwhile.
 /// The star is the plain step.
 pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {

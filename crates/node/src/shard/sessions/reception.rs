@@ -131,7 +131,7 @@ impl Reception<'_> {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
             }
-            match channel::standing(ledger, executor, session, request.within) {
+            match channel::standing(ledger, executor, session, Some(request)) {
                 Standing::Known => {}
                 Standing::Early => return,
                 Standing::Unfounded => return self.close(cx, session),
@@ -215,7 +215,7 @@ impl Reception<'_> {
     pub fn handle_closed(&mut self, cx: &mut Context, session: SessionId, for_good: bool) {
         let Some(caller) = self.callers.get(session) else { return };
         let within = caller.backlog.front().and_then(|request| request.within);
-        match channel::standing(self.desk.ledger, self.desk.executor, session, within) {
+        match channel::standing(self.desk.ledger, self.desk.executor, session, caller.backlog.front()) {
             Standing::Early => caller.closed = Some(for_good),
             // What it was waiting for may have only just come.
             _ if within.is_some() && caller.closed.replace(for_good).is_none() => self.serve_backlog(cx, session),

@@ -155,7 +155,7 @@ impl Desk<'_> {
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
-            Op::Flush => {}
+            Op::Flush | Op::Saw(_) => {}
 
             Op::Get(objects) => {
                 self.pairing.handle_get(cx.now, id.session, &objects);

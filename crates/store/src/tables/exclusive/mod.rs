@@ -5,7 +5,7 @@ mod held;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::exclusive::{WINDOW_CALLS, may_include};
+use upwell_protocol::exclusive::{WINDOW_CALLS, may_include, may_speculate};
 use upwell_protocol::{ActorId, Lsn, Resources, Spec, TaskId};
 
 pub(super) use self::held::{calls_in_the_way, force_held, hold, must_hold_kills, note_answer, protects, release_held};
@@ -165,7 +165,7 @@ fn set_partner(tables: &mut Tables, task: TaskId, partner: Partner) {
 
 /// Only a task that can run again on any node may keep others waiting. It will not wait for a core to do so.
 fn may_hold_session(job: &Job) -> bool {
-    job.actor.is_none() && job.spec().deterministic && Resources::cpus(1).covers(&job.demand().resources)
+    job.actor.is_none() && may_speculate(job.spec()) && Resources::cpus(1).covers(&job.demand().resources)
 }
 
 /// Has `deliver` send a job's call on its way, and notes what that means for a session.
@@ -235,7 +235,7 @@ fn actors_where(tables: &Tables, test: impl Fn(&Actor) -> bool) -> Vec<ActorId> 
 pub(super) fn resume(d: &mut Delivery) {
     for (_, job) in d.tables.jobs.open_mut() {
         let (end, has_children) = (job.indices().end, job.step(0).is_some_and(|step| !step.children.is_empty()));
-        let was_in_session = held::protected_since(job).is_some();
+        let was_in_session = held::protected_since(job).is_some() && !job.spec().runs_ahead;
         match &mut job.actor {
             Some(actor) if was_in_session => actor.unsure_before = end,
             None if has_children => job.annex.get_or_insert_default().has_unsure_children = true,
@@ -248,7 +248,8 @@ pub(super) fn resume(d: &mut Delivery) {
 }
 
 fn begin_recoveries(tables: &mut Tables) {
-    let partners = tables.jobs.open().filter_map(|(task, job)| Some((*task, job.partner?)));
+    let owed = tables.jobs.open().filter(|(_, job)| !job.spec().runs_ahead);
+    let partners = owed.filter_map(|(task, job)| Some((*task, job.partner?)));
     let is_current =
         |(task, partner): &(TaskId, Partner)| tables.speculator(partner.actor).is_some_and(|(it, _)| it == *task);
     for (task, Partner { actor, .. }) in partners.filter(is_current).collect::<Vec<_>>() {

@@ -1,7 +1,7 @@
 //! The node's part in a session's direct channel: it opens one, follows it in the log, and has it closed.
 
-use upwell_protocol::exclusive::MAX_PAUSE;
-use upwell_protocol::session::Reply;
+use upwell_protocol::exclusive::{MAX_PAUSE, Seen};
+use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::{ActorId, Duration, SessionId, TaskId, Time};
 use upwell_store::tables::{Queue, Record, StepId};
 
@@ -40,9 +40,9 @@ pub(crate) struct Channel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
     Known,
-    /// It belongs to a call that the node has yet to read from the caller.
+    /// It follows from a call or a reply that the node has yet to read from the channel's other end.
     Early,
-    /// The same, but the node never will. The actor's state is ahead of its log for good.
+    /// The same, but the node never will. The worker's state is ahead of its log for good.
     Unfounded,
 }
 
@@ -108,8 +108,13 @@ pub(crate) fn standing(
     ledger: &mut Ledger,
     executor: &Executor,
     session: SessionId,
-    within: Option<TaskId>,
+    request: Option<&Request>,
 ) -> Standing {
+    let within = request.and_then(|request| request.within).filter(|step| *step != step.caller.background());
+    if let Some(Request { op: Op::Saw(seen), .. }) = request {
+        let is_running = within.is_some_and(|task| executor.attempts.contains_key(&task));
+        return if is_running { standing_of_reply(ledger, session, *seen) } else { Standing::Known };
+    }
     let unknown = within.and_then(|step| executor.actor_on(session).filter(|_| !executor.attempts.contains_key(&step)));
     let Some((actor, channel)) = unknown.and_then(|actor| Some((actor, executor.hosts[&actor].channel.as_ref()?)))
     else {
@@ -121,6 +126,18 @@ pub(crate) fn standing(
     ledger.unpark(actor.actor().object(), Waiter::Session(session));
     ledger.park(actor.actor().object(), Waiter::Session(session));
     Standing::Early
+}
+
+/// The results differ if they were refused, or if the actor was ended unheard and has run the call again.
+fn standing_of_reply(ledger: &mut Ledger, session: SessionId, seen: Seen) -> Standing {
+    let (objects, first) = (ledger.tables().objects(), seen.call.result(0));
+    if objects.is_pending(first) {
+        ledger.unpark(first, Waiter::Session(session));
+        ledger.park(first, Waiter::Session(session));
+        return Standing::Early;
+    }
+    let logged = (0..seen.returns).map_while(|index| Some(objects.value(seen.call.result(index))?.0));
+    if Seen::new(seen.call, logged) == seen { Standing::Known } else { Standing::Unfounded }
 }
 
 /// Asks the actor to close its channel, if it is wanted for anything else. Returns whether it has one.
