@@ -17,7 +17,6 @@ class Engine:
         self._declared = declared and name == "upwell"
 
     def connect(self, run_ahead: bool, **options) -> None:
-        """The mode is always named, so that no setting in the environment can make a report untrue."""
         self.api.init(**options, **{"run_ahead": run_ahead} if self.name == "upwell" else {})
 
     def task(self, function, *, deterministic: bool = False, **options):

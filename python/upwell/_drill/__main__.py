@@ -83,6 +83,8 @@ def main(arguments: list[str]) -> int:
         entries = logbook.entries()
         verdicts = report.judge(entries, _warnings(cluster, {entry.driver for entry in entries}), status != 0)
     print(report.text(verdicts), file=sys.stderr)
+    if os.environ.get("UPWELL_RUN_AHEAD") == "1":
+        print("upwell: drill: the program was told to run ahead of the log.", file=sys.stderr)
     return status or int(any(verdict.is_failure for verdict in verdicts))
 
 
