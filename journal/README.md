@@ -22,6 +22,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 ## All the rest
 
 **Logs and disks.** [One log for all of a node's copies](one-log-on-disk.md) · [how it is written](log-writes-and-syncs.md) · [two marks on it](two-marks.md) ·
+[running ahead of it](running-ahead.md) ·
 [large tables](large-tables.md) · [damaged blobs](damaged-blobs.md) · [shared memory](shared-memory-lifetimes.md)
 
 **Membership.** [Councils of voters](councils.md) · [failure detection](failure-detection.md) · [where copies go](copysets.md) ·
