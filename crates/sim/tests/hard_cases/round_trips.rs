@@ -33,9 +33,13 @@ fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>)
 
 /// Once connections are open and windows have grown.
 fn round_trips(write: impl Fn(&mut Library, usize) -> Vec<Instruction>) -> f64 {
+    round_trips_over(REPEATS, write)
+}
+
+fn round_trips_over(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>) -> f64 {
     let save = |_: &mut Library, _| vec![Put { large: false, export: None }];
-    let later_half = time(2 * REPEATS, &write) - time(REPEATS, &write);
-    later_half.div_duration_f64(time(2 * REPEATS, save) - time(REPEATS, save))
+    let later_half = time(2 * repeats, &write) - time(repeats, &write);
+    later_half.div_duration_f64(time(2 * repeats, save) - time(repeats, save))
 }
 
 fn task_far_away(library: &mut Library, function: Function) -> Instruction {
@@ -99,11 +103,13 @@ fn a_large_value_is_copied_and_saved_in_one_round_trip() {
 
 #[test]
 fn a_large_result_reaches_a_regular_reader_while_its_letter_does() {
-    let trips = round_trips(|library, nth| {
-        let large = Function { large: true, ..Function::default() };
-        vec![task_far_away(library, large), Get(vec![nth]), Release(nth)]
+    // Delays are random, and one late value in seventeen costs only 0.12 round trips. So this takes many repeats.
+    let [small, large] = [false, true].map(|large| {
+        round_trips_over(4 * REPEATS, |library, nth| {
+            vec![task_far_away(library, Function { large, ..Function::default() }), Get(vec![nth]), Release(nth)]
+        })
     });
-    assert!(trips < 2.2, "{trips}");
+    assert!(small < 2.2 && large < small + 0.13, "{small} and {large}");
 }
 
 #[test]
