@@ -65,3 +65,21 @@ first thing to take up again on machines that are not virtual.
 node and takes under a millisecond. We also meant to bound the gain by turning off the kernel's limit on that search, but the kernel of the
 quiet machines has no such setting, so that run compared the code with itself. Its halves differed by up to 0.04 ms in the mean and 1.7 ms
 in a p99, which is a fair measure of the noise above.
+
+## On separate machines the network decides
+
+The same switches were tried on eight machines of eight cores, with four more. The bare round trip under that load was 1.2 ms, and 5.7 at
+p99, and 0.8% of the time was stolen. Each variant had about 3.5 s of one run of the ordinary job.
+
+| | Step overhead, mean | Task p99 | Actor call p99, ms |
+|---|---|---|---|
+| As it is | 4.41 | 9.9 | 13.4 |
+| A submission never waits to share a save | 4.51 | 9.6 | 13.1 |
+| It waits for 1.5 ms, not 0.6 | 4.24 | 10.0 | 13.0 |
+| TCP is asked to delay its acknowledgements | 4.28 | 9.5 | 13.7 |
+| The loop never spins; always spins | 4.44; 4.27 | 9.6; 9.5 | 12.9; 12.7 |
+| Wake-ups placed; and cores kept awake | 4.33; 4.25 | 10.0; 11.1 | 13.5; 15.0 |
+
+None moved utilisation by as much as a point, so none was kept, and the four are not in the history. A reward, which is one save and
+little else, takes 3.1 ms at the median: the slower of two round trips that have a long tail, and a sync behind the one under way. Each
+machine sends 7,300 packets a second, about thirteen for each step, and under 2,000 when the job is declared or runs ahead.
