@@ -70,7 +70,7 @@ class Host:
             self._start(f"node-{slot}", command, cores[: self.cores or self.nodes_each])
 
     def signal_all(self, number: signal.Signals, at_s: float = 0, slots: Collection[int] = ()) -> None:
-        """The nodes first, or only those in `slots`, and then their workers."""
+        """The nodes first, and then their workers. If only those in `slots` are meant, their workers are killed."""
         files = [self.dir / f"node-{slot}.pid" for slot in slots] or self.dir.glob("*.pid")
         roots = [root for file in files if (root := _running(file))]
         time.sleep(max(0, at_s - time.time()))
@@ -82,8 +82,9 @@ class Host:
             with contextlib.suppress(psutil.NoSuchProcess):
                 workers += root.children(recursive=True)
         for process in roots + workers:
+            # A frozen worker would keep its locks on files from the host's other nodes.
             with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(number)
+                process.send_signal(signal.SIGKILL if slots and process not in roots else number)
 
     def nodes_down(self) -> int:
         return sum(not _running(file) for file in self.dir.glob("node-*.pid"))
