@@ -1,5 +1,6 @@
 //! The thread that opens and accepts TCP connections. Strangers, and the cost of handshakes, stop here.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::mpsc::Receiver;
@@ -23,6 +24,9 @@ const TICK: Duration = Duration::from_millis(100);
 const STRANGERS_LIMIT: usize = 512;
 /// Handshakes advance between batches, or a flood would push them out unheard.
 const ACCEPT_BATCH: usize = 32;
+/// Callers' handshakes get this long between two steps of one that this node has dialed. A leader must reach its
+/// suspects just when hundreds of nodes are calling it.
+const CALLERS_SLICE: Duration = Duration::from_millis(2);
 
 const ORDERS: Token = Token(0);
 const LISTENER: Token = Token(1);
@@ -48,7 +52,8 @@ impl Door {
             os::watch(poll.registry(), listener, LISTENER)?;
         }
         let lines = Switchboard::new(poll.registry(), LINES)?;
-        let mut porter = Porter { listener, tls, me, mailbox, lines, complaints: Throttle::default() };
+        let mut porter =
+            Porter { listener, tls, me, mailbox, lines, callers: VecDeque::new(), complaints: Throttle::default() };
         let thread = threads::spawn("door", Priority::Urgent, move || {
             if let Err(error) = porter.run(poll, queue) {
                 porter.mailbox.post(Event::Failed(error.into()));
@@ -80,6 +85,8 @@ struct Porter {
     me: Peer,
     mailbox: Mailbox,
     lines: Switchboard<Handshake>,
+    /// The accepted lines that have something to be read, in the order in which that came.
+    callers: VecDeque<u64>,
     complaints: Throttle,
 }
 
@@ -88,8 +95,11 @@ impl Porter {
         let mut events = Events::with_capacity(256);
         let mut accept_in = None;
         loop {
-            let lines_in =
-                if self.lines.is_busy() { Some(Duration::ZERO) } else { self.lines.iter().next().map(|_| TICK) };
+            let lines_in = if self.lines.is_busy() || !self.callers.is_empty() {
+                Some(Duration::ZERO)
+            } else {
+                self.lines.iter().next().map(|_| TICK)
+            };
             match poll.poll(&mut events, lines_in.into_iter().chain(accept_in).min()) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
@@ -107,10 +117,10 @@ impl Porter {
                     Order::Stop => return Ok(()),
                 }
             }
-            if accept_in.is_some() {
+            if accept_in.is_some() && self.callers.is_empty() {
                 accept_in = self.accept();
             }
-            self.lines.take_unread().into_iter().for_each(|number| self.advance(number));
+            self.advance_some();
             self.lines.flush();
             self.expire();
         }
@@ -146,6 +156,19 @@ impl Porter {
                 .and_then(|connection| self.lines.add(connection, handshake));
         }
         Some(Duration::ZERO)
+    }
+
+    fn advance_some(&mut self) {
+        for number in self.lines.take_unread() {
+            match self.lines.get(number) {
+                Some(line) if line.state.dialed => self.advance(number),
+                _ => self.callers.push_back(number),
+            }
+        }
+        let end = clock::now() + CALLERS_SLICE;
+        while let Some(number) = self.callers.pop_front_if(|_| clock::now() < end) {
+            self.advance(number);
+        }
     }
 
     fn advance(&mut self, number: u64) {
