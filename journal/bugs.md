@@ -526,7 +526,7 @@ same state: a cancellation could strike while the modules were being exchanged. 
 | What went wrong | Cause | Cure |
 |---|---|---|
 | One rollout of 74,000 raised `RuntimeError: dictionary changed size during iteration` | Most likely the table of the places that a worker has been told of, which one thread read while another added to it. The run kept no traceback. With threads switched each microsecond that table raised the same in 18 of 180 threads | It is copied first, and so are four other shared tables |
-| Living nodes were declared dead beside real deaths | [They had 600 ms to answer over a new connection](failure-detection.md#a-neighbour-is-not-a-suspect) | They have the whole timeout |
+| Living nodes were declared dead beside real deaths | [They had 600 ms to answer over a new connection](failure-detection.md#a-neighbour-is-not-a-suspect) | A neighbour must report them too |
 | The driver printed a thousand warnings | Each node said the same of itself | Those that differ only in their nodes are counted |
 
 ## The engine's own reading was laid at an actor's door

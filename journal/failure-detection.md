@@ -74,5 +74,12 @@ suspect, though a suspect has already been silent for a second. The leader has n
 backup is connecting to it. Handshakes ran on a thread of ordinary priority, which had waited for a core nine times as long as it had run. Each neighbour
 that missed the 600 ms had its own neighbours asked in turn. We inferred this from the times and the code, as the leader did not log its cases.
 
-**What we do.** A node that nobody has reported gets the whole timeout, and the thread that shakes hands is as urgent as the node's own. A node that
-dies together with both of its neighbours is now found a second later.
+**The first cure** gave a node that nobody has reported the whole timeout, 1.6 s, and made the thread that shakes hands as urgent as the node's own. To try it
+cheaply we crowded 448 nodes onto sixteen machines (`--nodes-each 28 --simulators-each 5.7`). The old code had 120 false deaths there, and the new had none.
+
+It was not enough. In the next run, with `upwell list` running beside the leader, there were 24, and by then the leader logged its cases. Nodes either answered
+within 90 ms or not at all, and for two seconds the silent ones were neighbours of neighbours, to which it had no connection. Each silent one had its own neighbours
+asked, six deep.
+
+**What we do.** The leader's word alone no longer convicts in less than 5.4 s. That costs little, because once a node is buried the ring closes, and a dead
+neighbour is reported by its new one. The handshakes that a node has itself begun now also go ahead of its callers'.

@@ -22,6 +22,9 @@ use crate::{outbox::Outbox, topology};
 const PINGS: u32 = 12;
 /// A suspect that has used up this part of it has probably died, and then nobody is left to report its neighbours.
 const WIDEN_AFTER_ONE_IN: u32 = 4;
+/// A node that nobody has reported is given this many timeouts. If it is dead, it is reported sooner: by whoever becomes
+/// its neighbour once the dead around it have been buried.
+const UNREPORTED_TIMEOUTS: u32 = 3;
 /// How long a verdict waits for other open cases, so that deaths that came together are committed together.
 const GATHER_FOR: Duration = Duration::from_millis(100);
 /// How long an answer counts as evidence that a node is fit for a seat.
@@ -70,7 +73,7 @@ impl Inquest {
         self.case(now, peer, why).accused.get_or_insert(now);
     }
 
-    /// For one of which nothing is known. It has the whole timeout, and may need it: the leader has no connection to it.
+    /// For one of which nothing is known. Its silence says little, since the leader has yet to connect to it.
     pub fn check(&mut self, now: Time, peer: Peer, why: Suspicion) {
         self.case(now, peer, why);
     }
@@ -138,14 +141,15 @@ impl Inquest {
         for (peer, case) in &mut self.cases {
             let (after, voters_took) = (now - case.opened, case.control_time(me, council));
             let patience = patience_with(peer, voters_took.unwrap_or(timeouts.longest));
-            let as_if_accused = case.opened + timeouts.suspicion();
+            let as_if_accused = case.opened + timeouts.failure * UNREPORTED_TIMEOUTS;
             if now >= case.accused.map_or(as_if_accused, |at| at.min(as_if_accused)) + patience
                 && case.convicted.is_none()
             {
                 case.convicted = Some(now);
                 self.unlogged.push(LogEvent::TimedOut { suspect: *peer, after, patience, voters_took });
             }
-            if !case.widened && (case.convicted.is_some() || after >= patience / WIDEN_AFTER_ONE_IN) {
+            let seems_dead = case.accused.is_some_and(|at| now - at >= patience / WIDEN_AFTER_ONE_IN);
+            if !case.widened && (case.convicted.is_some() || seems_dead) {
                 case.widened = true;
                 unwatched.extend(topology::neighbours(state, peer.node).into_iter().map(|next| (next, peer.node)));
             }
