@@ -211,6 +211,9 @@ pub struct Node {
     /// Copies are spread over racks
     #[arg(long, value_name = "LABEL")]
     pub rack: Option<String>,
+    /// This machine may be taken away, with many others. Steady machines then keep a copy of all that it has
+    #[arg(long)]
+    pub spot: bool,
     /// For tasks and actors to select nodes by, such as '{"zone": "a"}'
     #[arg(long, value_name = "JSON", value_parser = labels)]
     pub labels: Option<Labels>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use upwell_client::Viewing;
 use upwell_link::{Address, KEY_FILE_VARIABLE, Key, tls::Tls};
-use upwell_protocol::{Charter, Durability, Resources};
+use upwell_protocol::{Charter, Durability, Resources, SPOT_LABEL};
 use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
 
@@ -86,6 +86,8 @@ fn check_welcome(contacts: &[SocketAddr], key: &Key) -> Result<(), Error> {
 
 fn common_options(args: &Node, key: Key, python: &Path) -> Options {
     let share = Share::new(&args.size, 1);
+    let mut labels = args.labels.clone().unwrap_or_default();
+    labels.extend(args.spot.then(|| (SPOT_LABEL.0.to_owned(), SPOT_LABEL.1.to_owned())));
     Options {
         dir: None,
         id: args.id,
@@ -94,7 +96,7 @@ fn common_options(args: &Node, key: Key, python: &Path) -> Options {
         machine: args.machine.clone().unwrap_or_else(machine::host_name),
         rack: args.rack.clone(),
         resources: if args.storage_only { Resources::default() } else { share.to_resources() },
-        labels: args.labels.clone().unwrap_or_default(),
+        labels,
         found: None,
         contacts: Vec::new(),
         key,

@@ -241,6 +241,7 @@ impl<'a> Account<'a> {
     fn roles(&self, node: NodeId, alive: bool) -> Vec<&'static str> {
         let roles = [
             ("leader", alive && self.leader == Some(node)),
+            ("spot", self.view.and_then(|view| view.members.get(&node)).is_some_and(|it| it.info.is_spot())),
             ("voter", self.view.is_some_and(|view| view.voters.contains(&node))),
             ("global-scheduler", alive && self.view.is_some_and(|view| view.schedulers.contains(&node))),
         ];

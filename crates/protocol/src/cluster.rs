@@ -48,7 +48,15 @@ pub struct NodeInfo {
     pub labels: BTreeMap<String, String>,
 }
 
+/// The label, under Ray's name, by which a node says that its machine may be taken away together with many others.
+pub const SPOT_LABEL: (&str, &str) = ("ray.io/market-type", "spot");
+
 impl NodeInfo {
+    /// A node that is not on a spot machine is *steady*.
+    pub fn is_spot(&self) -> bool {
+        self.labels.get(SPOT_LABEL.0).is_some_and(|market| market == SPOT_LABEL.1)
+    }
+
     /// A node that has no resources at all only votes and keeps copies.
     pub fn takes_work(&self) -> bool {
         self.resources.cpu > 0 || !self.resources.other.is_empty()

@@ -17,6 +17,8 @@ pub struct Setup {
     pub machines: Vec<usize>,
     /// How many of the last nodes stay off until they are told to join.
     pub latecomers: usize,
+    /// How many of the last nodes are on spot machines.
+    pub spot_nodes: usize,
     pub cpus_per_node: u32,
     /// How many drivers in a hundred choose to run ahead of the log.
     pub ahead_percent: usize,
@@ -51,6 +53,7 @@ impl Setup {
             charter: Charter { durability: Durability::Disk, copies: 3, retention_s: RETENTION_S },
             machines: (0..machines).collect(),
             latecomers: 0,
+            spot_nodes: 0,
             cpus_per_node: 2,
             ahead_percent: 0,
             max_events: MAX_EVENTS_PER_MACHINE * machines as u64,

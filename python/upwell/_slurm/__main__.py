@@ -67,7 +67,7 @@ def lend(home: Path, options: Options, job: int) -> None:
     """The cluster outlives this job, so preemption is a reason to drain."""
     missing = f"job {job} has no cluster; start it first, with `upwell slurm SCRIPT`"
     notice = _await(lambda: Notice.latest_of(home, job), missing)
-    with running_node(options.scratch, f"--join={_await(notice.address, missing)}") as node:
+    with running_node(options.scratch, f"--join={_await(notice.address, missing)}", "--spot") as node:
 
         def drain_once(_signal: int) -> None:
             _on_stop(lambda _: None)  # Slurm repeats itself, and the node would take that for haste.

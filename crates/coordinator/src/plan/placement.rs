@@ -2,6 +2,7 @@
 //!
 //! In a small cluster they go on the nodes that follow the shard's home, which loads all nodes evenly. In a larger
 //! one, nodes form disjoint copysets that hold each other's shards, so that few combinations of deaths lose anything.
+//! Spot machines may all go at once, so one copy of every shard belongs on a steady one.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,8 @@ pub(super) struct Placement<'a> {
     pub copies: usize,
     /// Without those that are leaving, here and below.
     living: Vec<&'a NodeInfo>,
+    /// Those that are not on spot machines. It is left empty if none is, since then there is nothing to see to.
+    steady: Vec<&'a NodeInfo>,
     shards: Vec<ShardId>,
     pub living_machines: usize,
     has_several_racks: bool,
@@ -41,8 +44,13 @@ impl<'a> Placement<'a> {
             copies if machines >= LARGE_CLUSTER_MACHINES => copies.max(LARGE_CLUSTER_COPIES),
             copies => copies,
         };
+        let mut steady: Vec<_> = living.iter().copied().filter(|info| !info.is_spot()).collect();
+        if steady.len() == living.len() {
+            steady.clear();
+        }
         Placement {
             view,
+            steady,
             copies,
             living_machines: living.iter().map(|info| &info.machine).collect::<Set<_>>().len(),
             has_several_racks: living.iter().any(|info| info.rack != living[0].rack),
@@ -71,7 +79,16 @@ impl<'a> Placement<'a> {
         let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
         // A primary that is leaving needs an heir, even if the shard has no other use for a second copy.
         let fewest = if chosen.iter().all(|first| self.is_staying(first.peer.node)) { 1 } else { 2 };
-        while chosen.len() < self.copies.min(self.living_machines).max(fewest) {
+        let count = self.copies.min(self.living_machines).max(fewest);
+        if chosen.len() < count && !chosen.iter().any(|info| self.is_steady(info.peer.node)) {
+            let first = |worst| {
+                let fits =
+                    |info: &&NodeInfo| is_new_machine(&chosen, info) && evictions.standing(shard, info.peer) <= worst;
+                self.steady_candidates(shard, config).find(fits)
+            };
+            chosen.extend(first(Standing::Good).or_else(|| first(Standing::Avoided)));
+        }
+        while chosen.len() < count {
             let first = |worst, mind_racks| {
                 self.candidates(shard, config).find(|info| {
                     let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
@@ -83,6 +100,25 @@ impl<'a> Placement<'a> {
             chosen.push(next);
         }
         chosen.iter().map(|info| info.peer).collect()
+    }
+
+    /// False of every node in a cluster without spot machines.
+    pub fn is_steady(&self, node: NodeId) -> bool {
+        find(&self.steady, node).is_some()
+    }
+
+    /// Whether a steady node is worth waiting for: it has not failed the shard lately, and is not on the primary's machine.
+    pub fn has_steady_candidate(&self, shard: ShardId, config: &ShardConfig, evictions: &Evictions) -> bool {
+        let primary = config.primary.and_then(|primary| self.view.living(primary.node));
+        let fits = |info: &&NodeInfo| is_new_machine(primary.as_slice(), info);
+        self.steady.iter().copied().filter(fits).any(|info| evictions.standing(shard, info.peer) == Standing::Good)
+    }
+
+    /// Those that have a copy come first. The others are taken in turn, so that each has its share of the shards.
+    fn steady_candidates(&self, shard: ShardId, config: &ShardConfig) -> impl Iterator<Item = &'a NodeInfo> {
+        let (before, after) = self.steady.split_at(self.view.seniority(shard.home()) % self.steady.len().max(1));
+        let holders = config.holders().filter_map(|peer| find(&self.steady, peer.node));
+        holders.chain(after.iter().chain(before).copied())
     }
 
     /// Every living node, best first. Some come up twice.

@@ -14,6 +14,7 @@ const FEWEST_SCHEDULERS: usize = 2;
 const NODES_PER_SCHEDULER: usize = 8;
 
 /// Spreads seats over machines, then over racks, and otherwise leaves them where they are. The answer is in order.
+/// Given two steady machines, most seats are on such machines, and given three, all are.
 pub(crate) fn choose_voters(
     view: &View,
     mut nodes: Vec<&NodeInfo>,
@@ -21,17 +22,30 @@ pub(crate) fn choose_voters(
     seated: &[Peer],
     is_present: impl Fn(Peer) -> bool,
 ) -> Vec<Peer> {
+    let steady = nodes.iter().filter(|info| !info.is_spot()).map(|info| &info.machine).collect::<Set<_>>().len();
+    if steady >= MACHINES_FOR_ONE_VOTER_EACH {
+        nodes.retain(|info| !info.is_spot());
+    }
+    let most = if steady == 2 && nodes.iter().any(|info| info.is_spot()) { steady + 1 } else { MOST_VOTERS };
     let machines = nodes.iter().map(|info| &info.machine).collect::<Set<_>>().len();
     let expected = view.members.values().filter(|member| member.duty != Duty::Leaving);
     let expected = expected.map(|member| &member.info.machine).collect::<Set<_>>().len();
     let count = if machines.max(expected) >= MACHINES_FOR_ONE_VOTER_EACH { machines.max(2) } else { nodes.len() };
     let mut chosen: Vec<&NodeInfo> = Vec::new();
-    for _ in 0..count.min(MOST_VOTERS) {
+    for _ in 0..count.min(most) {
         let best = (0..nodes.len()).min_by_key(|&index| {
             let NodeInfo { peer, machine, rack, .. } = nodes[index];
             let on_machine = chosen.iter().filter(|other| other.machine == *machine).count();
             let in_rack = chosen.iter().filter(|other| other.rack == *rack).count();
-            (*peer != leader, on_machine, in_rack, !seated.contains(peer), !is_present(*peer), *peer)
+            (
+                *peer != leader,
+                on_machine,
+                nodes[index].is_spot(),
+                in_rack,
+                !seated.contains(peer),
+                !is_present(*peer),
+                *peer,
+            )
         });
         chosen.extend(best.map(|index| nodes.swap_remove(index)));
     }

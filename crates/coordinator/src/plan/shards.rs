@@ -119,15 +119,22 @@ impl Reviser<'_> {
         config
     }
 
-    /// The last backup stays until another is proven: without it nothing could be saved anyway, or promoted.
+    /// The last backup stays until another is proven: without it nothing could be saved anyway, or promoted. So does
+    /// the last copy on a steady machine, while another such machine could take its place.
     fn evict(&mut self, shard: ShardId, config: &mut ShardConfig, copy: Peer) {
         if config.backups.contains(&copy) || config.learners.contains(&copy) {
             self.evictions.record(self.now, shard, copy);
             config.learners.retain(|learner| *learner != copy);
-            if config.backups.len() > 1 {
+            let is_last_steady = self.placement.is_steady(copy.node) && self.steady_copies(config) == 1;
+            let must_stay = is_last_steady && self.placement.has_steady_candidate(shard, config, self.evictions);
+            if config.backups.len() > 1 && !must_stay {
                 config.backups.retain(|backup| *backup != copy);
             }
         }
+    }
+
+    fn steady_copies(&self, config: &ShardConfig) -> usize {
+        config.proven().filter(|copy| self.placement.is_steady(copy.node)).count()
     }
 
     fn find_primary(&mut self, shard: ShardId, config: &mut ShardConfig) {
@@ -173,6 +180,15 @@ impl Reviser<'_> {
         let mut learners: Vec<Peer> = wanted.iter().copied().filter(missing).collect();
         // A stand-in for the home node may share a machine with a wanted copy, which must wait for the handover.
         learners.retain(|learner| learner.node == shard.home() || machine(learner) != machine(&primary));
+        // The first backup lets the shard save, and it must not begin to do so on spot machines alone.
+        let is_steady = |learner: &Peer| self.placement.is_steady(learner.node);
+        if config.backups.is_empty()
+            && self.steady_copies(config) == 0
+            && learners.iter().any(is_steady)
+            && self.placement.has_steady_candidate(shard, config, self.evictions)
+        {
+            learners.retain(is_steady);
+        }
         learners.sort();
         config.learners = learners;
 

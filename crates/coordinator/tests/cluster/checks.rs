@@ -60,8 +60,15 @@ pub fn is_settled(cluster: &Cluster) -> bool {
     let machines = living().map(|member| &member.info.machine).collect::<Set<_>>().len();
     let copies = if machines >= 200 { 4 } else { usize::from(view.charter.copies).min(machines) };
     let all_machines = view.members.values().map(|member| &member.info.machine).collect::<Set<_>>().len();
+    let steady = living().filter(|member| !member.info.is_spot()).count();
+    let voters = match steady {
+        3.. if steady < living().count() => steady,
+        2 if steady < living().count() => 3,
+        _ if all_machines >= 3 => machines.max(2),
+        _ => living().count(),
+    };
     living().count() == cluster.nodes.iter().filter(|node| node.process.is_some()).count()
-        && view.voters.len() == if all_machines >= 3 { machines.max(2) } else { living().count() }.min(5)
+        && view.voters.len() == voters.min(5)
         && view.shards.iter().all(|(shard, config)| {
             let at_home = view.living(shard.home()).is_none() || view.working(shard.home()).is_some();
             at_home && config.learners.is_empty() && proven(config).len() >= copies

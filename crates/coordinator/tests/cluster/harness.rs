@@ -100,11 +100,21 @@ impl Cluster {
     }
 
     pub fn add(&mut self, node: NodeId, machine: usize, rack: Option<usize>) -> usize {
+        self.add_labelled(node, machine, rack, None)
+    }
+
+    pub fn add_labelled(
+        &mut self,
+        node: NodeId,
+        machine: usize,
+        rack: Option<usize>,
+        label: Option<(&str, &str)>,
+    ) -> usize {
         let index = self.nodes.len();
         let info = NodeInfo {
             peer: Peer { node, incarnation: Incarnation(0), address: address(index) },
             machine: format!("machine-{machine}"),
-            labels: Default::default(),
+            labels: label.map(|(key, value)| (key.to_owned(), value.to_owned())).into_iter().collect(),
             rack: rack.map(|rack| format!("rack-{rack}")),
             resources: Resources::cpus(1),
         };

@@ -7,4 +7,5 @@ mod harness;
 mod membership;
 mod random_faults;
 mod shards;
+mod spot;
 mod voter_restarts;

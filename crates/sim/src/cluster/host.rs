@@ -2,8 +2,8 @@
 
 use upwell_node::{Config, Limits};
 use upwell_protocol::{
-    CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources, Status,
-    Time, Volume,
+    CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
+    SPOT_LABEL, Status, Time, Volume,
 };
 
 use super::disk::{Damage, Disk};
@@ -42,6 +42,7 @@ pub struct Host {
     charter: Charter,
     limits: Limits,
     cpus: u32,
+    is_spot: bool,
     cluster_size: usize,
 }
 
@@ -62,6 +63,7 @@ impl Host {
             charter: setup.charter,
             limits: setup.limits,
             cpus: setup.cpus_per_node,
+            is_spot: id >= setup.machines.len() - setup.spot_nodes,
             cluster_size: setup.machines.len(),
         }
     }
@@ -114,7 +116,8 @@ impl Host {
         self.incarnations.push(incarnation);
         let peer = Peer { node: NodeId(self.id as u32), incarnation, address: address_of(self.id) };
         let machine = format!("machine-{}", self.machine);
-        let labels = [(SIDE_LABEL.to_owned(), side_of(self.id).to_owned())].into();
+        let labels = [(SIDE_LABEL, side_of(self.id))].into_iter().chain(self.is_spot.then_some(SPOT_LABEL));
+        let labels = labels.map(|(key, value)| (key.to_owned(), value.to_owned())).collect();
         let mut resources = Resources::cpus(self.cpus);
         resources.add(&desks(DESKS_PER_NODE));
         let config = Config {
