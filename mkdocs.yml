@@ -21,6 +21,7 @@ nav:
       - docs/api.md
   - Running it:
       - docs/operating.md
+      - docs/backups.md
       - docs/watching.md
       - docs/slurm.md
       - docs/kubernetes.md
