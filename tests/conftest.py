@@ -10,8 +10,9 @@ from support import CLUSTER_NODES, CPUS, LocalCluster
 
 
 @pytest.fixture(scope="session", autouse=True)
-def _no_ambient_cluster():
+def _no_ambient_cluster(tmp_path_factory):
     os.environ.pop("UPWELL_ADDRESS", None)
+    os.environ["UPWELL_HOME"] = str(tmp_path_factory.mktemp("home"))
 
 
 @pytest.fixture(scope="session")

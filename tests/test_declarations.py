@@ -111,6 +111,6 @@ def test_get_if_exists_needs_a_name():
     ],
 )
 def test_init_refuses_what_it_cannot_honour(keywords, error, mention, monkeypatch, tmp_path):
-    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("UPWELL_HOME", str(tmp_path))
     with pytest.raises(error, match=mention):
         upwell.init(**keywords)

@@ -214,6 +214,7 @@ def test_work_that_no_node_can_fit_says_so(capsys):
 
 
 def test_auto_finds_the_cluster_in_the_usual_folder(monkeypatch, tmp_path):
+    monkeypatch.delenv("UPWELL_HOME")
     monkeypatch.setenv("HOME", str(tmp_path))
     cluster = LocalCluster(str(tmp_path / ".upwell/cluster"))
     cluster.up(1, 1)

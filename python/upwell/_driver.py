@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
-import json
 import os
-import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
@@ -14,7 +12,7 @@ from typing import Any
 
 from upwell import _environments, _options
 from upwell._embedded import EmbeddedNode, Size
-from upwell._native import Session
+from upwell._native import Session, running_here
 from upwell._printing import Printer
 from upwell._process import Attachment, Environment, Program, attached, process
 from upwell.exceptions import SessionLost
@@ -165,8 +163,9 @@ def init(
     """Connects to a cluster, and returns a context manager with its `address_info`. First use does this by itself.
 
     Args:
-        address: as printed by `upwell up`. The default is the one in UPWELL_ADDRESS. Without that, "auto" finds the
-            cluster of a plain `upwell up`, while None, like "local", starts one node that ends with this process.
+        address: as printed by `upwell up`. The default is the one in UPWELL_ADDRESS, or else that of the cluster that
+            was started on this machine without --dir. If there is none, "auto" fails, while None, like "local", starts
+            one node that ends with this process. So does None with any of the next five.
         num_cpus, num_gpus, resources, labels, object_store_memory: what that one node has. By default, the machine's.
         namespace: where this program's actors have their names. By default, one of its own.
         runtime_env: `env_vars` for the workers, and a `working_dir` and `py_modules` that are sent to them.
@@ -206,7 +205,10 @@ def init(
                 return _driver or ScriptConnection(attached())
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
         local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
-        driver = _connect(None if local_mode else resolve(address), size, namespace, log_to_driver is not False)
+        found = None if local_mode else resolve(address, is_sized=size != Size())
+        if found and address is None and not os.environ.get("UPWELL_ADDRESS"):
+            print(f'upwell: using the cluster at {found}. init("local") starts a private one.', file=sys.stderr)
+        driver = _connect(found, size, namespace, log_to_driver is not False)
         try:
             if run_ahead:
                 driver._run_ahead()
@@ -283,21 +285,18 @@ def _check_keywords(others: dict[str, Any]) -> None:
         raise RuntimeError(f"Unknown or unsupported keyword argument(s) to init(): {', '.join(unknown)}")
 
 
-def resolve(address: str | None) -> str | None:
-    """None stands for an embedded cluster."""
+def resolve(address: str | None, *, is_sized: bool = False) -> str | None:
+    """None stands for an embedded cluster. A program that says what size its cluster is to be wants one of its own."""
     if address in (None, "auto"):
-        configured = os.environ.get("UPWELL_ADDRESS") or None
-        if address == "auto" and configured is None:
-            return started_here[-1] if started_here else _address_of_usual_cluster()
-        address = configured
+        address = os.environ.get("UPWELL_ADDRESS") or address
+    if address is None:
+        return None if is_sized else running_here()
+    if address == "auto" and not (address := started_here[-1] if started_here else running_here()):
+        raise ConnectionError(
+            'init(address="auto") found no UPWELL_ADDRESS, and no running cluster that was started on this machine '
+            "without --dir. `upwell up` starts one."
+        )
     return None if address == "local" else address
-
-
-def _address_of_usual_cluster() -> str:
-    status = subprocess.run([sys.executable, "-m", "upwell", "status", "--json"], capture_output=True, text=True)
-    if status.returncode != 0:
-        raise ConnectionError(f'init(address="auto") found no cluster, and no UPWELL_ADDRESS. {status.stderr.strip()}')
-    return str(json.loads(status.stdout)["address"])
 
 
 def _at_exit() -> None:

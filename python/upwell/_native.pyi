@@ -41,6 +41,9 @@ step, `refs` are already held on its lease. The engine's own `Value::done()` rea
 def main(argv: list[str]) -> int:
     """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name."""
 
+def running_here() -> str | None:
+    """The address of the cluster that was started on this machine without --dir, if it is running."""
+
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
 

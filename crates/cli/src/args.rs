@@ -6,12 +6,11 @@ use std::{collections::BTreeMap, ffi::OsString, net::SocketAddr, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
-use upwell_link::{Address, Key};
+use upwell_link::Address;
 use upwell_protocol::{NodeId, ObjectId};
 
-use crate::cluster::Cluster;
 use crate::error::{At, Error};
-use crate::{machine, slurm::Slurm};
+use crate::{machine, slurm::Slurm, target::Target};
 
 /// Runs Python tasks and actors on a cluster that keeps its answers right when machines die.
 #[derive(Parser)]
@@ -31,7 +30,7 @@ pub enum Verb {
     Down(Folder),
     /// Run a Python program here, with Upwell standing in wherever it or its libraries import `ray`
     ///
-    /// Without --dir, --address or UPWELL_ADDRESS it gets a private node.
+    /// If no cluster is named or running, it gets a private node.
     Run(Run),
     /// Run a script as a job of the cluster, which outlives this machine, and print its ID
     Submit(Submit),
@@ -45,6 +44,8 @@ pub enum Verb {
     Retry(Subject),
     /// Give up a node's shard that is quarantined or has no copy left. What depends on it fails, with no way back
     DeclareLost(Subject),
+    /// Stop listing a node that is down. Its data stays on the others, and if it is started again it is back
+    Forget(Forget),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
     /// Under `srun`: start a node on each allocated machine, run a script on them, and clear up
@@ -63,8 +64,12 @@ pub struct Folder {
 }
 
 impl Folder {
+    pub fn usual() -> PathBuf {
+        machine::home().join("cluster")
+    }
+
     pub fn path(&self) -> Result<PathBuf, Error> {
-        let dir = self.dir.clone().unwrap_or_else(|| machine::home().join("cluster"));
+        let dir = self.dir.clone().unwrap_or_else(Folder::usual);
         std::path::absolute(&dir).at(&dir)
     }
 }
@@ -85,33 +90,6 @@ pub struct Up {
     /// Print JSON, as `status` does
     #[arg(long)]
     pub json: bool,
-}
-
-/// The cluster that a command is for.
-#[derive(Args)]
-pub struct Target {
-    #[command(flatten)]
-    pub folder: Folder,
-    /// The cluster at this address, in place of the one in a folder
-    #[arg(long, conflicts_with = "dir")]
-    pub address: Option<Address>,
-}
-
-impl Target {
-    /// Some of its nodes, and its key.
-    pub fn contacts(&self) -> Result<(Vec<SocketAddr>, Key), Error> {
-        match &self.address {
-            Some(address) => Ok((address.resolve()?, address.key()?)),
-            None => {
-                let cluster = Cluster::open(&self.folder.path()?)?;
-                Ok((cluster.address().resolve()?, cluster.key))
-            }
-        }
-    }
-
-    pub fn is_named(&self) -> bool {
-        self.address.is_some() || self.folder.dir.is_some()
-    }
 }
 
 #[derive(Args)]
@@ -175,6 +153,18 @@ pub struct Wait {
 pub struct Subject {
     /// The node's ID, as `status` shows it
     pub node: NodeId,
+    #[command(flatten)]
+    pub target: Target,
+}
+
+#[derive(Args)]
+pub struct Forget {
+    /// The node's ID, as `status` shows it
+    #[arg(required_unless_present = "all")]
+    pub node: Option<NodeId>,
+    /// Every node that is down
+    #[arg(long, conflicts_with = "node")]
+    pub all: bool,
     #[command(flatten)]
     pub target: Target,
 }

@@ -5,7 +5,7 @@ use upwell_protocol::NodeId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("there is no cluster in {0}; `upwell up` starts one, and --dir names another folder")]
+    #[error("there is no cluster in {0}; `upwell up` starts one, and --dir, --address or UPWELL_ADDRESS names another")]
     NoCluster(PathBuf),
     #[error("{0} holds other files; give a new cluster a new or empty folder")]
     FolderNotEmpty(PathBuf),
@@ -37,6 +37,12 @@ pub enum Error {
     DrainCutShort(NodeId),
     #[error("node {0} has no shard that is waiting for its copies; `upwell status` shows those that are")]
     NotWaiting(NodeId),
+    #[error("the cluster has never had a node {0}; `upwell status` lists its nodes")]
+    UnknownNode(NodeId),
+    #[error("node {0} is alive; `upwell drain {0}` first")]
+    StillAlive(NodeId),
+    #[error("node {0} is still needed. {1}")]
+    StillNeeded(NodeId, upwell_protocol::Outage),
     #[error("the shard of node {0} is not quarantined; `upwell status` shows those that are")]
     NotQuarantined(NodeId),
     #[error("it was run again, in vain. {0}")]

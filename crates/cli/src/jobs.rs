@@ -1,11 +1,13 @@
 //! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
 use std::os::unix::process::CommandExt;
-use std::{path::Path, process::Command, thread};
+use std::{path::Path, path::PathBuf, process::Command, thread};
 
-use crate::args::{Mode, Run, Submit, Target, Wait};
-use crate::cluster::Cluster;
+use upwell_link::KEY_FILE_VARIABLE;
+
+use crate::args::{Mode, Run, Submit, Wait};
 use crate::error::{At, Error};
+use crate::target::{ADDRESS_VARIABLE, Target};
 
 pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
     if args.drill {
@@ -13,9 +15,9 @@ pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
     }
     let Run { target, mode, debug, script, .. } = args;
     let mut command = Command::new(python);
-    command.envs(environment_of(mode));
+    command.envs(environment_of(mode)).envs(key_of(target));
     if target.is_named() {
-        command.env("UPWELL_ADDRESS", address_of(target)?);
+        command.env(ADDRESS_VARIABLE, address_of(target)?);
     }
     if *debug {
         command.env("UPWELL_LOCAL_MODE", "1");
@@ -53,13 +55,14 @@ fn environment_of(mode: &Mode) -> Option<(&'static str, &'static str)> {
 
 fn driver(python: &Path, verb: &str, target: &Target) -> Result<Command, Error> {
     let mut command = Command::new(python);
-    command.args(["-m", "upwell._jobs", verb, &address_of(target)?]);
+    command.args(["-m", "upwell._jobs", verb, &address_of(target)?]).envs(key_of(target));
     Ok(command)
 }
 
 fn address_of(target: &Target) -> Result<String, Error> {
-    Ok(match &target.address {
-        Some(address) => address.to_string(),
-        None => Cluster::open(&target.folder.path()?)?.address().to_string(),
-    })
+    Ok(target.find()?.address().to_string())
+}
+
+fn key_of(target: &Target) -> Option<(&'static str, &PathBuf)> {
+    target.key_file.as_ref().map(|path| (KEY_FILE_VARIABLE, path))
 }

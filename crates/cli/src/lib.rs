@@ -14,6 +14,7 @@ mod rotation;
 mod slurm;
 mod status;
 mod table;
+mod target;
 mod up;
 mod watch;
 
@@ -45,6 +46,11 @@ pub fn main(args: Vec<OsString>, python: PathBuf) -> i32 {
     }
 }
 
+/// The address of the cluster that was started on this machine without `--dir`, if it is running.
+pub fn running_here() -> Option<String> {
+    target::running_here().map(|found| found.address().to_string())
+}
+
 fn run(verb: Verb, python: &Path) -> Result<(), Error> {
     match verb {
         Verb::Up(args) => up::up(&args, python),
@@ -57,6 +63,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Drain(args) => operator::drain(&args),
         Verb::Retry(args) => operator::retry(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),
+        Verb::Forget(args) => operator::forget(&args),
         Verb::Node(args) => node::node(*args, python),
         Verb::Slurm(args) => slurm::launch(&args, python),
         Verb::Completion { shell } => {

@@ -13,7 +13,7 @@ use upwell_watch::Site;
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
 use crate::error::Error;
 use crate::machine::{self, Share};
-use crate::{ports, rotation, say, watch};
+use crate::{ports, rotation, say, target, watch};
 
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,7 +45,7 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
 
     let (key, dir) = key_and_dir(args, listen.port())?;
     check_welcome(&contacts, &key)?;
-    let installed = args.join.is_none().then(|| key.install()).transpose()?;
+    let installed = (args.join.is_none() || args.dir.is_none()).then(|| key.install()).transpose()?;
     let charter = charter(&args.charter);
     let http = args.http.map(watch::listen).transpose()?;
     if let Some(log) = &args.log {
@@ -71,7 +71,12 @@ fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
             let site = Site::new(vec![listening.address], key.clone(), Some(listening.socket.clone()));
             std::thread::spawn(move || site.serve(listener));
         }
-        if let Some(key_file) = installed {
+        if args.dir.is_none()
+            && let Err(error) = target::advertise(&dir, &Address::new([listening.address], &key))
+        {
+            eprintln!("upwell: commands on this machine will need --address: {error}");
+        }
+        if let Some(key_file) = installed.filter(|_| args.join.is_none()) {
             explain_joining(&listening, &key, &key_file, charter);
         }
     })?)

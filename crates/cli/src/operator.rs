@@ -5,11 +5,12 @@ use std::{collections::BTreeSet, net::SocketAddr, thread};
 
 use upwell_client::Viewing;
 use upwell_link::tls::Tls;
-use upwell_protocol::{Command, Duty, Outage, View};
+use upwell_protocol::{Command, Duty, NodeId, Outage, View};
 
-use crate::args::{Subject, Target};
+use crate::args::{Forget, Subject};
 use crate::error::Error;
 use crate::say;
+use crate::target::Target;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -41,9 +42,11 @@ impl Console {
     }
 
     /// If this voter does not answer, the next round asks another.
-    fn ask_voter(&self, view: &View, round: usize, command: Command) {
+    fn ask_voter(&self, view: &View, round: usize, commands: impl IntoIterator<Item = Command>) {
         if let Some(voter) = view.voters.iter().cycle().nth(round).and_then(|voter| view.living(*voter)) {
-            let _ = upwell_client::command(voter.peer.address, &self.tls, command, ANSWER_TIMEOUT);
+            let ask =
+                |command| upwell_client::command(voter.peer.address, &self.tls, command, ANSWER_TIMEOUT).map(drop);
+            let _ = commands.into_iter().try_for_each(ask);
         }
         thread::sleep(POLL_PERIOD);
     }
@@ -90,9 +93,41 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
         } else if began.elapsed() > AGREEMENT_TIMEOUT {
             return Err(Error::NoAgreement);
         }
-        console.ask_voter(&view, round, Command::DeclareLost(shard));
+        console.ask_voter(&view, round, [Command::DeclareLost(shard)]);
     }
     Ok(())
+}
+
+pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
+    let mut console = Console::open(target)?;
+    let view = console.view()?;
+    let dead = view.listed_members().filter(|member| !member.alive).map(|member| member.info.peer.node);
+    let nodes: Vec<_> = node.map_or_else(|| dead.collect(), |node| vec![node]);
+    nodes.iter().try_for_each(|node| check_forgettable(&view, *node))?;
+    let (mut left, mut progressed) = (nodes.clone(), Instant::now());
+    for round in 0.. {
+        let (view, before) = (console.view()?, left.len());
+        left.retain(|node| view.duty(*node) != Duty::Forgotten);
+        left.iter().try_for_each(|node| check_forgettable(&view, *node))?;
+        if left.is_empty() {
+            break;
+        } else if left.len() < before {
+            progressed = Instant::now();
+        } else if progressed.elapsed() > AGREEMENT_TIMEOUT {
+            return Err(Error::NoAgreement);
+        }
+        console.ask_voter(&view, round, left.iter().copied().map(Command::Forget));
+    }
+    say(format_args!("{} node(s) forgotten.", nodes.len()));
+    Ok(())
+}
+
+fn check_forgettable(view: &View, node: NodeId) -> Result<(), Error> {
+    if view.members.get(&node).ok_or(Error::UnknownNode(node))?.alive {
+        return Err(Error::StillAlive(node));
+    }
+    let mut waiting = view.shards.iter().filter(|(_, it)| it.primary.is_none() && it.last_proven.contains_key(&node));
+    waiting.next().map_or(Ok(()), |(shard, _)| Err(Error::StillNeeded(node, Outage::observed(view, *shard))))
 }
 
 /// Returns once the shard has stayed out of quarantine for a while.
@@ -109,7 +144,7 @@ pub fn retry(Subject { node, target }: &Subject) -> Result<(), Error> {
         } else if began.elapsed() > AGREEMENT_TIMEOUT {
             return Err(Error::NoAgreement);
         }
-        console.ask_voter(&view, round, Command::Retry(shard));
+        console.ask_voter(&view, round, [Command::Retry(shard)]);
     }
     thread::sleep(PROBATION);
     let view = console.view()?;

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration}
 
 use serde::Serialize;
 use upwell_client::Viewing;
-use upwell_link::{Address, tls::Tls};
+use upwell_link::{Address, Key, tls::Tls};
 use upwell_protocol::{Counts, DiskSpace, Duty, NodeId, Outage, Peer, Status, UNIT, View};
 
 use crate::cluster::{Cluster, LocalNode};
 use crate::error::Error;
-use crate::{args, process, say, table::table};
+use crate::{args, process, say, table::table, target::Found};
 
 /// A node that takes longer than this counts as not alive.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -17,10 +17,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 pub type Answers = BTreeMap<NodeId, Status>;
 
 pub fn status(args: &args::Status) -> Result<(), Error> {
-    let overview = match &args.target.address {
-        Some(address) => Overview::of_remote(address)?,
-        None => {
-            let cluster = Cluster::open(&args.target.folder.path()?)?;
+    let overview = match args.target.find()? {
+        Found::Address(address) => Overview::of_remote(&address, &args.target.key_for(&address)?)?,
+        Found::Folder(cluster) => {
             let answers = ask_local_nodes(&cluster);
             if answers.is_empty() {
                 cluster.check_format()?;
@@ -93,13 +92,15 @@ struct Row {
 impl Overview {
     pub fn of_local(cluster: &Cluster, answers: &Answers) -> Self {
         let account = Account::new(answers);
-        let mut nodes: Vec<Row> = cluster.nodes().map(|node| account.local_row(node, cluster)).collect();
+        let is_forgotten = |node| account.view.is_some_and(|view| view.duty(node) == Duty::Forgotten);
+        let listed = cluster.nodes().filter(|node| answers.contains_key(&node.id) || !is_forgotten(node.id));
+        let mut nodes: Vec<Row> = listed.map(|node| account.local_row(node, cluster)).collect();
         nodes.extend(account.member_rows(|id| cluster.nodes().all(|node| node.id != id)));
         Overview { address: cluster.address().to_string(), nodes, shards: account.shard_rows() }
     }
 
-    fn of_remote(address: &Address) -> Result<Self, Error> {
-        match ask(address.resolve()?, &Tls::new(&address.key()?)) {
+    fn of_remote(address: &Address, key: &Key) -> Result<Self, Error> {
+        match ask(address.resolve()?, &Tls::new(key)) {
             (answers, Some(failure)) if answers.is_empty() => Err(failure.into()),
             (answers, _) => {
                 let account = Account::new(&answers);
@@ -186,8 +187,8 @@ impl<'a> Account<'a> {
     /// Nodes that are known only from the view.
     fn member_rows(&self, wanted: impl Fn(NodeId) -> bool) -> Vec<Row> {
         let Some(view) = self.view else { return Vec::new() };
-        let members = view.members.iter().filter(|(id, _)| wanted(**id));
-        let rows = members.map(|(&id, member)| Row {
+        let members = view.listed_members().map(|member| (member.info.peer.node, member)).filter(|(id, _)| wanted(*id));
+        let rows = members.map(|(id, member)| Row {
             id: id.to_string(),
             pid: None,
             machine: member.info.machine.clone(),

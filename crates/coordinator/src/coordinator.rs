@@ -142,6 +142,12 @@ impl Coordinator {
         self.request(now, Request::Withdraw(self.info.peer, duty));
     }
 
+    /// Asks that a dead node be listed no more. This too must be repeated.
+    pub fn forget(&mut self, now: Time, peer: Peer) {
+        let now = self.stir(now);
+        self.request(now, Request::Withdraw(peer, Duty::Forgotten));
+    }
+
     /// Fires timers, and appends all that is to be done. It costs next to nothing when nothing is due.
     pub fn poll(&mut self, now: Time, events: &mut Vec<Event>) {
         let now = self.clock.advance(now);

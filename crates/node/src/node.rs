@@ -129,6 +129,12 @@ impl Node {
                 }
             }
 
+            Input::Command(Command::Forget(node)) => {
+                if let Some(member) = self.commons.view.as_ref().and_then(|view| view.members.get(&node)) {
+                    self.coordinator.forget(now, member.info.peer);
+                }
+            }
+
             Input::WorkerStarted(session) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session) => self.shards.admit_worker(now, &mut self.commons, session),
             Input::DriverArrived { session, resume } => {

@@ -82,6 +82,8 @@ pub enum Duty {
     Draining,
     /// Its shards, its copies and its roles go to other nodes.
     Leaving,
+    /// It is dead, and an operator does not expect it back. Its shard lives on with its copies.
+    Forgotten,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +200,11 @@ impl View {
         self.members.values().filter(|member| member.alive).map(|member| &member.info)
     }
 
+    /// The living, and the dead that have not been forgotten, in the order of their IDs.
+    pub fn listed_members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(|member| member.duty != Duty::Forgotten).map(Arc::as_ref)
+    }
+
     /// Those for which [`View::working`] holds, in the order of their IDs.
     pub fn working_nodes(&self) -> impl Iterator<Item = &NodeInfo> {
         self.members.keys().filter_map(|node| self.working(*node))
@@ -287,6 +294,8 @@ pub enum Command {
     DeclareLost(ShardId),
     /// Run a quarantined shard again.
     Retry(ShardId),
+    /// Stop listing a dead node.
+    Forget(NodeId),
 }
 
 /// One node's account of the cluster.

@@ -135,7 +135,7 @@ pub struct Beat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Suspect(Peer),
-    /// From a node that is on its way out, about itself.
+    /// From a node that is on its way out, about itself, or from an operator about one that is dead.
     Withdraw(Peer, Duty),
     Change(ShardChange),
 }

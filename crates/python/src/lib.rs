@@ -60,6 +60,11 @@ mod _native {
     }
 
     #[pyfunction]
+    fn running_here() -> Option<String> {
+        upwell_cli::running_here()
+    }
+
+    #[pyfunction]
     fn sampled_spans(py: Python, address: &str) -> PyResult<String> {
         let spans = py.detach(|| upwell_watch::listing::spans_as_json(&address.parse()?));
         spans.map_err(|error| PyConnectionError::new_err(error.to_string()))

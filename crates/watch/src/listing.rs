@@ -126,8 +126,8 @@ impl WorkRow {
 
 pub fn nodes(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<NodeRow>, Error> {
     let view = line.view()?;
-    let is_wanted = |member: &&std::sync::Arc<Member>| only.is_none_or(|node| node == member.info.peer.node);
-    let members: Vec<_> = view.members.values().filter(is_wanted).take(limit).collect();
+    let is_wanted = |member: &&Member| only.is_none_or(|node| node == member.info.peer.node);
+    let members: Vec<_> = view.listed_members().filter(is_wanted).take(limit).collect();
     let peers: Vec<_> = members.iter().filter(|member| member.alive).map(|member| member.info.peer).collect();
     let sightings = line.ask(&peers, |_| Query::default());
     let seen = |node| sightings.binary_search_by_key(&node, Sighting::node).ok().map(|i| &sightings[i].seen);

@@ -154,8 +154,8 @@ impl Monitor {
     }
 
     fn node_rows(&self, view: &View) -> Vec<NodeRow> {
-        let rows = view.members.iter().map(|(id, member)| {
-            let known = self.nodes.get(id);
+        let rows = view.listed_members().map(|member| {
+            let known = self.nodes.get(&member.info.peer.node);
             let rates = known.and_then(|known| known.rates);
             let row = NodeRow::new(member, view, known.map(|known| &known.latest));
             NodeRow { busy_cpus: rates.map(|it| it.busy_cpus), calls_per_s: rates.map(|it| it.calls), ..row }

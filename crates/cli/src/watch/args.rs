@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use clap::{Args, Subcommand, ValueEnum};
 use upwell_protocol::{NodeId, ObjectId};
 
-use crate::args::Target;
+use crate::target::Target;
 
 #[derive(Subcommand)]
 pub enum Verb {

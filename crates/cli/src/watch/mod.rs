@@ -15,8 +15,8 @@ use upwell_protocol::watch::Query;
 use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
 
 use self::args::{Dashboard, Explain, Logs, Stop, Verb};
-use crate::args::Target;
 use crate::error::Error;
+use crate::target::Target;
 use crate::{jobs, say};
 
 const DASHBOARD_PORT: u16 = 7780;

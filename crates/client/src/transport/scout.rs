@@ -165,7 +165,7 @@ impl Scout {
 
     fn learn_members(&mut self) {
         let mut known: Set<SocketAddr> = self.endpoints.iter().copied().collect();
-        let members = self.view.members.values().map(|member| member.info.peer.address);
+        let members = self.view.listed_members().map(|member| member.info.peer.address);
         self.endpoints.extend(members.filter(|address| known.insert(*address)));
     }
 }

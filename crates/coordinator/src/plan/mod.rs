@@ -42,7 +42,9 @@ impl<'a> Draft<'a> {
     }
 
     pub fn withdraw(&mut self, peer: Peer, duty: Duty) {
-        if let Some(member) = self.view.members.get_mut(&peer.node).filter(|member| member.info.peer == peer) {
+        if let Some(member) = self.view.members.get_mut(&peer.node).filter(|member| member.info.peer == peer)
+            && !(member.alive && duty == Duty::Forgotten)
+        {
             Arc::make_mut(member).duty = duty.max(member.duty);
         }
     }

@@ -37,8 +37,8 @@ impl<'a> Placement<'a> {
         for (shard, config) in &view.shards {
             copysets.entry(config.copyset).or_default().extend(find(&living, shard.home()));
         }
-        // Dead machines count, so that a mass death does not lower the number of copies.
-        let machines = view.members.values().map(|member| &member.info.machine).collect::<Set<_>>().len();
+        // Dead machines count until they are forgotten, so that a mass death does not lower the number of copies.
+        let machines = view.listed_members().map(|member| &member.info.machine).collect::<Set<_>>().len();
         let copies = match usize::from(view.charter.copies) {
             0 | 1 => 1,
             copies if machines >= LARGE_CLUSTER_MACHINES => copies.max(LARGE_CLUSTER_COPIES),

@@ -28,7 +28,7 @@ pub(crate) fn choose_voters(
     }
     let most = if steady == 2 && nodes.iter().any(|info| info.is_spot()) { steady + 1 } else { MOST_VOTERS };
     let machines = nodes.iter().map(|info| &info.machine).collect::<Set<_>>().len();
-    let expected = view.members.values().filter(|member| member.duty != Duty::Leaving);
+    let expected = view.members.values().filter(|member| member.duty < Duty::Leaving);
     let expected = expected.map(|member| &member.info.machine).collect::<Set<_>>().len();
     let count = if machines.max(expected) >= MACHINES_FOR_ONE_VOTER_EACH { machines.max(2) } else { nodes.len() };
     let mut chosen: Vec<&NodeInfo> = Vec::new();

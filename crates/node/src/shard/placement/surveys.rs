@@ -60,7 +60,7 @@ impl Surveys {
                     free: if *alive { free.clone() } else { Resources::default() },
                 }
             };
-            let nodes = cx.view.members.values().map(|member| report(member)).collect();
+            let nodes = cx.view.listed_members().map(report).collect();
             cx.reply(asker.session, Reply::Cluster { number: asker.number, nodes });
         }
         for_planner
