@@ -12,6 +12,7 @@ use super::channel::End;
 use super::pipe::{Delivery, Pipe, Upload};
 use super::wiretap::Wiretap;
 use crate::context::Context;
+use crate::oracle::Promise;
 use crate::workload::{BLOB_BYTES, Datum, FunctionId, digest_of};
 
 /// How long a write that has been put off waits. A crash meanwhile loses it.
@@ -105,7 +106,7 @@ impl Caller {
         let values = delivery.reply.values().map(|value| delivery.unpack(value, &mut cx.oracle)).collect();
         let channel = delivery.channel.as_ref().map(|end| end.channel);
         self.ends.extend(delivery.channel);
-        self.session.handle_reply(cx.now(), delivery.reply, values, channel)?;
+        self.session.handle_reply(cx.now(), delivery.reply, values, channel).inspect_err(|it| self.judge(it, cx))?;
         for (channel, signal) in self.strays.extract_if(.., |(stray, _)| Some(*stray) == channel) {
             self.session.handle_signal(channel, signal);
         }
@@ -123,7 +124,14 @@ impl Caller {
     pub fn resume(&mut self, pipe: Pipe, applied: u64, cx: &mut Context) -> Result<(), Fault> {
         self.wiretap.note_return(applied, cx);
         self.pipe = Some(pipe);
-        self.session.handle_reconnected(cx.now(), applied)
+        self.session.handle_reconnected(cx.now(), applied).inspect_err(|fault| self.judge(fault, cx))
+    }
+
+    /// A process that gives up is excused the rest of its work, so it may do so only when its node says so.
+    fn judge(&self, fault: &Fault, cx: &mut Context) {
+        if !matches!(fault, Fault::Terminated(_)) {
+            cx.oracle.flag(Promise::Contract, format!("{:?} gave up by itself: {fault:?}", self.session.caller));
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
