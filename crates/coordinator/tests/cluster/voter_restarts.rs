@@ -3,7 +3,7 @@
 //! No further fault comes to shake the cluster loose, so it must settle by itself.
 
 use upwell_protocol::coordination::{Body, RecoveryMessage};
-use upwell_protocol::{Duration, NodeId};
+use upwell_protocol::{Duration, NodeId, Time};
 
 use crate::harness::{CHARTER, Cluster, ms};
 
@@ -11,6 +11,9 @@ const DEFAULT_SEEDS: u64 = 300;
 const STORMS: usize = 4;
 const FAULTS_PER_STORM: u64 = 8;
 const LONGEST_PAUSE_MS: u64 = 4_000;
+const SETTLE_LIMIT: Duration = Duration::from_secs(10);
+/// Nodes that pause look like congestion, which makes the others more patient for this long.
+const MEMORY_OF_A_PAUSE: Duration = Duration::from_secs(30);
 
 /// `COORDINATOR_SEEDS` sets how many seeds are run.
 #[test]
@@ -50,14 +53,23 @@ fn run(seed: u64) {
     let (size, machines) = [(2, 2), (3, 3), (4, 2), (4, 4), (5, 5), (7, 5), (7, 5), (9, 3)][cluster.below(8) as usize];
     (0..size).for_each(|index| _ = cluster.add(NodeId(index as u32), index % machines, None));
     cluster.settle();
+    let mut last_thaw = None;
     for _ in 0..STORMS {
         cluster.slowest_message = ms([1, 1, 10, 100][cluster.below(4) as usize]);
-        (0..=cluster.below(FAULTS_PER_STORM)).for_each(|_| strike(&mut cluster));
+        for _ in 0..=cluster.below(FAULTS_PER_STORM) {
+            strike(&mut cluster);
+            last_thaw = last_thaw.max(thaws(&cluster).max());
+        }
         heal(&mut cluster);
+        let is_patient = last_thaw.is_some_and(|thaw| cluster.now < thaw + MEMORY_OF_A_PAUSE);
+        let limit = if is_patient { cluster.timeouts.longest } else { SETTLE_LIMIT };
         let took = cluster.settle();
-        // Nodes that pause together look like congestion, which may make one wait this long.
-        assert!(took < cluster.timeouts.longest, "it took {took:?} to settle");
+        assert!(took < limit, "it took {took:?} to settle");
     }
+}
+
+fn thaws(cluster: &Cluster) -> impl Iterator<Item = Time> {
+    cluster.nodes.iter().map(|node| node.frozen_until).filter(|thaw| *thaw > Time(0))
 }
 
 fn strike(cluster: &mut Cluster) {
