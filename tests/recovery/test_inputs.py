@@ -191,10 +191,11 @@ def test_code_that_crashes_on_a_draw_gets_past_it(testbed):
     assert len(upwell.get(sink.read.remote())) == 1
 
 
-def test_a_task_that_always_crashes_of_an_input_that_it_has_logged_is_given_others(testbed):
+@pytest.mark.parametrize("max_retries", [2, 3, -1])
+def test_a_task_that_always_crashes_of_an_input_that_it_has_logged_is_given_others(testbed, max_retries):
     fatal = pathlib.Path(testbed.cluster.directory, "fatal")
 
-    @upwell.remote
+    @upwell.remote(max_retries=max_retries)
     def task(sink):
         draw = os.urandom(8)
         upwell.get(sink.add.remote("the same every time"))
@@ -205,6 +206,19 @@ def test_a_task_that_always_crashes_of_an_input_that_it_has_logged_is_given_othe
 
     sink = Sink.remote()
     upwell.get(task.remote(sink))
+    assert len(upwell.get(sink.read.remote())) == 1
+
+
+def test_a_task_keeps_its_inputs_if_it_is_killed_twice_at_one_point(testbed):
+    @upwell.remote
+    def task(sink, tally):
+        number = attempt(tally)
+        upwell.get(sink.add.remote(os.urandom(8)))
+        if number <= 2:
+            os._exit(1)
+
+    sink = Sink.remote()
+    upwell.get(task.remote(sink, os.path.join(testbed.cluster.directory, "tally")))
     assert len(upwell.get(sink.read.remote())) == 1
 
 

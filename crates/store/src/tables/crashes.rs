@@ -9,6 +9,25 @@ use super::delivery::Delivery;
 use super::job::{Job, Progress, StepId};
 use super::{cancel, errands, progress, restarts};
 
+/// Fresh inputs give up an exact replay, and two kills from outside may well find a step in the same long computation.
+const DEATHS_TO_BLAME_INPUTS: u32 = 3;
+const DEATHS_TO_BLAME_INPUTS_BEFORE_LAST_TRY: u32 = 2;
+
+/// Comes just before the [`crash`] that it tells more of.
+pub(super) fn stumble(job: &mut Job, index: u64) {
+    let is_last_chance = retries_left(job, index) <= 1;
+    let enough = if is_last_chance { DEATHS_TO_BLAME_INPUTS_BEFORE_LAST_TRY } else { DEATHS_TO_BLAME_INPUTS };
+    job.step_mut(index).note_crash(enough);
+}
+
+fn retries_left(job: &Job, index: u64) -> u32 {
+    let own_crashes = job.annex.as_ref().and_then(|annex| annex.crashes.get(&index).copied());
+    let max_retries = retry_limit(job, index).unwrap_or(job.demand().max_retries);
+    let restarts = job.annex.as_ref().map_or(0, |annex| annex.restarts);
+    let restarts_left = limit(job, |extras| extras.max_restarts).map_or(u32::MAX, |max| max.saturating_sub(restarts));
+    max_retries.saturating_sub(own_crashes.unwrap_or(job.crashes)).min(restarts_left)
+}
+
 /// `during` is the index of the step that was running, if one was.
 pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     let job = d.tables.jobs.named(id);

@@ -64,8 +64,8 @@ pub struct Step {
     pub inputs: Vec<u8>,
     /// Where those begin on which no output depends yet.
     provisional_from: Option<usize>,
-    /// How much it had recorded when its worker last died in it.
-    crashed_at: Option<usize>,
+    /// How much it had recorded when its worker last died in it, and how many times in a row that has been so.
+    crashed_at: Option<(usize, u32)>,
     has_redrawn: bool,
     /// Of what it has submitted, each once, so that a replay that differs can be told what it did before.
     labels: Vec<String>,
@@ -451,10 +451,12 @@ impl Step {
         self.history.drain(..covered.history).chain(branches).map(|event| event.answer)
     }
 
-    /// A step that dies twice at the same point may be dying of its inputs, so its next attempt draws them afresh.
-    pub(super) fn note_crash(&mut self) {
+    /// A step that dies `enough` times at one point may be dying of its inputs, so its next attempt draws them afresh.
+    pub(super) fn note_crash(&mut self, enough: u32) {
         let recorded = self.history.len() + self.branches.len() + self.inputs.len();
-        if self.crashed_at.replace(recorded) == Some(recorded) && !self.inputs.is_empty() {
+        let times = self.crashed_at.filter(|(at, _)| *at == recorded).map_or(1, |(_, times)| times + 1);
+        self.crashed_at = Some((recorded, times));
+        if times >= enough && !self.inputs.is_empty() {
             (self.inputs, self.provisional_from) = (Vec::new(), None);
             self.has_redrawn = true;
         }

@@ -75,7 +75,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             d.tables.objects.release_all(freed);
         }
         Record::Crash { job, during } => crashes::crash(d, job, during),
-        Record::Stumble(step) => tables.jobs.named(step.job).step_mut(step.index).note_crash(),
+        Record::Stumble(step) => crashes::stumble(tables.jobs.named(step.job), step.index),
         Record::Suspect(job) => tables.jobs.named(job).is_suspect = true,
         Record::Fail { job, failure } => {
             d.effects.extend(tables.jobs.named(job).actor.is_none().then_some(Effect::Stopped(job)));
