@@ -2,6 +2,7 @@
 //! only assert that the case really arose, and what is special about its end.
 
 mod actors;
+mod ahead;
 mod congestion;
 mod disks;
 mod divergence;
