@@ -97,7 +97,7 @@ The channel raised utilisation in all six pairs. The tasks' p99 was worse in all
   count in full once a result that was made from them is shown. All else that it reads is judged as strictly as ever.
 - **Six planted bugs** (`AHEAD_BUGS` in `crates/sim/plant_bugs.py`) were each caught within 100 seeds. The two about other programs
   were at first missed in 1,500, because the workload seldom had two programs share a node and an actor, so that scene was added. A seventh,
-  which gives a direct channel to two different programs, was not caught in 800 seeds, and no test covers that rule.
+  which gives a direct channel to two different programs, was not caught in 800 seeds, so `hard_cases/ahead.rs` covers that rule.
 - **Real processes.** One driver of `make chaos` runs ahead, and with `CHAOS_FLAGS=--run-ahead` all do. The report counts the reads
   that really were lost: 20 of 38,987 in one run that passed. No bug was planted in the engine there, but
   `tests/test_chaos_checker.py` shows that the checker excuses no more than it should.

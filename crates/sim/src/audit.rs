@@ -12,6 +12,8 @@ use crate::workload::{Function, Instruction::*};
 
 /// Far more than any workload needs.
 pub const WORK_LIMIT: Duration = Duration::from_secs(300);
+/// From the end of one task to the start of its successor, on a healthy cluster.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
 /// An ID is not read unless this much of its retention is certainly left.
 const RETENTION_MARGIN: Duration = Duration::from_secs(15);
 /// A silent driver's lease lasts one retention period, and what it held lasts another. The third is slack.
@@ -71,7 +73,14 @@ pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
     let is_done = |sim: &Simulation| {
         sim.living_drivers().is_empty() && sim.oracle().outstanding().next().is_none() && !runs_unconfirmed_work(sim)
     };
-    sim.require(Promise::Completion, WORK_LIMIT, is_done)
+    loop {
+        sim.require(Promise::Completion, WORK_LIMIT, is_done)?;
+        // Nobody hears that a program which runs ahead has saved a task, so between two of a chain all looks done.
+        let starts = sim.oracle().starts();
+        if sim.setup.ahead_percent == 0 || !sim.run_until(LONGEST_HANDOVER, |sim| sim.oracle().starts() > starts)? {
+            return Ok(());
+        }
+    }
 }
 
 /// Such as the last submission of a driver that was killed before it heard of the save.

@@ -120,6 +120,10 @@ impl Oracle {
         self.starts.get(&function.0).map_or(&[], Vec::as_slice)
     }
 
+    pub(crate) fn starts(&self) -> usize {
+        self.starts.values().map(Vec::len).sum()
+    }
+
     pub fn failures_shown(&self) -> &[Failure] {
         &self.failures_shown
     }
