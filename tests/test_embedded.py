@@ -1,6 +1,7 @@
 """The life of a script and of the cluster that it starts."""
 
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -173,8 +174,8 @@ def test_what_c_code_and_subprocesses_write_reaches_the_script():
 
         upwell.get(noisy.remote())
     """)
-    assert done.stdout == "from C\nout\n"
-    assert "err" in done.stderr.splitlines()
+    assert re.fullmatch(r"\(noisy pid=\d+\) from C\n\(noisy pid=\d+\) out\n", done.stdout)
+    assert re.fullmatch(r"\(noisy pid=\d+\) err\n", done.stderr)
 
 
 def test_values_beyond_the_stores_size_spill_and_come_back():

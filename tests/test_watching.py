@@ -122,7 +122,8 @@ def test_errors_are_grouped_by_where_they_were_raised_and_prints_are_kept(on_clu
 def test_a_log_that_grows_is_rotated(own_cluster):
     own_cluster.up(1, 1)
     upwell.init(own_cluster.address)
-    upwell.get(upwell.remote(lambda: os.write(1, bytes(20 << 20))).remote())
+    # A worker's own output goes to its driver, but its parent's goes where the node's does.
+    upwell.get(upwell.remote(lambda: os.system(f"head -c 20M /dev/zero >> /proc/{os.getppid()}/fd/1")).remote())
     log = Path(own_cluster.nodes()[0]["log"])
     until(lambda: log.stat().st_size < 1 << 20)
     assert log.with_suffix(".log.1").stat().st_size == 16 << 20

@@ -79,7 +79,7 @@ class Driver(Mapping[str, Any]):
         while (notices := self.attachment.session.next_notices()) is not None:
             for notice in notices:
                 printer.show(*notice)
-        printer.end_window()
+        printer.close()
 
     def _say_what_becomes_of_work(self, ending: object) -> None:
         if isinstance(ending, KeyboardInterrupt):
@@ -93,6 +93,9 @@ class Driver(Mapping[str, Any]):
             ending.callback(self.attachment.session.close)
             if self._has_provisional_work:
                 self._save_provisional_work()
+
+    def __repr__(self) -> str:
+        return f"<Upwell, connected to {self['address']} at node {self['node_id']}>"
 
     def disconnect(self) -> None:
         shutdown()
@@ -240,7 +243,7 @@ def _connect(address: str | None, size: Size, namespace: str | None, log_to_driv
         return Driver(address, program, None, log_to_driver)
     node = EmbeddedNode(size)
     try:
-        return Driver(node.await_address(log_to_driver), program, node, log_to_driver)
+        return Driver(node.await_address(), program, node, log_to_driver)
     except BaseException:
         node.stop()
         raise

@@ -2,20 +2,17 @@
 
 from __future__ import annotations
 
-import codecs
 import contextlib
 import json
 import os
 import signal
 import subprocess
 import sys
-import threading
-from typing import IO, NamedTuple
+from typing import NamedTuple
 
 from upwell import _labels, _options
 
 _STOP_TIMEOUT_S = 2
-_READ_BYTES = 64 << 10
 
 
 class Size(NamedTuple):
@@ -56,16 +53,11 @@ class EmbeddedNode:
         command = size.node_command("--embedded", "--socket", f"upwell-{os.getpid()}-{os.urandom(8).hex()}")
         # It makes itself a process group, but must stay in this session, or its workers would not give way to us.
         self._node = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0)
-        self._relay: threading.Thread | None = None
 
-    def await_address(self, log_to_driver: bool) -> str:
-        """It is the node's first line. All that follows was written by workers' C code and subprocesses."""
+    def await_address(self) -> str:
+        """It is all that the node prints."""
         assert self._node.stdout is not None
-        address = self._node.stdout.readline().decode().strip()
-        self._relay = threading.Thread(
-            target=_relay, args=(self._node.stdout, log_to_driver), name="upwell-output", daemon=True
-        )
-        self._relay.start()
+        address: str = self._node.stdout.readline().decode().strip()
         if not address:
             raise RuntimeError(f"The embedded node exited with status {self._node.wait()}. It said why on stderr.")
         return address
@@ -77,15 +69,5 @@ class EmbeddedNode:
         if self._node.returncode is None:
             os.killpg(self._node.pid, signal.SIGKILL)
             self._node.wait()
-        if self._relay:
-            self._relay.join(_STOP_TIMEOUT_S)  # A daemon that a task started may keep the pipe open.
-
-
-def _relay(pipe: IO[bytes], shown: bool) -> None:
-    decoder = codecs.getincrementaldecoder("utf-8")("replace")
-    with pipe:
-        while data := pipe.read(_READ_BYTES):
-            if shown:
-                with contextlib.suppress(OSError, ValueError):  # The script may have closed it.
-                    sys.stdout.write(decoder.decode(data))
-                    sys.stdout.flush()
+        if self._node.stdout:
+            self._node.stdout.close()

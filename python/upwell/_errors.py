@@ -7,7 +7,7 @@ import pickle
 import traceback
 from typing import TYPE_CHECKING, Any
 
-from upwell import exceptions
+from upwell import _unread, exceptions
 from upwell._native import Failure
 from upwell._process import process, thread
 from upwell._serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads
@@ -49,12 +49,15 @@ def exception_of(payload: Incoming) -> RayError:
     """What a reader of this error should raise."""
     if isinstance(payload, Failure):
         return _exception_of_failure(payload)
-    function_name, actor_repr, traceback_str, pid, pickled_cause = loads(payload)
+    function_name, actor_repr, traceback_str, pid, kind, hint, pickled_cause = loads(payload)
+    if kind:
+        _unread.note_read(kind)
     try:
         cause = loads((ERROR_TAG, pickled_cause, payload[2]))
     except Exception:
         cause = exceptions.UnserializableException(traceback_str)
-    return RayTaskError(function_name, traceback_str, cause, pid=pid, actor_repr=actor_repr).as_instanceof_cause()
+    error = RayTaskError(function_name, traceback_str, cause, pid=pid, actor_repr=actor_repr, hint=hint)
+    return error.as_instanceof_cause()
 
 
 def _exception_of_failure(failure: Failure) -> RayError:
@@ -67,6 +70,8 @@ def _exception_of_failure(failure: Failure) -> RayError:
     error = _FAILURES.get(failure.kind, RayError)(failure.message)
     if isinstance(error, exceptions.RayActorError):
         error.actor_init_failed = CONSTRUCTOR_RAISED in failure.message
+        if error.actor_init_failed:
+            _unread.note_read(_unread.CONSTRUCTOR)
     return error
 
 
@@ -77,19 +82,22 @@ def inherited(function_name: str, failed: Incoming) -> Outgoing | Failure:
     return forwarded(failed)  # type: ignore[no-any-return]
 
 
-def payload_of(function_name: str, error: BaseException) -> Outgoing:
-    """The cause is a pickle within the pickle, so that a reader who cannot load it still sees the traceback."""
+def payload_of(function_name: str, error: BaseException, kind: str = "", hint: str = "") -> Outgoing:
+    """The cause is a pickle within the pickle, so that a reader who cannot load it still sees the traceback.
+
+    `kind` is as in `_unread`, and `hint` says how to debug it.
+    """
     try:
         _, pieces, buffers, refs = Pickler().payload(root_cause(error))
     except Exception as problem:
         stand_in = RayError(f"The exception could not be pickled ({problem}); its traceback is all that is left.")
         _, pieces, buffers, refs = Pickler().payload(stand_in)
-    where = _full_name(function_name), process.actor.describe() if process.actor else None
-    _, report, _, _ = Pickler().payload((*where, user_traceback(error), os.getpid(), b"".join(pieces)))
+    where = full_name(function_name), process.actor.describe() if process.actor else None
+    _, report, _, _ = Pickler().payload((*where, user_traceback(error), os.getpid(), kind, hint, b"".join(pieces)))
     return ERROR_TAG, report, buffers, refs
 
 
-def _full_name(label: str) -> str:
+def full_name(label: str) -> str:
     """With its class or its module, unless the task was given a `name`."""
     if process.actor:
         return f"{process.actor.cls.__name__}.{label}"

@@ -11,9 +11,9 @@ from typing import Any
 import upwell
 from upwell import _as_ray
 from upwell._native import Failure
-from upwell._printing import Printer
+from upwell._printing import Printer, listeners
 from upwell._process import attached
-from upwell._script import Ending, SubmittedScript
+from upwell._script import OUTPUT_TOPIC, Ending, Follower, SubmittedScript
 from upwell.exceptions import RayError, SessionLost
 
 _WARNINGS_PERIOD_S = 1.0
@@ -36,7 +36,7 @@ def submit(argv: list[str]) -> str:
     return job
 
 
-def wait(job: str) -> int:
+def wait(job: str, follower: Follower) -> int:
     result, shown, is_over = upwell.ObjectRef.from_hex(job), 0, False
     while not is_over:
         is_over = bool(upwell.wait([result], timeout=_WARNINGS_PERIOD_S)[0])
@@ -44,9 +44,7 @@ def wait(job: str) -> int:
     ending = upwell.get(result)
     if not isinstance(ending, Ending):
         raise RayError(f"{job} is the ID of a value, but not of a job")
-    for stream, data in (sys.stdout, ending.stdout), (sys.stderr, ending.stderr):
-        stream.flush()
-        stream.buffer.write(data)
+    follower.finish(ending)
     return ending.status
 
 
@@ -88,15 +86,18 @@ def _kill(actor: upwell.ObjectRef[Any]) -> None:
 
 def main(verb: str, address: str, *arguments: str) -> int | str:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    follower = Follower()
+    if verb == "run":
+        listeners[OUTPUT_TOPIC] = follower.handle_event
     try:
         with upwell.init(address, log_to_driver=verb == "run"):
             if verb == "wait":
-                return wait(*arguments)
+                return wait(arguments[0], follower)
             if verb == "stop":
                 return stop(*arguments)
             job = submit(list(arguments))
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
-            return wait(job) if verb == "run" else 0
+            return wait(job, follower) if verb == "run" else 0
     except (OSError, RayError, SessionLost, SyntaxError, UnicodeDecodeError) as error:
         return f"upwell: {error}"
 

@@ -47,6 +47,9 @@ def running_here() -> str | None:
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
 
+def allow_tracing_by(pid: int) -> None:
+    """PR_SET_PTRACER, which also lets in that process's descendants."""
+
 def die_with_parent() -> None:
     """PR_SET_PDEATHSIG with SIGKILL."""
 
@@ -535,6 +538,9 @@ class Performer:
     def report_error(self, function: str, cause: str, traceback: str) -> None:
         """Tells the node, for those who watch it."""
 
+    def keep_recording(self, name: str) -> None:
+        """This thread's step has raised. Its node keeps what it would take to run it again, for `upwell replay`."""
+
     def report_outdated(self) -> None: ...
     def retire(self) -> None: ...
 
@@ -636,7 +642,7 @@ class Session:
         The last two are as in a `Recipe`.
         """
 
-    def next_notices(self) -> list[tuple[Literal["stdout", "stderr", "warning"], str, str]] | None:
+    def next_notices(self) -> list[tuple[Literal["stdout", "stderr", "warning", "event"], str, str]] | None:
         """Blocks until there are notices, as (stream, source, text). None once the session is closed and drained.
 
         A driver keeps one thread here. So that replies need no hand-off between threads, it reads the socket only
@@ -683,8 +689,10 @@ class Session:
     def list_warnings(self, driver: str) -> list[tuple[str, str]] | Failure:
         """The key and text of each such warning that the driver's program has had, oldest first."""
 
-    def notify(self, driver: str, stream: Literal["stdout", "stderr", "warning"], source: str, text: str) -> None:
-        """Sends a notice at once."""
+    def notify(
+        self, driver: str, stream: Literal["stdout", "stderr", "warning", "event"], source: str, text: str
+    ) -> None:
+        """Sends a notice at once. An event is for the driver's library, and its source is its topic."""
 
 class SnapshotDeclined(RuntimeError):
     """No image was made. The message says what the process has that cannot be carried."""

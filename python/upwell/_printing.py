@@ -9,8 +9,11 @@ import re
 import sys
 import threading
 import time
+from collections.abc import Callable
 
+from upwell import _unread
 from upwell._as_ray import bars
+from upwell._bars import Bars
 
 _WINDOW_S = 5.0
 _REPEATS_SHOWN = 5
@@ -18,12 +21,19 @@ _REPEATS_SHOWN = 5
 _WARNING_CALM_S = 60.0
 _NODE_ID = re.compile(r"\b[0-9a-f]{8}\b")
 
+listeners: dict[str, Callable[[str], None]] = {
+    _unread.RAISED: _unread.errors.handle_raised,
+    _unread.READ: _unread.errors.handle_read,
+}
+"""Who hears of workers' events, by topic."""
+
 
 class Printer:
     def __init__(self, shows_output: bool) -> None:
         self._shows_output = shows_output
         self._folds = "0" not in (os.environ.get("UPWELL_FOLD_PRINTS"), os.environ.get("RAY_DEDUP_LOGS"))
         self._lock = threading.Lock()
+        self._bars = Bars()
         self._seen: collections.Counter[tuple[str, str]] = collections.Counter()
         self._warnings: dict[str, tuple[int, float]] = {}
         """By their words without the nodes' IDs: how many have come, and when the last did."""
@@ -32,10 +42,17 @@ class Printer:
     def show(self, stream: str, source: str, text: str) -> None:
         if stream == "warning":
             self._warn(text)
+        elif stream == "event":
+            if listener := listeners.get(source):
+                listener(text)
         elif self._shows_output:
             text = bars.draw(text)
-            with self._lock:
-                _write(stream, f"({source}) ", [line for line in text.splitlines() if self._admits(stream, line)])
+            with self._lock, contextlib.suppress(AttributeError, OSError, ValueError):  # The script may have no stream.
+                lines = self._bars.sift(source, text, sys.stderr)
+                if lines := [line for line in lines if self._admits(stream, line)]:
+                    self._bars.erase()
+                    _write(stream, f"({source}) ", lines)
+                self._bars.draw(sys.stderr)
 
     def _warn(self, text: str) -> None:
         """Each of thousands of nodes may have the same to say of itself."""
@@ -59,6 +76,12 @@ class Printer:
                 self._window.start()
         self._seen[stream, line] += 1
         return self._seen[stream, line] <= _REPEATS_SHOWN
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError, ValueError):
+            self._bars.erase()
+        self.end_window()
+        _unread.errors.report_all()
 
     def end_window(self) -> None:
         with self._lock:

@@ -27,8 +27,11 @@ class RayTaskError(RayError):
         ip: str | None = None,
         actor_repr: str | None = None,
         actor_id: str | None = None,
+        *,
+        hint: str = "",
     ) -> None:
         super().__init__(function_name, traceback_str, cause, proctitle, pid, ip, actor_repr)
+        self._hint = hint
         self.proctitle, self.ip, self.actor_repr, self._actor_id = proctitle, ip, actor_repr, actor_id
         self.function_name = function_name
         self.traceback_str = traceback_str
@@ -38,7 +41,7 @@ class RayTaskError(RayError):
     def __str__(self) -> str:
         details = [f"{name}={value}" for name, value in (("pid", self.pid), ("repr", self.actor_repr)) if value]
         where = f" ({', '.join(details)})" if details else ""
-        return f"{self.function_name}() raised{where}:\n{self.traceback_str.rstrip()}"
+        return f"{self.function_name}() raised{where}:\n{self.traceback_str.rstrip()}\n{self._hint}".rstrip()
 
     def as_instanceof_cause(self) -> RayTaskError:
         """An equivalent that `except` also catches by the cause's class, or itself if that cannot be subclassed."""
@@ -61,7 +64,7 @@ class _Blended(RayTaskError):
         return True
 
     def __reduce__(self) -> tuple[Any, ...]:
-        where: dict[str, Any] = {"pid": self.pid, "actor_repr": self.actor_repr}
+        where: dict[str, Any] = {"pid": self.pid, "actor_repr": self.actor_repr, "hint": self._hint}
         return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, **where),)
 
 

@@ -38,6 +38,8 @@ pub enum Verb {
     Wait(Wait),
     #[command(flatten)]
     Watch(crate::watch::args::Verb),
+    #[command(flatten)]
+    Debug(crate::debugging::Verb),
     /// Have a node hand its work, its data and its roles to the others, and exit. SIGTERM does the same
     Drain(Subject),
     /// Run a node's quarantined shard again, from its log

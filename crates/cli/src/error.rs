@@ -51,6 +51,12 @@ pub enum Error {
     NoAgreement,
     #[error("there is nothing to stop. {0}")]
     NothingToStop(String),
+    #[error("there is no recording of {id}: {why}")]
+    NoRecording { id: String, why: String },
+    #[error("it has no worker to look into. {0}")]
+    NoWorker(String),
+    #[error(transparent)]
+    Playback(#[from] upwell_runtime::PlaybackError),
     #[error("cannot listen on {address}: {source}")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

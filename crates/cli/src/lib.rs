@@ -2,6 +2,7 @@
 
 mod args;
 mod cluster;
+mod debugging;
 mod error;
 mod jobs;
 mod machine;
@@ -60,6 +61,7 @@ fn run(verb: Verb, python: &Path) -> Result<(), Error> {
         Verb::Submit(args) => jobs::submit(&args, python),
         Verb::Wait(args) => jobs::wait(&args, python),
         Verb::Watch(verb) => watch::run(&verb, python),
+        Verb::Debug(verb) => debugging::run(&verb, python),
         Verb::Drain(args) => operator::drain(&args),
         Verb::Retry(args) => operator::retry(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),

@@ -15,6 +15,8 @@ use crate::error::Error;
 use crate::machine::{self, Share};
 use crate::{ports, rotation, say, target, watch};
 
+/// A worker writes its title over its last argument.
+const TITLE_BYTES: usize = 48;
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn node(args: Node, python: &Path) -> Result<(), Error> {
@@ -108,7 +110,13 @@ fn common_options(args: &Node, key: Key, python: &Path) -> Options {
         timeouts: args.timeouts.or_default(),
         store_bytes: share.store_bytes,
         // `-u` also stops C's stdio from holding back output, which would be lost with a worker that is killed.
-        worker_command: vec![python.into(), "-u".into(), "-m".into(), "upwell._worker".into()],
+        worker_command: vec![
+            python.into(),
+            "-u".into(),
+            "-m".into(),
+            "upwell._worker".into(),
+            " ".repeat(TITLE_BYTES).into(),
+        ],
         socket: args.socket.clone(),
         die_with: args.die_with,
     }

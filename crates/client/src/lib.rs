@@ -20,7 +20,7 @@ pub use error::{Ending, Error};
 pub use inputs::{Clock, InputFormats, OwnTape, Recorder, Site, Usage, stint};
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::host::{Host, Plain};
-pub use transport::status::{Report, Viewing, command, local_status, observe, observe_local, status, survey};
+pub use transport::status::{Report, Viewing, command, inquire, local_status, observe, observe_local, status, survey};
 pub use upwell_session::{CaptureStage, Delivery, Order};
 pub use values::digest::{digest, op as pickle_opcodes, stand_in};
 pub use values::lease::Ref;

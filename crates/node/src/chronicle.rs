@@ -132,6 +132,7 @@ impl Chronicle {
         let (source, text) = match notice {
             Notice::Stdout { source, text } | Notice::Stderr { source, text } => (source.as_str(), text),
             Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("upwell", text),
+            Notice::Event { .. } => return,
         };
         push(&mut self.prints, PRINTS, Print { at_us: now.0, source: source.into(), text: tail(text, PRINT_BYTES) });
     }

@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::session::{Reply, Request};
+use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::{
     BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, SessionId,
     Volume,
 };
 pub use upwell_store::copies::Limits;
 
-use crate::{Replay, Replayed};
+use crate::{Recording, Replay, Replayed};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -75,6 +75,11 @@ pub enum Input {
         session: SessionId,
         for_good: bool,
     },
+    /// What a worker has written to its descriptors, or how it has ended.
+    Notice {
+        driver: CallerId,
+        notice: Notice,
+    },
 
     Command(Command),
 }
@@ -125,6 +130,8 @@ pub enum Output {
     /// Gives two workers the ends of a new channel, if it can. Replies that say what it is for follow.
     Channel([SessionId; 2]),
 
+    /// Keep this, and the bytes of its blobs, for a debugger. No input follows.
+    Keep(Box<Recording>),
     /// Something that has happened to the cluster, for the node's log.
     Event(Box<LogEvent>),
     /// A line for the node's operator.

@@ -25,3 +25,4 @@ pub use io::*;
 pub use node::Node;
 pub use panics::{Applying, Hook};
 pub use replay::{Replay, Replayed};
+pub use shard::{Cue, Player, Recording};

@@ -141,6 +141,11 @@ impl Node {
                 self.shards.admit_driver(now, &mut self.commons, session, resume)
             }
             Input::Request { session, request } => self.shards.handle_request(now, &mut self.commons, session, request),
+            Input::Notice { driver, notice } => {
+                if let Some(mut cx) = self.commons.lend(now) {
+                    cx.notify(driver, notice);
+                }
+            }
             Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good),
         }
     }

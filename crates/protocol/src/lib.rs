@@ -2,6 +2,7 @@
 
 pub mod codec;
 pub mod coordination;
+pub mod debug;
 pub mod events;
 pub mod exclusive;
 pub mod replication;

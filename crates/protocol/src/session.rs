@@ -187,6 +187,10 @@ pub enum Op {
         reason: String,
     },
     Remark(Box<Remark>),
+    /// The step `within` has raised. Its node is to keep all that it was given, for a debugger, under this name.
+    KeepRecording {
+        name: String,
+    },
 }
 
 impl Op {
@@ -216,6 +220,7 @@ impl Op {
                 | Op::Yield(_)
                 | Op::Turns(_)
                 | Op::Finish(_)
+                | Op::KeepRecording { .. }
         )
     }
 
@@ -250,6 +255,7 @@ impl Op {
             | Op::Abandon(_)
             | Op::Describe
             | Op::Remark(_)
+            | Op::KeepRecording { .. }
             | Op::Restored
             | Op::BeginCheckpoint
             | Op::Unfit
@@ -494,6 +500,11 @@ pub enum Notice {
     Warning(String),
     /// A driver that reconnects is sent all of these again.
     Saved(Warning),
+    /// For the driver's library, which decides what to show. Only it and workers know what the topics mean.
+    Event {
+        topic: String,
+        text: String,
+    },
 }
 
 /// Something that a program's author must hear of, even if a node dies.

@@ -42,7 +42,7 @@ pub enum Body {
 /// A final answer that is not the user's own. Nothing that a retry might cure is ever one of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
-    #[error("the worker running {function} died {crashes} time(s); look for a segfault, an exit or too much memory")]
+    #[error("the worker running {function} died {crashes} time(s); its output, as in `upwell logs`, says of what")]
     WorkerCrashed { function: String, crashes: u32 },
     #[error("the actor {class} is dead: {reason}")]
     ActorDied { class: String, reason: String },

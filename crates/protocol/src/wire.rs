@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::debug::{Finding, Inquiry};
 use crate::session::{Reply, Request};
 use crate::watch::{Observation, Query};
 use crate::{BlobId, CallerId, Command, Peer, Status};
@@ -28,6 +29,8 @@ pub enum Hello {
     Blobs,
     /// Answered by one [`NodeFrame::Observation`].
     Watch(Box<Query>),
+    /// Answered by one [`NodeFrame::Finding`].
+    Debug(Box<Inquiry>),
 }
 
 /// Part of a blob. The chunks of one blob come in order.
@@ -86,4 +89,5 @@ pub enum NodeFrame {
         socket: String,
     },
     Observation(Box<Observation>),
+    Finding(Finding),
 }

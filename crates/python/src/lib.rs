@@ -17,6 +17,7 @@ mod sets;
 mod simple;
 mod spotter;
 mod text;
+mod title;
 mod tracing;
 
 use pyo3::prelude::*;
@@ -31,7 +32,7 @@ mod _native {
     use std::{ffi::OsString, io, path::PathBuf};
 
     use pyo3::{exceptions::PyConnectionError, prelude::*};
-    use rustix::process::{Signal, set_parent_process_death_signal};
+    use rustix::process::{PTracer, Pid, Signal, set_parent_process_death_signal, set_ptracer};
 
     #[pymodule_export]
     use crate::{
@@ -68,6 +69,12 @@ mod _native {
     fn sampled_spans(py: Python, address: &str) -> PyResult<String> {
         let spans = py.detach(|| upwell_watch::listing::spans_as_json(&address.parse()?));
         spans.map_err(|error| PyConnectionError::new_err(error.to_string()))
+    }
+
+    #[pyfunction]
+    fn allow_tracing_by(pid: i32) {
+        // This fails only where the kernel has no such restriction.
+        _ = Pid::from_raw(pid).map(|pid| set_ptracer(PTracer::ProcessID(pid)));
     }
 
     #[pyfunction]

@@ -113,6 +113,10 @@ impl Performer {
         self.client().remark(Remark::Raised { function, cause, traceback }).or_raise()
     }
 
+    fn keep_recording(&self, name: String) -> PyResult<()> {
+        self.client().keep_recording(name).or_raise()
+    }
+
     fn report_outdated(&self) -> PyResult<()> {
         self.client().report_outdated().or_raise()
     }

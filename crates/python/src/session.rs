@@ -14,7 +14,7 @@ use crate::host::{Interpreter, OrRaise};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{children, inputs, order, recipe::Recipe};
+use crate::{children, inputs, order, recipe::Recipe, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -81,6 +81,7 @@ impl Session {
         let client = py.detach(|| Worker::connect(socket)).or_raise()?;
         let session = Self::install(py, client, Some((need_thread, run_children)))?;
         inputs::record_for(&session.get().client);
+        title::begin();
         Ok(session)
     }
 
@@ -213,7 +214,9 @@ impl Session {
     }
 
     fn next_order<'py>(&self, py: Python<'py>, timeout_s: Option<f64>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        title::follow(None);
         let order = Worker(&self.client).next_order(&self.host(py), timeout_from(timeout_s)).or_raise()?;
+        title::follow(order.as_ref());
         order.map(|order| order::to_python(py, &self.client, order)).transpose()
     }
 

@@ -38,7 +38,8 @@ pub fn notice_from(stream: &str, source: String, text: String) -> PyResult<Notic
         "stdout" => Ok(Notice::Stdout { source, text }),
         "stderr" => Ok(Notice::Stderr { source, text }),
         "warning" => Ok(Notice::Warning(text)),
-        _ => Err(PyValueError::new_err(format!("{stream:?} is not stdout, stderr or warning"))),
+        "event" => Ok(Notice::Event { topic: source, text }),
+        _ => Err(PyValueError::new_err(format!("{stream:?} is not stdout, stderr, warning or event"))),
     }
 }
 
@@ -49,5 +50,6 @@ pub fn parts_of(notice: Notice) -> NoticeParts {
         Notice::Stdout { source, text } => ("stdout", source, text),
         Notice::Stderr { source, text } => ("stderr", source, text),
         Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("warning", String::new(), text),
+        Notice::Event { topic, text } => ("event", topic, text),
     }
 }

@@ -7,6 +7,7 @@
 //! The node catches the panics of its shards. Any other aborts the process, so nothing goes on with a poisoned lock, and `lock().unwrap()` needs no reason.
 
 mod blobs;
+mod debugging;
 mod disk;
 mod host;
 mod life;
@@ -20,10 +21,12 @@ mod sessions;
 mod tests;
 mod tokens;
 
+pub use debugging::{Playback, PlaybackError, Recordings};
 pub use disk::check_format;
 use host::Host;
 use life::{Core, Ending, Life};
 pub use options::{Error, Listening, Options};
+pub use sessions::WORKER_ENVIRONMENT;
 use upwell_node::{Config, Hook, Node};
 use upwell_protocol::{DiskImage, Time};
 

@@ -17,6 +17,7 @@ use upwell_protocol::{
 };
 
 use crate::blobs::{Blobs, Partials};
+use crate::debugging::Debugging;
 use crate::disk::VolumeWriter;
 use crate::host::Host;
 use crate::log::EventLog;
@@ -72,6 +73,7 @@ pub enum Ending {
 /// Dropping it kills the workers, closes every connection and waits for the disk, in the order of its fields.
 pub struct Life<C> {
     core: C,
+    debugging: Debugging,
     blobs: Blobs,
     sessions: Sessions,
     peers: Peers,
@@ -140,7 +142,8 @@ impl<C: Core> Life<C> {
         let io_threads = IoThreads::start(IoThreads::count_for(options), &mailbox)?;
         Ok(Life {
             core: new_core(config, image, clock::now()),
-            sessions: Sessions::new(host.unix.try_clone()?, template, registry, io_threads.queue.clone())?,
+            debugging: Debugging::new(options, mailbox.clone()),
+            sessions: Sessions::new(peer.node, host.unix.try_clone()?, template, registry, io_threads.queue.clone())?,
             peers: Peers::new(peer.address, door, registry, tokens::PEERS, io_threads.queue.clone())?,
             io_threads,
             senders: Senders::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
@@ -233,6 +236,8 @@ impl<C: Core> Life<C> {
                 tokens::PEERS => self.peers.notice(event),
                 tokens::SESSIONS => self.sessions.notice(event),
                 tokens::EXITS => self.sessions.exited(event.token()),
+                tokens::PIPES => self.sessions.consoles.read(event.token(), event.is_read_closed(), &mut self.inbox),
+                tokens::TEMPLATE => self.sessions.consoles.read_reports(&mut self.inbox),
                 tokens::LISTENER => self.sessions.accept(now, &self.blobs),
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
@@ -318,13 +323,22 @@ impl<C: Core> Life<C> {
                 self.sessions.send(session, frame, &self.blobs);
                 self.sessions.close(session);
             }
+            News::Inquired { session, inquiry } => {
+                self.debugging.inquire(session, *inquiry, |pid| self.sessions.consoles.has_worker(pid))
+            }
+            News::Found { session, finding } => {
+                self.sessions.send(session, NodeFrame::Finding(finding), &self.blobs);
+                self.sessions.close(session);
+            }
             News::Watched { session, query } => {
                 let (worker_cpu_us, blob_bytes) = (self.sessions.worker_cpu_us(), self.blobs.size_bytes());
+                let mut account = self.core.account(now, &query);
+                account.jobs.iter_mut().for_each(|job| job.pid = job.worker.and_then(|it| self.sessions.pid_of(it)));
                 let observation = Observation {
                     status: Status { view: None, ..self.status() },
                     incarnation: self.incarnation,
                     usage: Usage { worker_cpu_us, store_bytes: self.store_bytes, blob_bytes },
-                    account: self.core.account(now, &query),
+                    account,
                 };
                 self.sessions.send(session, NodeFrame::Observation(observation.into()), &self.blobs);
                 self.sessions.close(session);
@@ -397,6 +411,7 @@ impl<C: Core> Life<C> {
             Output::Favour(session) => self.sessions.favour(now, session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Channel(workers) => self.sessions.join(now, workers, &self.blobs),
+            Output::Keep(recording) => self.debugging.keep(recording, &self.blobs),
             Output::Event(event) if self.volumes.is_some() => self.event_log.write(now, *event),
             // An embedded node has no cluster to tell of, and its script hears of its own jobs.
             Output::Event(_) => {}

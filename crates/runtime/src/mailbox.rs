@@ -6,6 +6,7 @@ use std::{io, net::SocketAddr};
 
 use mio::{Registry, Token, Waker};
 use upwell_node::Input;
+use upwell_protocol::debug::{Finding, Inquiry};
 use upwell_protocol::{BlobId, Peer, SessionId, Volume, watch::Query, wire::Hello};
 
 use crate::Error;
@@ -73,6 +74,14 @@ pub enum News {
     Watched {
         session: SessionId,
         query: Box<Query>,
+    },
+    Inquired {
+        session: SessionId,
+        inquiry: Box<Inquiry>,
+    },
+    Found {
+        session: SessionId,
+        finding: Finding,
     },
 }
 

@@ -8,11 +8,13 @@ pub const STOP: Token = Token(2);
 pub const LISTENER: Token = Token(3);
 pub const SIGNALS: Token = Token(4);
 pub const LOG_WRITTEN: Token = Token(5);
+pub const TEMPLATE: Token = Token(6);
 
 /// Each of these begins a range. Tokens are never used again, so a late event finds nothing.
 pub const PEERS: Token = Token(1 << RANGE_BITS);
 pub const SESSIONS: Token = Token(2 << RANGE_BITS);
 pub const EXITS: Token = Token(3 << RANGE_BITS);
+pub const PIPES: Token = Token(4 << RANGE_BITS);
 
 const RANGE_BITS: u32 = 60;
 

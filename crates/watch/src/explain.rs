@@ -38,6 +38,20 @@ pub struct Moment {
     pub text: String,
 }
 
+/// The ID itself, or that of the one living actor with this name in any namespace.
+pub fn resolve(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
+    if let Ok(id) = id_or_name.parse() {
+        return Ok(id);
+    }
+    let sightings = line.ask_all(&Query { actors: u32::MAX, ..Query::default() })?;
+    let name_of = |job: &JobReport| Some(words::actor_name(job.vitals.as_ref()?.name.as_ref()?).to_owned());
+    let jobs = sightings.iter().flat_map(|it| &it.seen.account.jobs);
+    match jobs.filter(|job| name_of(job).as_deref() == Some(id_or_name)).collect::<Vec<_>>()[..] {
+        [job] => Ok(job.id),
+        ref jobs => Err(Error::NoSuchName { name: id_or_name.into(), count: jobs.len() }),
+    }
+}
+
 pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
     let mut explanation =
         Explanation { chain: Vec::new(), remark: None, congestion: None, story: Vec::new(), job: None };
@@ -85,6 +99,9 @@ fn link(job: &JobReport, node: NodeId, view: &View) -> Link {
         _ => "task",
     };
     let mut text = format!("The {noun} {}, on node {node}, {}.", job.label, words::why(job, view));
+    if let Some(pid) = job.pid {
+        text += &format!(" Its worker has the PID {pid}.");
+    }
     if job.crashes > 0 {
         text += &format!(" Its worker has died {} time(s) since it last made progress.", job.crashes);
     }
@@ -93,7 +110,7 @@ fn link(job: &JobReport, node: NodeId, view: &View) -> Link {
 
 fn absent(id: ObjectId, sightings: &[Sighting], view: &View) -> Link {
     let (state, text) = match sightings.iter().find_map(|it| it.seen.account.outcome.as_ref()) {
-        Some(Outcome::Finished) => ("finished", "It has finished, with a value or an exception.".into()),
+        Some(Outcome::Finished) => ("finished", "It has finished.".into()),
         Some(Outcome::Failed(why)) => ("failed", format!("It has failed: {why}.")),
         Some(Outcome::Pending) => {
             ("moving", "It is on its way to a node or to its actor, or its node is silent.".into())

@@ -13,7 +13,7 @@ mod monitor;
 mod site;
 pub mod words;
 
-pub use explain::{Explanation, explain};
+pub use explain::{Explanation, explain, resolve};
 pub use line::{Error, Line, NODES_PER_S, Sighting};
 pub use monitor::{Monitor, Snapshot};
 pub use site::Site;

@@ -8,12 +8,14 @@ use std::time::{Duration, SystemTime};
 
 use upwell_client::Viewing;
 use upwell_link::{Address, Key, tls::Tls};
+use upwell_protocol::debug::Inquiry;
 use upwell_protocol::watch::{Observation, Query};
 use upwell_protocol::{NodeId, Peer, View};
 
 /// Whoever keeps watching asks no more nodes than this in a second, however many there are.
 pub const NODES_PER_S: usize = 64;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECTIONS_AT_ONCE: usize = 32;
 /// The view is asked of this many nodes, so that one that is cut off cannot keep it old.
 const CONTACTS: usize = 5;
@@ -24,6 +26,10 @@ pub enum Error {
     NoView,
     #[error("the cluster has no living node {0}; `upwell list nodes` shows those that it has")]
     NoSuchNode(NodeId),
+    #[error("{name:?} is no ID, and {count} actors have that name; `upwell list actors` shows their IDs")]
+    NoSuchName { name: String, count: usize },
+    #[error("node {node} cannot answer: {why}")]
+    Unanswered { node: NodeId, why: String },
     #[error(transparent)]
     Link(#[from] upwell_link::Error),
 }
@@ -122,6 +128,13 @@ impl Line {
         let mut answers = answers.into_inner().expect("nothing panics under it");
         answers.sort_by_key(Sighting::node);
         answers
+    }
+
+    pub fn inquire(&self, peer: &Peer, inquiry: Inquiry) -> Result<Vec<u8>, Error> {
+        let sampling_s = if let Inquiry::Profile { seconds, .. } = inquiry { seconds.into() } else { 0 };
+        let timeout = INQUIRY_TIMEOUT + Duration::from_secs(sampling_s);
+        let finding = upwell_client::inquire(peer.address, &self.tls, inquiry, timeout)?;
+        finding.map(Into::into).map_err(|why| Error::Unanswered { node: peer.node, why })
     }
 
     pub fn ask_all(&mut self, query: &Query) -> Result<Vec<Sighting>, Error> {

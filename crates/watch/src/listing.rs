@@ -108,8 +108,7 @@ impl NodeRow {
 impl WorkRow {
     pub fn new(job: &JobReport, node: NodeId, view: &View) -> Self {
         let actor = job.vitals.as_ref().map(|vitals| ActorColumns {
-            // A key begins with its namespace.
-            name: vitals.name.as_ref().map(|key| key.split_once('/').map_or(&key[..], |(_, name)| name).to_owned()),
+            name: vitals.name.as_deref().map(|key| words::actor_name(key).to_owned()),
             restarts: vitals.restarts,
             checkpoint_age_us: vitals.checkpoint_age_us,
             replay_steps: vitals.replay_steps,

@@ -3,6 +3,11 @@
 use upwell_protocol::watch::{Incident, JobReport, State, Subject, What};
 use upwell_protocol::{Demand, NodeId, NodeInfo, Placement, View};
 
+/// Its key begins with its namespace.
+pub fn actor_name(key: &str) -> &str {
+    key.split_once('/').map_or(key, |(_, name)| name)
+}
+
 pub fn duration(us: u64) -> String {
     match us as f64 {
         us if us < 1e3 => format!("{us} µs"),

@@ -19,9 +19,6 @@ class Performer:
     def is_cancelled(self) -> bool:
         return bool(self._step.is_cancelled)
 
-    def report_error(self, *_details: str) -> None:
-        """No node is watching."""
-
     def yield_item(self, index: int, item: Any, _so_far: object) -> None:
         if item is not None:
             self._step.add_item(index, item)

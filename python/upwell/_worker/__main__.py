@@ -1,14 +1,18 @@
 """The template. Its node starts it with a control socket as stdin, and sends one byte for each worker that it wants.
+It is told, by the same socket, of each worker's pipes and of how each ends.
 
 It has no threads and runs no user code, so forking it is safe, and all that it has imported is shared by its workers.
 """
 
 import contextlib
+import faulthandler
 import gc
 import importlib
 import os
 import select
 import signal
+import socket as sockets
+import struct
 import sys
 import time
 from typing import NoReturn
@@ -21,6 +25,11 @@ from upwell._worker.surroundings import Surroundings
 
 _FORK = ord("F")
 _FORK_RETRY_S = 0.1
+_SIGNAL_CHECK_S = 2.0
+"""A signal that comes just before a wait begins is not handled until that ends."""
+_REPORT = struct.Struct("<iii")
+"""A worker's PID, the descriptor whose pipe is enclosed or else `_ENDED`, and its wait status."""
+_ENDED = 0
 
 
 def main() -> None:
@@ -29,22 +38,45 @@ def main() -> None:
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps them.
     _offer_to_die_first()
     classes.make_ids_repeatable()
-    _preload()
+    preload()
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
-    template, surroundings = os.getpid(), Surroundings()
+    node, template, surroundings = os.getppid(), os.getpid(), Surroundings()
+    signal.signal(signal.SIGCHLD, lambda *_: _report_ends(control))
+    _report_ends(control)
     with contextlib.suppress(ConnectionResetError):
-        while select.select([control], [], []):
+        while True:
+            if not select.select([control], [], [], _SIGNAL_CHECK_S)[0]:
+                continue
             if surroundings.preloaded.are_outdated():
                 _start_again(control, variables)
             if not (requests := os.read(control, 4096)):
                 return
             for _ in range(requests.count(_FORK)):
                 if _fork() == 0:
-                    os.close(control)
-                    _become_worker(socket, template, surroundings)
+                    _become_worker(socket, control, (node, template), surroundings)
+
+
+def _report_ends(control: int) -> None:
+    with contextlib.suppress(OSError):  # It has no workers, or no node.
+        while (ending := os.waitpid(-1, os.WNOHANG))[0]:
+            os.write(control, _REPORT.pack(ending[0], _ENDED, ending[1]))
+
+
+def _hand_over_output(control: int) -> None:
+    """From now on the node reads what this worker and its children write to their descriptors."""
+    with sockets.socket(fileno=control) as node:
+        for descriptor in 1, 2:
+            reading, writing = os.pipe()
+            sockets.send_fds(node, [_REPORT.pack(os.getpid(), descriptor, 0)], [reading])
+            os.dup2(writing, descriptor)
+            os.close(reading)
+            os.close(writing)
+
+
+def _refuse_breakpoint(*_: object, **_keywords: object) -> NoReturn:
+    raise RuntimeError("breakpoint() has no terminal here. It stops under `upwell replay`, and `upwell run --debug`.")
 
 
 def _start_again(control: int, variables: dict[str, str]) -> NoReturn:
@@ -60,7 +92,7 @@ def _offer_to_die_first() -> None:
         score.write("1000")
 
 
-def _preload() -> None:
+def preload() -> None:
     # One worker is meant for one core, and libraries read this as they load.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
@@ -92,12 +124,18 @@ def _overhear_termination() -> None:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 
 
-def _become_worker(socket: str, template: int, surroundings: Surroundings) -> NoReturn:
+def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surroundings: Surroundings) -> NoReturn:
+    node, template = ancestors
     try:
         _native.die_with_parent()
         if os.getppid() == template:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             _overhear_termination()
+            _hand_over_output(control)
+            faulthandler.enable(2)
+            _native.allow_tracing_by(node)  # For `upwell stack`.
+            if "PYTHONBREAKPOINT" not in os.environ:
+                sys.breakpointhook = _refuse_breakpoint
             Worker(socket, surroundings).serve(None)
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)

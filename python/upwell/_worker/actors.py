@@ -141,6 +141,9 @@ class HostedActor:
             raise ActorUnavailableError(f"The actor {self.cls.__name__} has started again from its constructor.")
         return method_of(self._instance, self.cls, name)  # type: ignore[no-any-return]
 
+    def keeps_no_history(self) -> bool:
+        return hasattr(self, "settings") and self.settings.keeps_no_history
+
     def describe(self) -> str | None:
         return description_of(self._instance)
 

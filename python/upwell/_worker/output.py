@@ -22,8 +22,7 @@ _LINE_LIMIT_BYTES = 64 << 10
 class Output:
     """Takes over `sys.stdout` and `sys.stderr`.
 
-    What is written to their descriptors goes where the node's own output does: to its log, or if it is embedded, to
-    the script's output.
+    What is written to their descriptors is read by the node, and reaches the driver that way.
     """
 
     def __init__(self, session: Session) -> None:
@@ -45,7 +44,9 @@ class Output:
             return
         key = threading.get_ident(), stream
         data = self.unfinished.pop(key, b"") + data
-        end = len(data) if len(data) > _LINE_LIMIT_BYTES else max(data.rfind(b"\n"), data.rfind(b"\r")) + 1
+        end = data.rfind(b"\n") + 1
+        if len(data) > _LINE_LIMIT_BYTES or data.find(b"\r", end) >= 0:  # A progress bar is whole as it is.
+            end = len(data)
         if end < len(data):
             self.unfinished[key] = data[end:]
         if end:

@@ -16,6 +16,7 @@ from upwell._generators import DynamicObjectRefGenerator
 from upwell._process import process
 from upwell._serialization import dumps
 from upwell._submission import unpack
+from upwell._worker import failures
 from upwell._worker.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
 
@@ -48,7 +49,7 @@ class Performance:
         """Set for a call of a plain actor."""
         self.checkpoint: Outgoing | None = None
         """To be sent with the results."""
-        self._id, self._is_replay = run.id, run.finished
+        self._run, self._id = run, run.id
         self._session = session
         self._performer = process.engine.Performer(session)
         self._is_async = is_async
@@ -71,9 +72,7 @@ class Performance:
                 if self.is_cancelled or self._is_interruption(error):
                     return self.cancelled(error)
                 if not retries or not self._is_worth_retrying(error):
-                    if not self._is_replay:
-                        self._performer.report_error(self.label, *_errors.summary(error))
-                    return self._fail(_errors.payload_of(self.label, error)), FAILED
+                    return self._fail(failures.payload_of(self._session, self._run, self.label, error)), FAILED
             retries -= 1
 
     def cancelled(self, interruption: BaseException | None = None) -> Outcome:

@@ -28,7 +28,7 @@ from upwell._native import (
 )
 from upwell._process import process, thread
 from upwell._submission import unpack
-from upwell._worker import checkpoints, gpus, interruptions, randomness
+from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
 from upwell._worker.library import Library
 from upwell._worker.output import Output
@@ -218,12 +218,12 @@ class Worker:
         except BaseException as error:
             if kind == "constructor":
                 self._output.finish_lines()
-                self._session.exit(f"{_errors.CONSTRUCTOR_RAISED}:\n{_errors.user_traceback(error)}")
-            is_cancelled = isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled()
-            if not is_cancelled and not run.finished:
-                self._performer.report_error(label, *_errors.summary(error))
-            report = _errors.cancellation_of if is_cancelled else _errors.payload_of
-            results, digest_of = [report(label, error)] * returns, FAILED
+                self._session.exit(failures.cause_of_death(self._session, run, error))
+            if isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled():
+                results = [_errors.cancellation_of(label, error)] * returns
+            else:
+                results = [failures.payload_of(self._session, run, label, error)] * returns
+            digest_of = FAILED
 
         actor = process.actor
         if actor is not None:

@@ -81,8 +81,8 @@ pub struct List {
 
 #[derive(Args)]
 pub struct Explain {
-    /// From `ref.hex()`, `upwell list` or `upwell submit`
-    pub id: ObjectId,
+    /// From `ref.hex()`, `upwell list` or `upwell submit`, or an actor's name
+    pub id: String,
     #[command(flatten)]
     pub target: Target,
     /// Print JSON

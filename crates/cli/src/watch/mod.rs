@@ -34,7 +34,7 @@ pub fn run(verb: &Verb, python: &Path) -> Result<(), Error> {
     }
 }
 
-fn line(target: &Target) -> Result<Line, Error> {
+pub fn line(target: &Target) -> Result<Line, Error> {
     target.contacts().map(|(endpoints, key)| Line::new(endpoints, &key))
 }
 
@@ -60,7 +60,9 @@ fn dashboard(args: &Dashboard) -> Result<(), Error> {
 }
 
 fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
-    let explanation = upwell_watch::explain(&mut line(target)?, *id)?;
+    let mut line = line(target)?;
+    let id = upwell_watch::resolve(&mut line, id)?;
+    let explanation = upwell_watch::explain(&mut line, id)?;
     if *json {
         say(json!(explanation));
         return Ok(());

@@ -184,7 +184,7 @@ impl Connection {
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
                 NodeFrame::Tray => self.tray = self.enclosures.pop_front().flatten().and_then(|it| Tray::map(it).ok()),
                 NodeFrame::Channel => self.channel = self.enclosures.pop_front().flatten(),
-                NodeFrame::Status { .. } | NodeFrame::Observation(_) => {
+                NodeFrame::Status { .. } | NodeFrame::Observation(_) | NodeFrame::Finding(_) => {
                     return Err(breach("sent its status in a session"));
                 }
             }

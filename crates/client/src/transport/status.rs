@@ -5,6 +5,7 @@ use std::{net::SocketAddr, sync::mpsc, thread, time::Duration};
 
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::{Error, tls::Tls, unix};
+use upwell_protocol::debug::{Finding, Inquiry};
 use upwell_protocol::watch::{Observation, Query};
 use upwell_protocol::wire::{Hello, NodeFrame};
 use upwell_protocol::{Command, Status};
@@ -72,6 +73,14 @@ pub fn observe(endpoint: SocketAddr, tls: &Tls, query: &Query, timeout: Duration
 
 pub fn observe_local(socket: &str, query: &Query, timeout: Duration) -> Result<Observation, Error> {
     watch(unix::dial(socket, timeout)?.0, query)
+}
+
+/// Asks one node something for a debugger.
+pub fn inquire(endpoint: SocketAddr, tls: &Tls, inquiry: Inquiry, timeout: Duration) -> Result<Finding, Error> {
+    match exchange(tls.dial(endpoint, timeout)?, Hello::Debug(inquiry.into()))? {
+        NodeFrame::Finding(finding) => Ok(finding),
+        _ => Err(Error::Io(std::io::Error::other("the node answered with something other than a finding"))),
+    }
 }
 
 fn exchange(mut stream: impl Read + Write, hello: Hello) -> Result<NodeFrame, Error> {

@@ -130,6 +130,15 @@ impl Performer<'_> {
         self.say(Op::Outdated)
     }
 
+    /// The thread's step has raised, and its node is to keep what it would take to run that again.
+    pub fn keep_recording(self, name: String) -> Result<(), Error> {
+        let mut state = self.0.author.exchange.open()?;
+        if let Some(step) = state.session.within(self.0.author.contexts.get()) {
+            state.speak().queue(Some(step), Op::KeepRecording { name });
+        }
+        Ok(())
+    }
+
     pub fn remark(self, remark: Remark) -> Result<(), Error> {
         self.say(Op::Remark(remark.into()))
     }

@@ -59,6 +59,9 @@ impl Inspection<'_> {
         let objects = self.ledger.tables().objects();
         match objects.value(id).map(|(value, _)| &value.body) {
             Some(Body::Failure(failure)) => Outcome::Failed(failure.to_string()),
+            Some(_) if objects.is_error(id) => {
+                Outcome::Failed("it raised an exception, which a get of it shows".into())
+            }
             Some(_) => Outcome::Finished,
             None if objects.contains(id) => Outcome::Pending,
             None => Outcome::Forgotten,
@@ -89,6 +92,8 @@ impl Inspection<'_> {
             state: self.state_of(spec),
             crashes: self.ledger.tables().job(spec.id).map_or(0, Job::crashes),
             has_savepoint: self.ledger.tables().job(spec.id).is_some_and(|job| job.savepoint().is_some()),
+            worker: self.executor.worker_of(spec.id),
+            pid: None,
             vitals: None,
         }
     }

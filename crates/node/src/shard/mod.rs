@@ -21,6 +21,7 @@ use upwell_protocol::{
 };
 use upwell_store::tables::{Effect, Record};
 
+pub use self::execution::recording::{Cue, Player, Recording};
 use self::execution::{Executor, Interruptions, captures};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;

@@ -7,7 +7,9 @@ mod histogram;
 pub use histogram::{BOUNDS_US, Histogram};
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, CallerId, Demand, Duration, Incarnation, NodeId, ObjectId, Resources, ShardId, Status, TaskId};
+use crate::{
+    ActorId, CallerId, Demand, Duration, Incarnation, NodeId, ObjectId, Resources, SessionId, ShardId, Status, TaskId,
+};
 
 /// The default asks for the counters alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -221,6 +223,9 @@ pub struct JobReport {
     pub state: State,
     pub crashes: u32,
     pub has_savepoint: bool,
+    pub worker: Option<SessionId>,
+    /// Of that worker. The runtime fills it in.
+    pub pid: Option<u32>,
     pub vitals: Option<Vitals>,
 }
 

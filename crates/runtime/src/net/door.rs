@@ -191,9 +191,14 @@ impl Porter {
                 connection.queue(&Hello::Node(self.me));
                 Meeting::Peer { connection, peer, dialed: None }
             }
-            (hello @ (Hello::Driver { .. } | Hello::Status { .. } | Hello::Command(_) | Hello::Watch(_)), false) => {
-                Meeting::Client { connection, hello }
-            }
+            (
+                hello @ (Hello::Driver { .. }
+                | Hello::Status { .. }
+                | Hello::Command(_)
+                | Hello::Watch(_)
+                | Hello::Debug(_)),
+                false,
+            ) => Meeting::Client { connection, hello },
             (Hello::Blobs, false) => Meeting::Blobs(connection),
             (Hello::Node(_) | Hello::Worker, false) => return,
         }));

@@ -17,6 +17,10 @@ impl Process {
         Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid))
     }
 
+    pub fn pid(&self) -> u32 {
+        self.1.as_raw_nonzero().get().cast_unsigned()
+    }
+
     /// Of its main thread. See [`cores::set_slice`].
     pub fn set_slice(&self, slice: Duration) {
         cores::set_slice(Some(self.1), slice);

@@ -1,5 +1,6 @@
 //! The node's side of its drivers' and workers' connections.
 
+mod consoles;
 mod favours;
 mod holdings;
 mod outbox;
@@ -11,20 +12,21 @@ use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::{io, mem, sync::Arc};
 
+use consoles::Consoles;
 use favours::Favours;
 use holdings::{Fault, Holdings};
 use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
 use session::{Role, Session, slice_for};
-pub use template::Template;
+pub use template::{Template, WORKER_ENVIRONMENT};
 use tracing::warn;
 use trays::Trays;
 use upwell_link::unix;
 use upwell_node::Input;
-use upwell_protocol::session::{Notice, Reply};
+use upwell_protocol::session::{Notice, Op, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{BlobId, Duration, Map, SessionId, Set, Time, Value, earliest};
+use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, earliest};
 
 use crate::blobs::{Blobs, Buffer};
 use crate::log::Throttle;
@@ -55,12 +57,14 @@ pub struct Sessions {
     trays: Trays,
     favours: Favours,
     pub template: Template,
+    pub consoles: Consoles,
     complaints: Throttle,
     worker_cpu_us: u64,
 }
 
 impl Sessions {
     pub fn new(
+        node: NodeId,
         listener: UnixListener,
         template: Template,
         registry: &Registry,
@@ -79,6 +83,7 @@ impl Sessions {
             trays,
             favours,
             template,
+            consoles: Consoles::new(node, registry)?,
             complaints,
             worker_cpu_us: 0,
         })
@@ -170,6 +175,12 @@ impl Sessions {
                 ClientFrame::Request(request) => {
                     session.is_returning = false;
                     session.last_request = request.number;
+                    match (&request.op, session.worker_pid()) {
+                        (Op::Finish(_), Some(pid)) => self.consoles.finish_lines(pid, inbox),
+                        // The last reply that the step read may have come directly, and be in its actor's tray.
+                        (Op::KeepRecording { .. }, _) => self.trays.empty_all(inbox),
+                        _ => {}
+                    }
                     self.trays.deliver(id, request, inbox)?;
                 }
                 ClientFrame::Knock => self.trays.watch(now, id),
@@ -217,6 +228,7 @@ impl Sessions {
         }
         if let Some(worker) = line.state.process.as_ref().filter(|_| line.state.role == Role::Worker) {
             self.favours.handle_reply(now, id, &reply, worker);
+            self.consoles.handle_reply(worker.pid(), &reply);
         }
         if let (Reply::Cancel(_), Some(process)) = (&reply, &line.state.process) {
             process.nudge();
@@ -261,6 +273,7 @@ impl Sessions {
     pub fn dismiss(&mut self, id: SessionId) {
         if let Some(line) = self.lines.get(id.0) {
             line.state.is_dismissed = true;
+            line.state.worker_pid().into_iter().for_each(|pid| self.consoles.dismiss(pid));
             line.state.kill_if_worker();
         }
     }
@@ -288,7 +301,10 @@ impl Sessions {
     /// Ends the session without telling the node.
     pub fn close(&mut self, id: SessionId) {
         match self.lines.get(id.0) {
-            Some(line) if line.state.role == Role::Worker => self.remove(id),
+            Some(line) if line.state.role == Role::Worker => {
+                self.dismiss(id);
+                self.remove(id);
+            }
             Some(line) => {
                 line.state.role = Role::Leaving;
                 self.draining.insert(id);
@@ -341,6 +357,9 @@ impl Sessions {
             }
         }
         self.template.poll(now);
+        if let Some(reports) = self.template.new_reports.take() {
+            self.consoles.listen_to(reports);
+        }
         if self.accept_at.is_some_and(|due| due <= now) {
             self.accept(now, blobs);
         }
@@ -355,6 +374,10 @@ impl Sessions {
             }
             None => self.end(id, &Fault::BlobLost, inbox),
         }
+    }
+
+    pub fn pid_of(&mut self, worker: SessionId) -> Option<u32> {
+        self.lines.get(worker.0)?.state.worker_pid()
     }
 
     /// The processor time that workers have been seen to use in this life.

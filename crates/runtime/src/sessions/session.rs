@@ -55,6 +55,7 @@ impl Session {
             (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
             (Hello::Status { view_after }, _) => (Role::Inquirer, News::StatusWanted { session: id, view_after }),
             (Hello::Watch(query), _) => (Role::Inquirer, News::Watched { session: id, query }),
+            (Hello::Debug(inquiry), _) => (Role::Inquirer, News::Inquired { session: id, inquiry }),
             (Hello::Command(command), _) => {
                 inbox.push(Input::Command(command));
                 (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })
@@ -65,6 +66,10 @@ impl Session {
         };
         self.role = role;
         inbox.push(news);
+    }
+
+    pub fn worker_pid(&self) -> Option<u32> {
+        self.process.as_ref().filter(|_| self.role == Role::Worker).map(Process::pid)
     }
 
     pub fn kill_if_worker(&self) {

@@ -1,7 +1,7 @@
 //! The warm process from which workers are forked.
 //!
 //! Its standard input is a socket, on which each byte `F` asks for one worker. The worker then connects by itself,
-//! to the socket named in `UPWELL_SOCKET`.
+//! to the socket named in `UPWELL_SOCKET`. What comes back on the first socket is for [`super::consoles`].
 
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
@@ -24,7 +24,7 @@ const FORK: u8 = b'F';
 const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets, and a worker has one core however many the machine has.
 /// The worker sets `OMP_NUM_THREADS` itself, by the cores of its job.
-const DEFAULT_ENVIRONMENT: [(&str, &str); 3] =
+pub const WORKER_ENVIRONMENT: [(&str, &str); 3] =
     [("PYTHONHASHSEED", "0"), ("OPENBLAS_NUM_THREADS", "1"), ("MKL_NUM_THREADS", "1")];
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -37,6 +37,8 @@ pub struct Template {
     socket: String,
     mailbox: Mailbox,
     running: Option<Running>,
+    /// The control socket of a template that has just been started, for whoever reads its reports.
+    pub new_reports: Option<UnixStream>,
     /// Workers that the node has asked for and not yet got.
     owed: usize,
     /// When to start the template or, if it is running, to ask again.
@@ -55,7 +57,7 @@ impl Template {
     /// It starts on the first [`Template::poll`].
     pub fn new(command: Vec<OsString>, socket: String, mailbox: Mailbox) -> Self {
         let (retry_at, pause, patience) = (Time::default(), FIRST_PAUSE, FIRST_PATIENCE);
-        Template { command, socket, mailbox, running: None, owed: 0, retry_at, pause, patience }
+        Template { command, socket, mailbox, running: None, new_reports: None, owed: 0, retry_at, pause, patience }
     }
 
     pub fn fork(&mut self, now: Time) {
@@ -101,7 +103,10 @@ impl Template {
                 running
             }
             None => match self.start() {
-                Ok(running) => running,
+                Ok(running) => {
+                    self.new_reports = running.control.try_clone().ok();
+                    running
+                }
                 Err(error) => return self.ended(now, &format!("could not be started: {error}")),
             },
         };
@@ -115,7 +120,7 @@ impl Template {
         let (control, input) = UnixStream::pair()?;
         let mut command = Command::new(program);
         command.args(arguments).stdin(OwnedFd::from(input)).env("UPWELL_SOCKET", &self.socket);
-        command.envs(DEFAULT_ENVIRONMENT.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
+        command.envs(WORKER_ENVIRONMENT.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
         // In a group of its own, it does not hear the Ctrl-C that is meant for the node or for a script.
         command.process_group(0);
         let node = process::getpid();

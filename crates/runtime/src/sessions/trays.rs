@@ -92,6 +92,11 @@ impl Trays {
         }
     }
 
+    /// One that is malformed is found out when it is next collected.
+    pub fn empty_all(&mut self, inbox: &mut Inbox) {
+        self.all.iter_mut().for_each(|(session, merger)| _ = merger.collect(*session, inbox));
+    }
+
     pub fn remove(&mut self, session: SessionId) {
         self.all.remove(&session);
         self.watched.remove(&session);

@@ -282,7 +282,7 @@ impl Runtime {
             }
             Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
             Output::StartWorker => self.sessions.fork(now, cx),
-            Output::Favour(_) => {}
+            Output::Favour(_) | Output::Keep(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
             Output::Channel(workers) => self.sessions.join(workers),
             Output::Event(_) | Output::Log(_) => {}

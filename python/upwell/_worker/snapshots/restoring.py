@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from upwell._native import Capturer, PastTurns, Restore, Resumed, Run, Session
 
 _RECHECK_S = 2.0
-_NODES_VARIABLES = "UPWELL_SOCKET", "HOSTNAME"
+_NODES_VARIABLES = "UPWELL_SOCKET", "UPWELL_REPLAY", "HOSTNAME"
 
 
 class _Turns(NamedTuple):

@@ -16,6 +16,7 @@ use super::exclusive::channel;
 use super::exclusive::recovery::{self, RECOVERY_PATIENCE};
 use super::lateness::{self, Lateness};
 use super::pooling::Pooling;
+use super::recording::record_crash;
 use super::staffing::Staffing;
 use super::vitals::Vitals;
 use super::{bundle, captures, outcome};
@@ -491,7 +492,7 @@ impl Executor {
                 keeper.let_go(ledger, blob);
             }
             if ledger.tables().job(actor).is_some_and(|job| crashed || job.has_state_to_lose()) {
-                ledger.commit(cx, Record::Crash { job: actor, during: host.in_flight.front().map(|step| step.index) });
+                record_crash(cx, ledger, actor, host.in_flight.front().map(|step| step.index));
             }
             return self.staffing.await_worker(actor);
         }
@@ -500,7 +501,7 @@ impl Executor {
         }
         for task in blame.running() {
             if crashed && blame.falls_on(task) && ledger.tables().job(task).is_some() {
-                ledger.commit(cx, Record::Crash { job: task, during: Some(0) });
+                record_crash(cx, ledger, task, Some(0));
             }
             self.retry(cx, ledger, keeper, task);
         }

@@ -16,6 +16,7 @@ mod lateness;
 mod outcome;
 mod pooling;
 mod read_ahead;
+pub(crate) mod recording;
 mod staffing;
 mod vitals;
 

@@ -6,6 +6,7 @@ mod intake;
 mod placer;
 mod planner;
 pub(crate) mod seats;
+mod starvation;
 mod surveys;
 pub(crate) mod suspension;
 mod ticket;

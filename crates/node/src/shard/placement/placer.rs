@@ -12,6 +12,7 @@ use upwell_scheduler::{Asker, Local, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
 
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
+use super::starvation::Starvation;
 use super::ticket::Ticket;
 use crate::context::Context;
 use crate::shard::execution::Executor;
@@ -45,6 +46,7 @@ pub(crate) struct Placer {
     followed: VecDeque<BlobId>,
     last_spread: Option<NodeId>,
     warned: BTreeSet<(CallerId, Resources)>,
+    starvation: Starvation,
 }
 
 enum Destination {
@@ -114,6 +116,9 @@ impl Placer {
 
     fn place_since(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId, since: Time) {
         let Some(job) = ledger.tables().job(id) else { return };
+        if job.actor.is_some() && job.group().is_none() {
+            self.starvation.watch(cx.now, id);
+        }
         // A node that is draining keeps only what cannot run anywhere else.
         let at_home =
             ledger.shard.home() == cx.me() && (cx.view.duty(cx.me()) == Duty::Working || is_bound_here(cx, job));
@@ -317,6 +322,7 @@ impl Placer {
             self.stranded.pop_first();
             self.place_since(cx, ledger, executor, job, since);
         }
+        self.starvation.poll(cx, ledger, executor);
         executor.staffing.local.set_save_time(ledger.stopwatch.mean());
         pass_to_helpers(cx, ledger, &mut executor.staffing.local);
         let local = &executor.staffing.local;
@@ -367,6 +373,12 @@ impl Placer {
     pub fn deadline(&self, shard: ShardId, executor: &Executor) -> Option<Time> {
         let stranded = self.stranded.first().map(|(until, ..)| *until);
         let local = &executor.staffing.local;
-        earliest([stranded, local.flow_at(shard), self.ask_at(executor), Some(self.reporter.deadline(local))])
+        earliest([
+            stranded,
+            self.starvation.deadline(),
+            local.flow_at(shard),
+            self.ask_at(executor),
+            Some(self.reporter.deadline(local)),
+        ])
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::{Duration, GroupId, Map, NodeId, Resources, Time};
+use upwell_protocol::session::Notice;
+use upwell_protocol::{CallerId, Duration, GroupId, GroupSpec, Map, NodeId, Resources, Time};
 use upwell_scheduler::{Room, arrange};
 use upwell_store::tables::{Decision, Record};
 
@@ -29,6 +30,7 @@ pub(crate) struct Planner {
     /// `None` during a survey, and while no group would fit even an empty cluster.
     survey_at: Option<Time>,
     pause: Duration,
+    warned: BTreeSet<(CallerId, Resources)>,
 }
 
 fn rooms<'a>(cx: &Context<'a>, free: &Map<NodeId, Resources>) -> Vec<Room<'a>> {
@@ -95,7 +97,10 @@ impl Planner {
             }
             self.waiting.insert(group);
             let holds_bundles = layout.iter().any(Option::is_some);
-            if (self.survey_at.is_some() && !holds_bundles) || arrange(spec, &layout, &mut empty.clone()).is_none() {
+            if self.survey_at.is_some() && !holds_bundles {
+                continue;
+            } else if arrange(spec, &layout, &mut empty.clone()).is_none() {
+                self.warn_of(cx, ledger, group, spec);
                 continue;
             }
             self.look_later(cx.now);
@@ -106,6 +111,21 @@ impl Planner {
             }
         }
         self.broken = broken;
+    }
+
+    fn warn_of(&mut self, cx: &mut Context, ledger: &Ledger, group: GroupId, spec: &GroupSpec) {
+        let mut total = Resources::default();
+        spec.bundles.iter().for_each(|bundle| total.add(&bundle.resources));
+        if let Some(driver) = ledger.tables().job(group.task).map(|job| job.spec().driver)
+            && self.warned.insert((driver, total.clone()))
+        {
+            let text = format!(
+                "A placement group of {} bundle(s), with {total} in all, would not fit the living nodes even if they \
+                 were idle. It waits for more to join.",
+                spec.bundles.len(),
+            );
+            cx.notify(driver, Notice::Warning(text));
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -20,6 +20,7 @@ pub(crate) use self::callers::Callers;
 pub(crate) use self::census::Census;
 pub(crate) use self::pairing::Pairing;
 pub(crate) use self::quota::QuotaTimer;
+pub(crate) use self::reads::digest_of_wait;
 pub(crate) use self::reads::{ReadId, Reads};
 pub(crate) use self::reception::Reception;
 pub(crate) use self::requests::Desk;

@@ -112,7 +112,7 @@ impl Reads {
         let is_choice = reader.task.is_some() && (count < objects.len() || timeout.is_some() || until_error);
         let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
         let question = attempt.as_ref().map(|attempt| {
-            let digest = Digest(xxh3_128(&codec::encode(&(&objects, count, until_error))).to_le_bytes());
+            let digest = digest_of_wait(&objects, count, until_error);
             Question { branch: attempt.branch, digest, asks: Asks::Wait }
         });
         let recalled = attempt.zip(question).and_then(|(attempt, Question { branch, digest, .. })| {
@@ -324,6 +324,11 @@ pub(crate) struct Wait {
     pub count: usize,
     pub timeout: Option<Duration>,
     pub until_error: bool,
+}
+
+/// What a history knows a wait by.
+pub(crate) fn digest_of_wait(objects: &[ObjectId], count: usize, until_error: bool) -> Digest {
+    Digest(xxh3_128(&codec::encode(&(objects, count, until_error))).to_le_bytes())
 }
 
 fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(ObjectId, Value)> {

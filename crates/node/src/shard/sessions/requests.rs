@@ -15,13 +15,13 @@ use super::long_history::warn_if_long;
 use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
-use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::exclusive::{self, channel};
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, judge_background};
 use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
+use crate::{Output, Recording};
 
 /// A younger task is never held back. It is probably a branch of a recursion, and its core would only go to another.
 const YOUNG_TASK: Duration = Duration::from_millis(250);
@@ -293,6 +293,13 @@ impl Desk<'_> {
                     replay.report(cx, self.ledger, reason);
                 } else if let Some(host) = self.executor.host_on(id.session) {
                     judge_background(cx, self.ledger, host, &reason);
+                }
+            }
+            Op::KeepRecording { name } => {
+                if let (By::Step { step, .. }, Some(_)) = (by, reader.task) {
+                    let sent = self.executor.hosts.get(&step.job).and_then(|host| host.next);
+                    let recording = Recording::of(cx, self.ledger.tables(), step, sent, name);
+                    cx.outbox.outputs.extend(recording.map(|it| Output::Keep(it.into())));
                 }
             }
             Op::Remark(remark) => cx.chronicle.note_remark(cx.now, *remark),

@@ -1,0 +1,143 @@
+//! All that a step which has failed was given, copied out of the tables so that it can be run again under a debugger.
+//!
+//! It is what a recovery would use. But it is a copy, so it takes no holds and keeps nothing alive in the cluster.
+
+mod player;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::session::Notice;
+use upwell_protocol::{Blob, Map, NodeId, ObjectId, Set, Spec, TaskId, Value};
+use upwell_store::tables::{Job, Record, Step, StepId, Tables};
+
+pub use self::player::{Cue, Player};
+use crate::Output;
+use crate::context::Context;
+use crate::shard::log::Ledger;
+
+/// Values beyond this are left out, the least likely to be read first.
+const MAX_RECORDING_BYTES: u64 = 512 << 20;
+/// The node's loop waits while a recording is made, so it copies no more steps and events than this...
+const MAX_ENTRIES: usize = 100_000;
+/// ...and no more inputs, and looks at no more values.
+const MAX_INPUT_BYTES: usize = 16 << 20;
+const MAX_VALUES: usize = 100_000;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recording {
+    /// What its worker told the user to call it.
+    pub name: String,
+    pub failed: TaskId,
+    /// The function, or the class and the method.
+    pub subject: String,
+    pub node: NodeId,
+    /// Or why that could not be kept.
+    pub past: Result<Past, String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Past {
+    /// The job's spec, and its last checkpoint or savepoint.
+    restore: Option<(Arc<Spec>, Value)>,
+    /// Those before the one that failed, that one, and any that overlapped it.
+    steps: Vec<Step>,
+    background: Option<Step>,
+    turns: Vec<Bytes>,
+    values: Map<ObjectId, Value>,
+}
+
+/// Logs the death of a job's worker, and keeps a recording if that is the end of the step that was running.
+pub(super) fn record_crash(cx: &mut Context, ledger: &mut Ledger, job: TaskId, during: Option<u64>) {
+    let is_open = |ledger: &Ledger, index: u64| ledger.tables().job(job).is_some_and(|job| job.is_open(index));
+    let step = during.filter(|index| is_open(ledger, *index)).map(|index| StepId { job, index });
+    let recording = step.and_then(|step| Recording::of(cx, ledger.tables(), step, None, "crash".into()));
+    let driver = ledger.tables().job(job).map(|job| job.spec().driver);
+    ledger.commit(cx, Record::Crash { job, during });
+    if let Some((recording, driver)) = recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(ledger, it))) {
+        if recording.past.is_ok() {
+            let text =
+                format!("upwell: to run it again under a debugger: upwell replay {}\n", recording.failed.result(0));
+            cx.notify(driver, Notice::Stderr { source: recording.subject.clone(), text });
+        }
+        cx.outbox.push(Output::Keep(recording.into()));
+    }
+}
+
+impl Recording {
+    /// `sent` is the index of the first step that the actor's worker has not been sent.
+    pub(crate) fn of(cx: &Context, tables: &Tables, id: StepId, sent: Option<u64>, name: String) -> Option<Self> {
+        let (job, step) = (tables.job(id.job)?, tables.step(id)?);
+        let subject = match step.spec.callee() {
+            Some(_) => format!("{}.{}", job.spec().label, step.spec.label),
+            None => step.spec.label.clone(),
+        };
+        let end = sent.filter(|_| job.spec().is_concurrent()).unwrap_or_default().max(id.index + 1);
+        Some(Recording { name, failed: step.spec.id, subject, node: cx.me(), past: Past::of(cx, tables, job, end) })
+    }
+
+    /// The runtime adds their bytes in this order, which is the same once it has been read back.
+    pub fn blobs(&self) -> Vec<Blob> {
+        let values = self.past.iter().flat_map(|past| past.values.values().chain(past.restore.iter().map(|it| &it.1)));
+        let by_id: BTreeMap<_, _> = values.filter_map(Value::blob).map(|blob| (blob.id, *blob)).collect();
+        by_id.into_values().collect()
+    }
+}
+
+impl Past {
+    fn of(cx: &Context, tables: &Tables, job: &Job, end: u64) -> Result<Self, String> {
+        if job.spec().keeps_no_history() {
+            return Err("its actor keeps no history".into());
+        }
+        let steps = || (job.indices().start..end).filter_map(|index| job.step(index));
+        let background = job.background();
+        let (mut entries, mut input_bytes, mut room) = (0, 0, MAX_RECORDING_BYTES);
+        for step in steps().chain(background.map(|it| &it.step)) {
+            entries += 1 + step.history.len() + step.children.len() + step.branches.len();
+            input_bytes += step.inputs.len();
+            room = room.saturating_sub((step.inputs.len() + step.spec.args.len()) as u64);
+            if entries > MAX_ENTRIES || input_bytes > MAX_INPUT_BYTES || room == 0 {
+                return Err("it had done too much since it began, or since its last checkpoint".into());
+            }
+        }
+        let mut admits = |value: &Value| {
+            let size_bytes = value.blob().map_or(value.inline_bytes() as u64, |blob| blob.size_bytes);
+            let fits = size_bytes <= room && value.blob().is_none_or(|blob| cx.blobs.is_present(blob.id));
+            room -= if fits { size_bytes } else { 0 };
+            fits
+        };
+        let savepoint = job.savepoint().map(|(_, savepoint)| &savepoint.state);
+        let checkpoint = savepoint.or_else(|| job.actor.as_ref()?.checkpoint.as_ref());
+        let restore = checkpoint.map(|state| (Arc::new(job.spec().without_arguments()), state.clone()));
+        let has_checkpoint = restore.as_ref().is_none_or(|(_, checkpoint)| admits(checkpoint));
+
+        let needs = || steps().filter(|step| !step.is_cut).flat_map(|step| step.spec.needs.iter().copied());
+        let mut unseen: VecDeque<_> = needs().collect();
+        unseen.extend(restore.iter().flat_map(|(_, checkpoint)| checkpoint.refs.iter().copied()));
+        unseen.extend(steps().flat_map(|step| step.spec.refs.iter().copied()).take(MAX_VALUES));
+        unseen.extend(job.held_by_steps().take(MAX_VALUES));
+        let (mut values, mut seen) = (Map::default(), Set::default());
+        while let Some(id) = unseen.pop_front().filter(|_| seen.len() < MAX_VALUES) {
+            if seen.insert(id)
+                && let Some((value, _)) = tables.objects().value(id).filter(|(value, _)| admits(value))
+            {
+                unseen.extend(value.refs.iter().take(MAX_VALUES.saturating_sub(unseen.len())));
+                values.insert(id, value.clone());
+            }
+        }
+        if !has_checkpoint || !needs().all(|id| values.contains_key(&id)) {
+            let limit_mb = MAX_RECORDING_BYTES >> 20;
+            return Err(format!("its arguments and its checkpoint were over {limit_mb} MB, or not at hand"));
+        }
+        let turns = background.map(|it| it.turns.clone()).unwrap_or_default();
+        Ok(Past {
+            restore,
+            steps: steps().cloned().collect(),
+            background: background.map(|it| it.step.clone()),
+            turns,
+            values,
+        })
+    }
+}

@@ -1,0 +1,52 @@
+//! Tells a program of its actors that find no room. Other actors may hold it for ever, which no task does.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use upwell_protocol::session::Notice;
+use upwell_protocol::{CallerId, Duration, Resources, TaskId, Time};
+
+use crate::context::Context;
+use crate::shard::execution::Executor;
+use crate::shard::log::Ledger;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Starvation {
+    /// When to look whether each has been given its resources.
+    looks: VecDeque<(Time, TaskId)>,
+    warned: BTreeSet<(CallerId, Resources)>,
+}
+
+impl Starvation {
+    pub fn watch(&mut self, now: Time, actor: TaskId) {
+        self.looks.push_back((now + PATIENCE, actor));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, executor: &Executor) {
+        while let Some(&(_, id)) = self.looks.front().filter(|(at, _)| *at <= cx.now) {
+            self.looks.pop_front();
+            let is_staffed = executor.hosts.contains_key(&id) || executor.staffing.has_started(id);
+            let Some(job) = ledger.tables().job(id).filter(|job| !is_staffed && !job.is_dead() && !job.has_state())
+            else {
+                continue;
+            };
+            let (spec, needs) = (job.spec(), &job.demand().resources);
+            // One that no node could hold has been reported already.
+            let could_fit = cx.view.living_nodes().any(|info| info.resources.covers(needs));
+            if could_fit && self.warned.insert((spec.driver, needs.clone())) {
+                let text = format!(
+                    "The actor {} has waited {} s for {needs}. An actor holds its resources for as long as it lives, \
+                     so if others have them, ask for less, end some, or add a node. `upwell list actors` shows them.",
+                    spec.label,
+                    PATIENCE.as_secs(),
+                );
+                cx.notify(spec.driver, Notice::Warning(text));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.looks.front().map(|(at, _)| *at)
+    }
+}

@@ -1,0 +1,27 @@
+"""The worker that `upwell replay` starts. Its node is a recording, and it has the terminal."""
+
+import faulthandler
+import os
+import sys
+
+from upwell._worker import debugger
+from upwell._worker.__main__ import preload
+from upwell._worker.serving import Worker
+from upwell._worker.surroundings import Surroundings
+
+
+def main() -> None:
+    os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "off"
+    faulthandler.enable()
+    preload()
+    streams = sys.stdout, sys.stderr
+    worker = Worker(os.environ["UPWELL_SOCKET"], Surroundings())
+    sys.stdout, sys.stderr = streams
+    sys.breakpointhook = debugger.set_trace
+    if debugger.MANNER == "step":
+        debugger.stop_at_first_line()
+    worker.serve(None)
+
+
+if __name__ == "__main__":
+    main()
