@@ -23,6 +23,7 @@ nav:
       - docs/operating.md
       - docs/backups.md
       - docs/watching.md
+      - docs/debugging.md
       - docs/slurm.md
       - docs/kubernetes.md
   - Trusting it:
