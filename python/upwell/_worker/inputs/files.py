@@ -222,6 +222,11 @@ def _each(site: int, items: Any) -> Any:
         yield item
 
 
+def forget_machine() -> None:
+    """For a process that has been restored from an image."""
+    _this_machine.cache_clear()
+
+
 @functools.cache
 def _this_machine() -> bytes:
     return (_content_of("/proc/sys/kernel/random/boot_id") or b"")[:8]
