@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import os
 import time
+from pathlib import Path
 
 from upwell._worker.snapshots.memory import resident_bytes
 
@@ -34,17 +35,26 @@ def chosen_interval_s() -> float | None:
         return math.inf
 
 
+def _queued_s() -> float:
+    """How long this thread has waited for a core, in all."""
+    try:
+        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+    except OSError:
+        return 0.0
+
+
 class Pace:
     def __init__(self) -> None:
         self._cpu_s, self._at_s = 0.0, time.monotonic()
         self._interval_s: float | None = None
         self._owed_s = 0.0
+        self._queued_before_s: float | None = None
         self.failures = 0
         """In a row."""
 
     def restart(self) -> None:
         """A replay would now begin here."""
-        self._cpu_s, self._at_s = time.process_time(), time.monotonic()
+        self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
 
     def is_due(self, first_after_s: float, *, has_history: bool) -> bool:
         waited_s = time.monotonic() - self._at_s
@@ -53,7 +63,12 @@ class Pace:
         work_s = max(time.process_time() - self._cpu_s, waited_s / _IDLE_DISCOUNT if has_history else 0)
         if self._interval_s is not None:
             return work_s >= self._interval_s
-        return work_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * resident_bytes()
+        # On a crowded machine a replay would queue for a core as well.
+        queued_s = _queued_s()
+        if self._queued_before_s is None:
+            self._queued_before_s = queued_s
+        replay_s = work_s + queued_s - self._queued_before_s
+        return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * resident_bytes()
 
     def note_cost(self, cost_s: float, *, is_whole: bool = False) -> None:
         self._owed_s += cost_s if is_whole else 0
