@@ -12,7 +12,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 | [A job moves whole, and only a shard at home runs anything](jobs-move-whole.md) | Running a dead node's work at its heir |
 | [Every backup has all that is saved, at every moment](replicating-a-shard.md) | Snapshots that are used at once, and learners that draw level by themselves |
 | [Large values are copied beside the log, or kept as lineage](blobs-beside-the-log.md) | Small saves that wait behind them |
-| [A declared rollout books its actor](bookings.md), and [calls it directly](hotlines.md) | A save, and four wake-ups of the node, in every step |
+| [A declared rollout books its actor](bookings.md), [calls it directly](hotlines.md), and [keeps one rule for both](exclusive-sessions.md) | A save, and four wake-ups of the node, in every step |
 | [A declared task keeps its brief children](kept-children.md) | Logging every one |
 | [Overflow stays in a district](districts.md) | Every node asking every scheduler |
 | [The loss of a shard is final](lost-shards.md) | Going on from a shorter log |
@@ -54,5 +54,5 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·
 [Slurm, Kubernetes and wheels](deployment.md) · [what a panic costs](panics.md) · [pinning the formats](formats.md)
 
-**How it is checked.** [The seeded simulator](simulator.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
+**How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
 [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)
