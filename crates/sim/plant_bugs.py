@@ -115,7 +115,7 @@ BUGS = {
     ),
     "name-a-blob-before-copying-it": (
         "node/src/shard/upkeep/keeper.rs",
-        "|| self.attach(cx, blob))",
+        "|| self.attach(cx, ledger, blob))",
         "| true)",
     ),
     "report-an-entry-without-its-attachment": (

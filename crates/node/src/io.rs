@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, SessionId,
-    Volume,
+    BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, Purpose,
+    SessionId, Volume,
 };
 pub use upwell_store::copies::Limits;
 
@@ -106,7 +106,10 @@ pub enum Output {
     CompleteBlob(PartialBlob),
     DropPartial(PartialBlob),
     /// Write the blob to disk and sync it. Answered by [`Input::BlobPersisted`], unless it is removed first.
-    PersistBlob(BlobId),
+    PersistBlob {
+        blob: BlobId,
+        purpose: Purpose,
+    },
     /// Store the bytes of `from` under the name `to` as well. Answered by [`Input::BlobStored`].
     CopyBlob {
         from: BlobId,

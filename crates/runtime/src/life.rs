@@ -395,7 +395,7 @@ impl<C: Core> Life<C> {
                 self.blobs.insert(partial.blob, self.blobs.store.in_shared(buffer));
             }
             Output::DropPartial(partial) => drop(self.partials.remove(partial)),
-            Output::PersistBlob(blob) => self.blobs.persist(blob, inbox),
+            Output::PersistBlob { blob, purpose } => self.blobs.persist(blob, purpose, inbox),
             Output::CopyBlob { from, to } => {
                 if let Some(content) = self.blobs.expect(from, inbox) {
                     inbox.push(News::Stored(to, content));

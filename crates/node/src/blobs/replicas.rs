@@ -23,10 +23,13 @@ impl Blobs {
         }
     }
 
-    /// Whether the blob's replicas should have it by the time that a message sent now could reach them. They have had
-    /// as long to write it as this node has taken.
-    pub fn is_nearly_copied(&self, blob: BlobId) -> bool {
-        self.entries.get(&blob).is_some_and(|entry| entry.is_pushed && entry.persisted)
+    /// Whether the blob has left for all of its replicas.
+    pub fn is_pushed(&self, blob: BlobId) -> bool {
+        self.entries.get(&blob).is_some_and(|entry| entry.is_pushed)
+    }
+
+    pub fn is_persisted(&self, blob: BlobId) -> bool {
+        self.entries.get(&blob).is_some_and(|entry| entry.persisted)
     }
 
     /// Of the narrowest link to any of the shard's backups.
@@ -76,7 +79,7 @@ impl Blobs {
         match present.filter(|_| !persisted && durability != Durability::None) {
             // Otherwise nothing waits for the disk, and so nothing would bound the queue.
             Some(stock) if purpose == Purpose::Repair => self.repair_writes.add(blob, stock.available_bytes),
-            Some(_) => out.push(Output::PersistBlob(blob)),
+            Some(_) => out.push(Output::PersistBlob { blob, purpose }),
             None => {}
         }
         if persisted || durability == Durability::None {

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::{BlobId, Map};
+use upwell_protocol::{BlobId, Map, Purpose};
 
 use crate::Output;
 use crate::context::Outbox;
@@ -37,7 +37,7 @@ impl RepairWrites {
         while let Some(blob) = self.queue.pop_front_if(|_| self.writing.values().sum::<u64>() < WRITING_LIMIT_BYTES) {
             let Some(size_bytes) = self.waiting.remove(&blob) else { continue };
             self.writing.insert(blob, size_bytes);
-            out.push(Output::PersistBlob(blob));
+            out.push(Output::PersistBlob { blob, purpose: Purpose::Repair });
         }
     }
 }

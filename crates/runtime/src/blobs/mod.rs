@@ -24,7 +24,7 @@ use space::Space;
 pub use store::{Content, Store};
 use tracing::warn;
 use upwell_node::Input;
-use upwell_protocol::{BlobId, DiskSpace, Duration, Map, SessionId, Time, earliest};
+use upwell_protocol::{BlobId, DiskSpace, Duration, Map, Purpose, SessionId, Time, earliest};
 
 use crate::Error;
 use crate::disk::{At, Folder};
@@ -154,7 +154,7 @@ impl Blobs {
         self.table.extract_if(|_, stored| Arc::ptr_eq(&stored.content, content)).map(|(blob, _)| blob).collect()
     }
 
-    pub fn persist(&mut self, blob: BlobId, inbox: &mut Inbox) {
+    pub fn persist(&mut self, blob: BlobId, purpose: Purpose, inbox: &mut Inbox) {
         let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
         let persistence = match (&stored.file, &self.persistence) {
             (FileState::Writing, _) => return,
@@ -163,8 +163,8 @@ impl Blobs {
         };
         stored.file = FileState::Writing;
         match stored.content.priority() {
-            Priority::Urgent => persistence.small.add(blob, &stored.content),
-            Priority::Normal => persistence.large.add(blob, &stored.content),
+            Priority::Urgent => persistence.small.add(blob, purpose, &stored.content),
+            Priority::Normal => persistence.large.add(blob, purpose, &stored.content),
         }
     }
 
@@ -239,7 +239,7 @@ impl Blobs {
     pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
         if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
             *file = FileState::None;
-            self.persist(blob, inbox);
+            self.persist(blob, Purpose::Repair, inbox);
         }
     }
 

@@ -66,7 +66,7 @@ impl Shelf {
     }
 
     /// Blocks. `None` if there is no room for it just now.
-    pub fn draft(&self, blob: BlobId, bytes: &[u8]) -> io::Result<Option<Draft>> {
+    pub fn draft(&self, blob: BlobId, bytes: &[u8], piece_bytes: usize) -> io::Result<Option<Draft>> {
         let path = self.folder.join(format!("{blob}-{:016x}", os::random()?));
         let header = files::header(&path, bytes);
         let end = direct::whole_blocks((header.len() + bytes.len()) as u64);
@@ -75,7 +75,7 @@ impl Shelf {
         if !self.space.claim(&file, old_bytes, end) {
             return fs::remove_file(written_as).map(|()| None);
         }
-        direct::write(&file, 0, end, [&header, bytes])?;
+        direct::write(&file, 0, end, [&header, bytes], piece_bytes)?;
         Ok(Some(Draft { file, written_as, path, size_bytes: end.max(old_bytes) }))
     }
 

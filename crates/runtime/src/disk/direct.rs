@@ -7,11 +7,11 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 pub const BLOCK_BYTES: usize = 4 << 10;
-/// The most that one write asks of the disk. A log's sync waits behind whatever the disk has been given.
-const PIECE_BYTES: usize = 256 << 10;
+/// The most that one write usually asks of the disk. A log's sync waits behind whatever the disk has been given.
+pub const PIECE_BYTES: usize = 256 << 10;
 
 thread_local! {
-    static STAGE: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES + BLOCK_BYTES]);
+    static STAGE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Opens or creates a file for [`write()`], even on a file system that insists on its cache.
@@ -23,12 +23,13 @@ pub fn open(path: &Path) -> io::Result<File> {
     }
 }
 
-/// Writes `parts` from `start`, and then zeros up to `end`. Both are whole numbers of blocks.
-pub fn write(file: &File, start: u64, end: u64, mut parts: [&[u8]; 2]) -> io::Result<()> {
+/// Writes `parts` from `start`, and then zeros up to `end`. Those and the pieces are whole numbers of blocks.
+pub fn write(file: &File, start: u64, end: u64, mut parts: [&[u8]; 2], piece_bytes: usize) -> io::Result<()> {
     STAGE.with_borrow_mut(|stage| {
+        stage.resize(stage.len().max(piece_bytes.min((end - start) as usize) + BLOCK_BYTES), 0);
         let aligned = stage.as_ptr().align_offset(BLOCK_BYTES);
-        for offset in (start..end).step_by(PIECE_BYTES) {
-            let piece = &mut stage[aligned..][..PIECE_BYTES.min((end - offset) as usize)];
+        for offset in (start..end).step_by(piece_bytes) {
+            let piece = &mut stage[aligned..][..piece_bytes.min((end - offset) as usize)];
             let mut filled = 0;
             for part in &mut parts {
                 filled += part.read(&mut piece[filled..])?;

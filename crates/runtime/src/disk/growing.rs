@@ -46,7 +46,7 @@ impl Growing {
                 end += GROWTH_BYTES;
                 self.size_bytes = end;
             }
-            direct::write(&self.file, self.tail_offset, end, [&self.tail, &[]])?;
+            direct::write(&self.file, self.tail_offset, end, [&self.tail, &[]], direct::PIECE_BYTES)?;
             self.unsynced = true;
             self.forget_whole_blocks();
         }

@@ -10,7 +10,7 @@ use upwell_link::tls::{self, Tls};
 use upwell_link::{Key, frame, frame::FrameReader};
 use upwell_node::{Input, Output};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{Edition, PartialBlob, Piece, Time};
+use upwell_protocol::{Edition, PartialBlob, Piece, Purpose, Time};
 
 use super::rig::*;
 use crate::blobs::Blobs;
@@ -72,7 +72,7 @@ fn a_copy_outlives_its_original() {
 
 fn persist(rig: &Rig, number: u64, size_bytes: usize) {
     rig.put(&mut rig.local_driver(), number, size_bytes);
-    rig.order([Output::PersistBlob(blob(number))]);
+    rig.order([Output::PersistBlob { blob: blob(number), purpose: Purpose::Awaited }]);
     hear!(rig, Input::BlobPersisted(persisted) if persisted == blob(number));
 }
 
@@ -130,7 +130,7 @@ fn blobs_that_are_persisted_together_are_all_found_again() {
     let rig = Rig::new(dir.path(), &Key::generate());
     let (mut driver, numbers) = (rig.local_driver(), Vec::from_iter(0..50));
     numbers.iter().for_each(|number| rig.put(&mut driver, *number, 100_000));
-    rig.order(numbers.iter().map(|number| Output::PersistBlob(blob(*number))));
+    rig.order(numbers.iter().map(|number| Output::PersistBlob { blob: blob(*number), purpose: Purpose::Repair }));
     hear!(rig, Input::BlobPersisted(last) if last == blob(49));
     rig.restart();
     let expected: Vec<_> = numbers.iter().map(|number| pattern(*number, 100_000)).collect();

@@ -272,7 +272,7 @@ impl Runtime {
                 self.link.send(now, self.me, host_at(to), Cargo::Piece { ticket, piece, content }, cx);
             }
             Output::DropPartial(partial) => _ = self.partials.remove(&partial),
-            Output::PersistBlob(blob) => {
+            Output::PersistBlob { blob, .. } => {
                 let Some(content) = self.content(blob, cx) else { return };
                 cx.agenda.add(self.disk.persist(now, content, costs, cx.meter), Event::BlobWritten(blob));
             }

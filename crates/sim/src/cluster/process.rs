@@ -339,7 +339,7 @@ impl Process {
             }
             Output::CompleteBlob(partial) => self.blobs.complete(partial, &mut cx.oracle),
             Output::DropPartial(partial) => self.blobs.drop_partial(partial),
-            Output::PersistBlob(blob) => {
+            Output::PersistBlob { blob, .. } => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
                 let at = self.writer.log_busy_until().max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
                 let written = HostEvent::BlobWritten(blob, self.blobs.begin_persisting(blob));

@@ -1,13 +1,16 @@
 //! Sees to it that a shard's blobs can be had again: by copying them before their records are saved, or by rebuilding them.
 
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Lsn, Map, Purpose, Value};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Duration, Failure, Lsn, Map, Purpose, Value};
 use upwell_store::tables::{Custody, Record};
 
 use super::reruns::Reruns;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Ledger, Mark, ProvisionalBlobs, Sight, Waiter};
+
+/// Writing a blob's file takes about this long. Where saves are quicker, others would lose more than its writer gained.
+const QUICKEST_SAVE_TO_ATTACH: Duration = Duration::from_millis(1);
 
 pub(crate) struct Keeper {
     /// Blobs on their way to the shard's copies that no record names yet, and whether one may.
@@ -33,13 +36,16 @@ impl Keeper {
     ) -> bool {
         let new =
             value.blob().filter(|blob| blob.rebuild_us == 0 && !ledger.tables().objects().contains(blob.id.object()));
-        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose) || self.attach(cx, blob))
+        new.is_none_or(|blob| self.copy(cx, ledger, waiter, blob.id, purpose) || self.attach(cx, ledger, blob))
     }
 
     /// Lets the record go with its blob, and not after it, which saves a round trip. Every later save of the shard then
-    /// waits for the blob too, so this is only for one that is about to arrive.
-    fn attach(&mut self, cx: &mut Context, blob: &Blob) -> bool {
-        let is_attached = cx.blobs.is_nearly_copied(blob.id)
+    /// waits for the blob too, so this is only for one that is on its way. If others are waiting for saves, it is left
+    /// until this node has written the blob: the copies will have had as long by the time that the record reaches them.
+    fn attach(&mut self, cx: &mut Context, ledger: &Ledger, blob: &Blob) -> bool {
+        let is_attached = ledger.stopwatch.mean() >= QUICKEST_SAVE_TO_ATTACH
+            && cx.blobs.is_pushed(blob.id)
+            && (ledger.awaited().is_none() || cx.blobs.is_persisted(blob.id))
             && !cx.disks.may_lack(blob.size_bytes)
             && cx.copies.attach_blob(cx.now, blob.id);
         self.copying.insert(blob.id, is_attached);
