@@ -23,8 +23,9 @@ const MAX_BURST_MAILS: u32 = 16;
 /// This bounds the connections that the shard's copies must open.
 const MAX_READERS: usize = 16;
 /// A shard that has not been written to for this long gives up its place among those. Beside such pauses, half a
-/// round trip is nothing.
+/// round trip is nothing. On a long path the same holds only of a pause of so many saves.
 const READER_LIFE: Duration = Duration::from_millis(250);
+const READER_LIFE_SAVES: u32 = 64;
 /// A reader is regular after so many mails with no such pause. A passing exchange is not worth the connections.
 const REGULAR_MAILS: u8 = 6;
 
@@ -50,7 +51,7 @@ impl Advances {
         while ledger.is_flushed()
             && let Some(to) = self.written_to.pop_first()
         {
-            if ledger.stopwatch.mean() >= SLOW_SAVE && self.is_regular(cx.now, to) {
+            if ledger.stopwatch.mean() >= SLOW_SAVE && self.is_regular(cx.now, to, ledger.stopwatch.mean()) {
                 let advance = self.prepare(cx, ledger, to, mailer.saved_letters(to));
                 self.waiting.extend(advance);
             }
@@ -64,8 +65,9 @@ impl Advances {
         }
     }
 
-    fn is_regular(&mut self, now: Time, to: ShardId) -> bool {
-        self.readers.retain(|_, (written_at, _)| now - *written_at < READER_LIFE);
+    fn is_regular(&mut self, now: Time, to: ShardId, save_time: Duration) -> bool {
+        let life = READER_LIFE.max(save_time * READER_LIFE_SAVES);
+        self.readers.retain(|_, (written_at, _)| now - *written_at < life);
         if self.readers.len() == MAX_READERS && !self.readers.contains_key(&to) {
             return false;
         }
