@@ -94,8 +94,8 @@ BUGS = {
     "take-a-letter-twice": ("node/src/shard/log/mailer.rs", ".skip((received - first) as usize)", ""),
     "count-unsynced-writes-as-durable": (
         "store/src/copies/copy.rs",
-        "self.whole(self.scribe.durable())",
-        "self.whole(self.log.tip())",
+        "self.whole(self.scribe.durable(), ",
+        "self.whole(self.log.tip(), ",
     ),
     "save-on-one-copy": ("store/src/copies/primary/mod.rs", "!self.config.backups.is_empty()", "true"),
     "skip-the-fence": (
@@ -120,7 +120,7 @@ BUGS = {
     ),
     "report-an-entry-without-its-attachment": (
         "store/src/copies/copy.rs",
-        "written.min(self.log.whole_tip())",
+        "written.min(self.log.whole_tip(presence))",
         "written",
     ),
     "drop-an-attachment-before-its-seal": (
@@ -236,6 +236,7 @@ MEMORY_BUGS = {
         "self.requests.handle_mirrored(number)",
         "self.requests.handle_saved(number)",
     ),
+    "save-an-attachment-that-is-only-mirrored": ("store/src/copies/copy.rs", "Presence::Durable", "Presence::Mirrored"),
     "mirror-in-the-process": ("store/src/copies/disk/wal.rs", "(DiskOp::Write {", "(DiskOp::Append {"),
 }
 # These can show only in programs that run ahead of the log.

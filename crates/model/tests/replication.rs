@@ -224,3 +224,11 @@ fn dropping_an_attachment_before_its_seal_is_saved_loses_its_record_in_a_power_c
     let defect = Some(Defect::DropsAnAttachmentBeforeItsSeal);
     assert_broken(Replication { defect, ..attaching(2, Budget { power_cuts: 1, ..ONE_WRITE }) }, NEVER_LOST);
 }
+
+#[test]
+fn a_mirrored_attachment_survives_a_death_but_must_not_count_as_saved() {
+    let in_memory = |budget| Replication { in_memory: true, ..attaching(2, budget) };
+    assert_sound(in_memory(Budget { deaths: 1, ..ONE_WRITE }), &[BETWEEN_MARKS, AWAITS_ATTACHMENT]);
+    let defect = Some(Defect::SavesAMirroredAttachment);
+    assert_broken(Replication { defect, ..in_memory(Budget { power_cuts: 1, ..ONE_WRITE }) }, NEVER_LOST);
+}

@@ -55,6 +55,7 @@ pub enum Input {
         ticket: u64,
         has_arrived: bool,
     },
+    BlobMirrored(BlobId),
     BlobPersisted(BlobId),
     /// The bytes turned out to be damaged, and have been removed.
     BlobDamaged(BlobId),
@@ -110,6 +111,9 @@ pub enum Output {
         blob: BlobId,
         purpose: Purpose,
     },
+    /// The same, for an awaited blob. [`Input::BlobMirrored`] may come first, once the next life would find the blob
+    /// unless the power fails.
+    MirrorBlob(BlobId),
     /// Store the bytes of `from` under the name `to` as well. Answered by [`Input::BlobStored`].
     CopyBlob {
         from: BlobId,

@@ -106,6 +106,7 @@ impl Node {
             Input::PieceSent { ticket, has_arrived } => {
                 self.commons.blobs.handle_piece_sent(now, ticket, has_arrived, &mut self.commons.outbox);
             }
+            Input::BlobMirrored(blob) => self.commons.blobs.handle_mirrored(blob),
             Input::BlobPersisted(blob) => self.commons.blobs.handle_persisted(blob),
             Input::BlobDamaged(blob) => {
                 self.commons.blobs.handle_damaged(now, blob);
@@ -408,6 +409,10 @@ impl Node {
         match event {
             BlobEvent::Settled(blob) => {
                 self.shards.each(now, &mut self.commons, |shard, _| shard.handle_blob_settled(blob))
+            }
+            BlobEvent::Mirrored(blob) => {
+                self.commons.copies.handle_blob_mirrored(now, blob);
+                self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_settled(blob))
             }
             BlobEvent::Kept(blob) => {
                 self.commons.copies.handle_blob_kept(now, blob);

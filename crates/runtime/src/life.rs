@@ -16,7 +16,7 @@ use upwell_protocol::{
     Command, DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, Volume, earliest,
 };
 
-use crate::blobs::{Blobs, Partials};
+use crate::blobs::{Blobs, Manner, Partials};
 use crate::debugging::Debugging;
 use crate::disk::VolumeWriter;
 use crate::host::Host;
@@ -299,6 +299,11 @@ impl<C: Core> Life<C> {
                 self.blobs.insert(blob, content);
                 self.core.handle(now, Input::BlobStored(blob, size_bytes));
             }
+            News::Mirrored(blob, content) => {
+                if self.blobs.is_writing(blob, &content) {
+                    self.core.handle(now, Input::BlobMirrored(blob));
+                }
+            }
             News::Persisted(blob, content, file) => {
                 if self.blobs.persisted(blob, &content, file) {
                     self.core.handle(now, Input::BlobPersisted(blob));
@@ -395,7 +400,8 @@ impl<C: Core> Life<C> {
                 self.blobs.insert(partial.blob, self.blobs.store.in_shared(buffer));
             }
             Output::DropPartial(partial) => drop(self.partials.remove(partial)),
-            Output::PersistBlob { blob, purpose } => self.blobs.persist(blob, purpose, inbox),
+            Output::PersistBlob { blob, purpose } => self.blobs.persist(blob, purpose.into(), inbox),
+            Output::MirrorBlob(blob) => self.blobs.persist(blob, Manner::Mirrored, inbox),
             Output::CopyBlob { from, to } => {
                 if let Some(content) = self.blobs.expect(from, inbox) {
                     inbox.push(News::Stored(to, content));

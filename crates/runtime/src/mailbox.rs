@@ -61,6 +61,7 @@ pub enum Meeting {
 pub enum News {
     Input(Input),
     Stored(BlobId, Arc<Content>),
+    Mirrored(BlobId, Arc<Content>),
     Persisted(BlobId, Arc<Content>, BlobFile),
     Damaged(Arc<Content>),
     /// A blob's file failed its check. Its bytes may still be in memory.

@@ -20,6 +20,7 @@ pub enum Step {
         to: Node,
     },
     FetchAttachment(Node),
+    SyncAttachment(Node),
     Seal(Node),
     /// The attachment was freed as soon as it was named. The primary has a copy drop it, which may be its own.
     DropAttachment(Node),
@@ -107,6 +108,7 @@ impl Cluster {
             steps.extend(self.evicting[node].then_some(Step::Decide(Request::Evict(node))));
             steps.extend(self.coordinator.barred[node].then_some(Step::Pardon(node)));
             steps.extend(self.may_offer(node).then_some(Step::Offer(node)));
+            steps.extend(copy.is_attachment_unsynced.then_some(Step::SyncAttachment(node)));
             let leads = matches!(copy.role, Role::Primary(_));
             steps.extend((leads || model.in_memory).then_some(Step::Sync(node)));
             if leads {
@@ -165,7 +167,7 @@ impl Cluster {
                 let copy = &mut self.copies[node];
                 copy.log.push(Entry { epoch: copy.view.epoch, record: self.left.writes });
                 if model.attaches && self.left.writes == ATTACHING {
-                    (copy.has_attachment, copy.had_attachment) = (true, true);
+                    copy.take_attachment(model);
                 }
                 self.left.writes -= 1;
             }
@@ -175,9 +177,8 @@ impl Cluster {
                 self.copies[to].take_entry(log);
             }
             Step::Fetch { from, to } => self.copies[to].lacks_blob &= self.copies[from].lacks_blob,
-            Step::FetchAttachment(to) => {
-                (self.copies[to].has_attachment, self.copies[to].had_attachment) = (true, true)
-            }
+            Step::FetchAttachment(to) => self.copies[to].take_attachment(model),
+            Step::SyncAttachment(node) => self.copies[node].is_attachment_unsynced = false,
             Step::Seal(node) => self.copies[node].log.push(Entry { epoch: self.copies[node].view.epoch, record: SEAL }),
             Step::DropAttachment(to) => (self.copies[to].has_attachment, self.may_lack_attachment) = (false, true),
             Step::Rot(node) => {
@@ -245,6 +246,7 @@ impl Cluster {
 
     fn crash(&mut self, model: &Replication, node: Node) {
         self.tailless[node] |= model.in_memory && self.copies[node].log != self.copies[node].disk;
+        self.tailless[node] |= self.copies[node].is_attachment_unsynced;
         self.copies[node].crash(model);
     }
 
@@ -318,9 +320,9 @@ impl Cluster {
     }
 
     fn may_be_fed(&self, model: &Replication, primary: Node, follower: Node) -> bool {
+        let has_attachment = self.copies[follower].has_attachment && !self.copies[follower].is_attachment_unsynced;
         self.copies[primary].view.last_proven[follower].is_none()
-            || !(self.copies[follower].lacks_blob
-                || (self.copies[primary].has_attachment && !self.copies[follower].has_attachment))
+            || !(self.copies[follower].lacks_blob || (self.copies[primary].has_attachment && !has_attachment))
             || model.has(Defect::FeedsTheLogBeforeTheBlob)
     }
 

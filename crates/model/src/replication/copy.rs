@@ -16,8 +16,9 @@ pub struct ShardCopy {
     /// What the disk last held that a later epoch replaced. An old copy of the disk would bring it back.
     pub replaced: Log,
     pub lacks_blob: bool,
-    /// It is on the disk.
+    /// It is on the disk, or with the kernel.
     pub has_attachment: bool,
+    pub is_attachment_unsynced: bool,
     /// It has been, in this life.
     pub had_attachment: bool,
 }
@@ -68,9 +69,15 @@ impl ShardCopy {
     }
 
     pub fn crash(&mut self, model: &Replication) {
-        let ShardCopy { life, disk, replaced, lacks_blob, has_attachment, .. } = *self;
+        let ShardCopy { life, disk, replaced, lacks_blob, .. } = *self;
+        let has_attachment = self.has_attachment && !self.is_attachment_unsynced;
         *self = ShardCopy { life: life + 1, disk, replaced, lacks_blob, has_attachment, ..ShardCopy::default() };
         self.read_disk(model);
+    }
+
+    pub fn take_attachment(&mut self, model: &Replication) {
+        self.is_attachment_unsynced |= model.in_memory && !self.has_attachment;
+        (self.has_attachment, self.had_attachment) = (true, true);
     }
 
     pub fn read_disk(&mut self, model: &Replication) {
@@ -104,6 +111,7 @@ impl ShardCopy {
     pub fn end_process(&mut self, model: &Replication) {
         if model.in_memory && !model.has(Defect::MirrorsInTheProcess) {
             self.sync();
+            self.is_attachment_unsynced = false;
         }
         self.crash(model);
     }
@@ -116,8 +124,15 @@ impl ShardCopy {
         if model.has(Defect::AcknowledgesBeforeSyncing) && self.enrolment() > 0 {
             self.log.tip()
         } else {
-            self.counted(model, self.disk)
+            self.on_disk(model)
         }
+    }
+
+    fn on_disk(&self, model: &Replication) -> Position {
+        let is_held_back =
+            self.is_attachment_unsynced && !self.log.has(SEAL) && !model.has(Defect::SavesAMirroredAttachment);
+        let durable = self.counted(model, self.disk);
+        if is_held_back && self.log.has(ATTACHING) { durable.min(self.log.before(ATTACHING).tip()) } else { durable }
     }
 
     fn enrolment(&self) -> u8 {
@@ -148,7 +163,7 @@ impl ShardCopy {
                 self.role = Role::Idle;
                 if config.backups() + 1 >= full_strength {
                     (self.log, self.lacks_blob) = (Log::default(), model.has_blob);
-                    (self.has_attachment, self.had_attachment) = (false, false);
+                    (self.has_attachment, self.had_attachment, self.is_attachment_unsynced) = (false, false, false);
                     self.sync();
                 }
             }
@@ -169,7 +184,7 @@ impl ShardCopy {
 
     /// Returns the log as far as it is saved and as far as it is mirrored, if either is further than before.
     pub fn save(&mut self, model: &Replication) -> Option<(Log, Log)> {
-        let (durable, mirrored) = (self.counted(model, self.disk), self.mirrored(model));
+        let (durable, mirrored) = (self.on_disk(model), self.mirrored(model));
         let Role::Primary(primary) = &mut self.role else { return None };
         let holds_up_saves = |link: &&Link| match link.standing {
             Standing::Learning => false,
@@ -226,7 +241,7 @@ impl Primary {
             }
         }
         (link.durable, link.lacks_blob) = (link.durable.max(durable), follower.lacks_blob);
-        link.has_attachment = follower.has_attachment;
+        link.has_attachment = follower.has_attachment && !follower.is_attachment_unsynced;
         link.mirrored = link.mirrored.max(follower.mirrored(model)).max(durable);
         if link.standing == Standing::Learning && link.durable >= self.opening {
             link.standing = Standing::Closing;

@@ -90,6 +90,7 @@ pub enum Defect {
     CountsAnEntryWithoutItsAttachment,
     KeepsAnEntryWithoutItsAttachment,
     DropsAnAttachmentBeforeItsSeal,
+    SavesAMirroredAttachment,
 }
 
 impl Replication {

@@ -47,6 +47,8 @@ pub(crate) struct Blobs {
 pub(crate) enum BlobEvent {
     /// The bytes are here, or never will be.
     Settled(BlobId),
+    /// A blob that is to be kept would outlast this process, though not yet a power cut.
+    Mirrored(BlobId),
     /// The blob is as safe here as the cluster's durability asks.
     Kept(BlobId),
     /// The blob is wanted, and it belongs to a shard of which this node is the primary.

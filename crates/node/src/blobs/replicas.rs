@@ -9,7 +9,7 @@ use super::pulls::Pull;
 use super::{BlobEvent, Blobs};
 use crate::Output;
 use crate::context::Outbox;
-use crate::transfer::Path;
+use crate::transfer::{MAX_PUSH_BYTES, Path, Stock};
 
 impl Blobs {
     /// The primary has begun to have the blob copied.
@@ -28,8 +28,9 @@ impl Blobs {
         self.entries.get(&blob).is_some_and(|entry| entry.is_pushed)
     }
 
-    pub fn is_persisted(&self, blob: BlobId) -> bool {
-        self.entries.get(&blob).is_some_and(|entry| entry.persisted)
+    /// Whether this node's own replica is far enough for the log's first mark.
+    pub fn is_written(&self, blob: BlobId) -> bool {
+        self.entries.get(&blob).is_some_and(|entry| entry.is_mirrored || entry.persisted)
     }
 
     /// Of the narrowest link to any of the shard's backups.
@@ -79,6 +80,9 @@ impl Blobs {
         match present.filter(|_| !persisted && durability != Durability::None) {
             // Otherwise nothing waits for the disk, and so nothing would bound the queue.
             Some(stock) if purpose == Purpose::Repair => self.repair_writes.add(blob, stock.available_bytes),
+            Some(stock) if durability == Durability::Memory && may_be_attached(purpose, stock) => {
+                out.push(Output::MirrorBlob(blob))
+            }
             Some(_) => out.push(Output::PersistBlob { blob, purpose }),
             None => {}
         }
@@ -91,6 +95,13 @@ impl Blobs {
         self.entries.entry(blob).and_modify(|entry| entry.kept = false);
     }
 
+    pub fn handle_mirrored(&mut self, blob: BlobId) {
+        if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
+            entry.is_mirrored = true;
+            self.events.extend(entry.kept.then_some(BlobEvent::Mirrored(blob)));
+        }
+    }
+
     pub fn handle_persisted(&mut self, blob: BlobId) {
         self.repair_writes.end(blob);
         if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
@@ -101,7 +112,7 @@ impl Blobs {
 
     pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
         if let Some(entry) = self.entries.get_mut(&blob) {
-            (entry.present, entry.persisted) = (None, false);
+            (entry.present, entry.is_mirrored, entry.persisted) = (None, false, false);
             self.repair_writes.end(blob);
             self.want(now, blob);
         }
@@ -119,6 +130,11 @@ impl Blobs {
             config.followers().copied().chain(returned(config, view)).all(|copy| entry.lacking.contains(&copy));
         entry.present.is_none() && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
     }
+}
+
+/// Nothing is gained by mirroring any other blob, since its record waits until it is on every disk.
+fn may_be_attached(purpose: Purpose, stock: Stock) -> bool {
+    purpose == Purpose::Awaited && stock.available_bytes <= MAX_PUSH_BYTES
 }
 
 /// A lone primary's last backups that are alive again and have no part in the shard.

@@ -17,7 +17,7 @@ mod window;
 
 pub(crate) use downloads::{Arrival, Downloads};
 pub(crate) use repairs::RepairWrites;
-pub(crate) use uploads::{Stock, Uploads};
+pub(crate) use uploads::{MAX_PUSH_BYTES, Stock, Uploads};
 pub(crate) use window::MIN_PIECE_BYTES;
 
 use upwell_protocol::{Peer, View};

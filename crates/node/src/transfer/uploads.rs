@@ -14,7 +14,7 @@ use crate::Output;
 use crate::context::Outbox;
 
 /// No piece is longer, even in answer to a read.
-const MAX_PUSH_BYTES: u64 = 2 * MAX_PIECE_BYTES;
+pub const MAX_PUSH_BYTES: u64 = 2 * MAX_PIECE_BYTES;
 
 /// What a node has of a blob.
 #[derive(Clone, Copy)]

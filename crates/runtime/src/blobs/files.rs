@@ -59,6 +59,10 @@ impl OnDisk {
         }
     }
 
+    pub fn sync(&self) -> io::Result<()> {
+        self.open()?.file.sync_data()
+    }
+
     fn open(&self) -> io::Result<Span> {
         match self {
             &OnDisk::Spilled(Spilled { ref file, offset, size_bytes, checksum, .. }) => {

@@ -18,13 +18,13 @@ use files::{OnDisk, SpillFiles};
 pub use partial::{Partial, Partials};
 use persister::Persister;
 use scrub::Rounds;
-pub use shelf::BlobFile;
 use shelf::Shelf;
+pub use shelf::{BlobFile, Manner};
 use space::Space;
 pub use store::{Content, Store};
 use tracing::warn;
 use upwell_node::Input;
-use upwell_protocol::{BlobId, DiskSpace, Duration, Map, Purpose, SessionId, Time, earliest};
+use upwell_protocol::{BlobId, DiskSpace, Duration, Map, SessionId, Time, earliest};
 
 use crate::Error;
 use crate::disk::{At, Folder};
@@ -154,7 +154,7 @@ impl Blobs {
         self.table.extract_if(|_, stored| Arc::ptr_eq(&stored.content, content)).map(|(blob, _)| blob).collect()
     }
 
-    pub fn persist(&mut self, blob: BlobId, purpose: Purpose, inbox: &mut Inbox) {
+    pub fn persist(&mut self, blob: BlobId, manner: Manner, inbox: &mut Inbox) {
         let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
         let persistence = match (&stored.file, &self.persistence) {
             (FileState::Writing, _) => return,
@@ -163,29 +163,33 @@ impl Blobs {
         };
         stored.file = FileState::Writing;
         match stored.content.priority() {
-            Priority::Urgent => persistence.small.add(blob, purpose, &stored.content),
-            Priority::Normal => persistence.large.add(blob, purpose, &stored.content),
+            Priority::Urgent => persistence.small.add(blob, manner, &stored.content),
+            Priority::Normal => persistence.large.add(blob, manner, &stored.content),
         }
+    }
+
+    pub fn is_writing(&self, blob: BlobId, content: &Arc<Content>) -> bool {
+        let stored = self.table.get(&blob);
+        stored.is_some_and(|it| Arc::ptr_eq(&it.content, content) && matches!(it.file, FileState::Writing))
     }
 
     /// Whether the file is still wanted. If not, it is removed.
     pub fn persisted(&mut self, blob: BlobId, content: &Arc<Content>, file: BlobFile) -> bool {
-        let waiting =
-            |stored: &&mut Stored| Arc::ptr_eq(&stored.content, content) && matches!(stored.file, FileState::Writing);
-        let Some(stored) = self.table.get_mut(&blob).filter(waiting) else { return false };
+        let is_wanted = self.is_writing(blob, content);
+        let Some(stored) = self.table.get_mut(&blob).filter(|_| is_wanted) else { return false };
         let disk = Arc::new(OnDisk::Persisted(file));
         content.found_on(disk.clone());
         stored.file = FileState::Written(disk);
         true
     }
 
-    /// Blocks to read every file, and removes the damaged ones, so that no copy is counted as having them.
+    /// Blocks to read every file, and removes the damaged ones, so that no copy is counted as having them. The others
+    /// are synced, since a process that was killed may have only mirrored them.
     pub fn verify_all(&mut self) -> io::Result<()> {
         for blob in self.ids() {
-            if let FileState::Written(disk) = &self.table[&blob].file
-                && !disk.is_intact()?
-            {
-                self.remove(blob);
+            match &self.table[&blob].file {
+                FileState::Written(disk) if disk.is_intact()? => disk.sync()?,
+                _ => self.remove(blob),
             }
         }
         Ok(())
@@ -239,7 +243,7 @@ impl Blobs {
     pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
         if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
             *file = FileState::None;
-            self.persist(blob, Purpose::Repair, inbox);
+            self.persist(blob, Manner::Gentle, inbox);
         }
     }
 

@@ -6,12 +6,12 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use upwell_protocol::{BlobId, Purpose};
+use upwell_protocol::BlobId;
 
-use super::shelf::Shelf;
+use super::shelf::{Manner, Shelf};
 use super::space::Space;
 use super::{Content, Store};
-use crate::disk::{At, direct};
+use crate::disk::At;
 use crate::mailbox::{Event, Mailbox, News};
 use crate::os::threads::{self, Joined, Priority};
 
@@ -20,15 +20,12 @@ const GROUP_BYTES: u64 = 2 << 20;
 /// Each of a group's files is open until it ends.
 const GROUP_BLOBS: usize = 32;
 
-/// A small blob that somebody is waiting for goes in one write, since each write is a round trip to the disk.
-const HURRIED_PIECE_BYTES: usize = 2 << 20;
-
 /// How often a blob for which there is no room is tried again.
 const ROOM_RETRY_GAP: Duration = Duration::from_millis(50);
 
 struct Order {
     blob: BlobId,
-    purpose: Purpose,
+    manner: Manner,
     content: Weak<Content>,
     size_bytes: u64,
     space: Arc<Space>,
@@ -78,10 +75,10 @@ impl Persister {
     }
 
     /// Answered by [`News::Persisted`] once there is room, unless the content is dropped first.
-    pub fn add(&self, blob: BlobId, purpose: Purpose, content: &Arc<Content>) {
+    pub fn add(&self, blob: BlobId, manner: Manner, content: &Arc<Content>) {
         let (size_bytes, space) = (content.size_bytes, self.space.clone());
         space.queued_bytes.fetch_add(size_bytes, Relaxed);
-        let _ = self.orders.send(Order { blob, purpose, content: Arc::downgrade(content), size_bytes, space });
+        let _ = self.orders.send(Order { blob, manner, content: Arc::downgrade(content), size_bytes, space });
     }
 }
 
@@ -101,12 +98,14 @@ fn persist_group(
             continue;
         }
         let Some(buffer) = store.load(&content) else { continue };
-        let is_hurried = order.purpose == Purpose::Awaited && content.priority() == Priority::Urgent;
-        let piece_bytes = if is_hurried { HURRIED_PIECE_BYTES } else { direct::PIECE_BYTES };
-        let Some(draft) = shelf.draft(order.blob, buffer.bytes(), piece_bytes)? else {
+        let manner = if content.priority() == Priority::Urgent { order.manner } else { Manner::Gentle };
+        let Some(draft) = shelf.draft(order.blob, buffer.bytes(), manner)? else {
             waiting.push(order);
             continue;
         };
+        if manner == Manner::Mirrored {
+            mailbox.tell(News::Mirrored(order.blob, content.clone()));
+        }
         drafts.push(draft);
         size_bytes += content.size_bytes;
         blobs.push((order.blob, content));

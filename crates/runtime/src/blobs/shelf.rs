@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::{io, mem};
 
-use upwell_protocol::{BlobId, ObjectId};
+use upwell_protocol::{BlobId, ObjectId, Purpose};
 
 use super::files;
 use super::space::Space;
@@ -39,10 +39,28 @@ pub struct BlobFile {
     shelf: Arc<Shelf>,
 }
 
+/// How a blob's file is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    /// In pieces, so that the log's syncs can pass between them.
+    Gentle,
+    /// In one write, since each is a round trip to the disk.
+    Hurried,
+    /// To the page cache, and under its own name at once, so that it outlasts the process before any sync.
+    Mirrored,
+}
+
+impl From<Purpose> for Manner {
+    fn from(purpose: Purpose) -> Self {
+        if purpose == Purpose::Awaited { Manner::Hurried } else { Manner::Gentle }
+    }
+}
+
 /// A blob that is written, and does not last until [`Shelf::commit`].
 pub struct Draft {
     file: File,
-    written_as: PathBuf,
+    /// `None` if it has its name already.
+    written_as: Option<PathBuf>,
     path: PathBuf,
     size_bytes: u64,
 }
@@ -66,23 +84,32 @@ impl Shelf {
     }
 
     /// Blocks. `None` if there is no room for it just now.
-    pub fn draft(&self, blob: BlobId, bytes: &[u8], piece_bytes: usize) -> io::Result<Option<Draft>> {
+    pub fn draft(&self, blob: BlobId, bytes: &[u8], manner: Manner) -> io::Result<Option<Draft>> {
         let path = self.folder.join(format!("{blob}-{:016x}", os::random()?));
         let header = files::header(&path, bytes);
         let end = direct::whole_blocks((header.len() + bytes.len()) as u64);
         let (old_bytes, written_as) = self.take_spare(end).unwrap_or_else(|| (0, as_draft(&path)));
-        let file = direct::open(&written_as)?;
+        let file =
+            if manner == Manner::Mirrored { direct::open_cached(&written_as) } else { direct::open(&written_as) }?;
         if !self.space.claim(&file, old_bytes, end) {
             return fs::remove_file(written_as).map(|()| None);
         }
+        let piece_bytes = if manner == Manner::Hurried { end as usize } else { direct::PIECE_BYTES };
         direct::write(&file, 0, end, [&header, bytes], piece_bytes)?;
+        let mut written_as = Some(written_as);
+        if let Some(draft) = written_as.take_if(|_| manner == Manner::Mirrored) {
+            // A power cut may now leave a torn file under this name, which its checksum will show.
+            fs::rename(draft, &path)?;
+        }
         Ok(Some(Draft { file, written_as, path, size_bytes: end.max(old_bytes) }))
     }
 
     /// Blocks. Drafts that are committed together share the writing of the file system's own records.
     pub fn commit(self: &Arc<Self>, drafts: Vec<Draft>) -> io::Result<Vec<BlobFile>> {
         drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
-        drafts.iter().try_for_each(|draft| fs::rename(&draft.written_as, &draft.path))?;
+        drafts
+            .iter()
+            .try_for_each(|draft| draft.written_as.iter().try_for_each(|from| fs::rename(from, &draft.path)))?;
         disk::sync_folder(&self.folder)?;
         Ok(drafts.into_iter().map(|draft| self.file(draft.path, draft.size_bytes)).collect())
     }

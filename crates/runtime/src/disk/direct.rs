@@ -16,11 +16,18 @@ thread_local! {
 
 /// Opens or creates a file for [`write()`], even on a file system that insists on its cache.
 pub fn open(path: &Path) -> io::Result<File> {
-    let open = |flags| OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path);
-    match open(libc::O_DIRECT) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => open(0),
+    match open_with(path, libc::O_DIRECT) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => open_cached(path),
         result => result,
     }
+}
+
+pub fn open_cached(path: &Path) -> io::Result<File> {
+    open_with(path, 0)
+}
+
+fn open_with(path: &Path, flags: i32) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path)
 }
 
 /// Writes `parts` from `start`, and then zeros up to `end`. Those and the pieces are whole numbers of blocks.

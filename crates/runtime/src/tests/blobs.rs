@@ -90,6 +90,17 @@ fn a_persisted_blob_is_found_again_and_a_reply_outruns_its_removal() {
     await_files(dir.path(), <[_]>::is_empty);
 }
 
+#[test]
+fn a_mirrored_blob_has_its_file_before_it_is_persisted() {
+    let dir = tempdir().unwrap();
+    let rig = Rig::new(dir.path(), &Key::generate());
+    rig.put(&mut rig.local_driver(), 1, 100_000);
+    rig.order([Output::MirrorBlob(blob(1))]);
+    hear!(rig, Input::BlobMirrored(mirrored) if mirrored == blob(1));
+    assert_eq!(rig.restart().1.blobs, [blob(1)]);
+    assert!(rig.get(&mut rig.local_driver(), &[1]) == [pattern(1, 100_000)]);
+}
+
 fn await_files(dir: &Path, are_right: impl Fn(&[PathBuf]) -> bool) -> Vec<PathBuf> {
     let start = Instant::now();
     loop {

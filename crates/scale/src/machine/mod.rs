@@ -40,6 +40,7 @@ pub enum Event {
     Synced(Volume, u64),
     Replay(Box<Replay>),
     BlobArrived(BlobId, Content),
+    BlobMirrored(BlobId),
     BlobWritten(BlobId),
     WorkerUp,
     FromClient(SessionId, Vec<Upload>),

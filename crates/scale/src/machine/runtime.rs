@@ -124,7 +124,8 @@ impl Runtime {
             Event::Signal { to, channel, signal } => {
                 self.sessions.with(to, |client| client.handle_signal(channel, signal, cx))
             }
-            Event::BlobWritten(_) => {}
+            Event::BlobMirrored(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobMirrored(blob), cx),
+            Event::BlobMirrored(_) | Event::BlobWritten(_) => {}
         }
     }
 
@@ -272,8 +273,11 @@ impl Runtime {
                 self.link.send(now, self.me, host_at(to), Cargo::Piece { ticket, piece, content }, cx);
             }
             Output::DropPartial(partial) => _ = self.partials.remove(&partial),
-            Output::PersistBlob { blob, .. } => {
+            Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => {
                 let Some(content) = self.content(blob, cx) else { return };
+                if matches!(output, Output::MirrorBlob(_)) {
+                    cx.agenda.add(now + costs.write(content.size_bytes), Event::BlobMirrored(blob));
+                }
                 cx.agenda.add(self.disk.persist(now, content, costs, cx.meter), Event::BlobWritten(blob));
             }
             Output::CopyBlob { from, to } => {

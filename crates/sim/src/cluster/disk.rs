@@ -31,6 +31,8 @@ struct Drive {
 pub struct Disk {
     drives: [Drive; 2],
     pub blobs: BTreeMap<BlobId, Bytes>,
+    /// Those of them that are only in the page cache.
+    pub cached_blobs: BTreeSet<BlobId>,
     /// Blobs whose bytes no longer match their checksums, which nobody has noticed yet.
     pub rotten: BTreeSet<BlobId>,
     /// The most that it holds, and until when.
@@ -134,6 +136,15 @@ impl Disk {
 
     pub fn lose_power(&mut self, rng: &mut Rng) {
         self.drives.iter_mut().for_each(|drive| drive.lose_power(rng));
+        for blob in std::mem::take(&mut self.cached_blobs).into_iter().filter(|_| rng.percent(70)) {
+            self.remove_blob(blob);
+        }
+    }
+
+    pub fn remove_blob(&mut self, blob: BlobId) {
+        self.blobs.remove(&blob);
+        self.cached_blobs.remove(&blob);
+        self.rotten.remove(&blob);
     }
 
     /// Files that were appended to may have been given room in advance. Those that go through the page cache are not.
@@ -156,10 +167,12 @@ impl Disk {
     }
 
     pub fn settle(&mut self) {
+        self.cached_blobs.clear();
         self.drives.iter_mut().for_each(|drive| drop(drive.mount()));
     }
 
     pub fn mount(&mut self) -> DiskImage {
+        self.cached_blobs.clear();
         DiskImage {
             log: self.drives[Volume::Log as usize].mount(),
             coordinator: self.drives[Volume::Coordinator as usize].mount(),

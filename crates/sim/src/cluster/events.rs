@@ -19,6 +19,7 @@ pub enum HostEvent {
     Measured(DiskSpace),
     Synced(Volume, u64),
     Replay(Box<Replay>),
+    BlobMirrored(BlobId, u64),
     BlobWritten(BlobId, u64),
     BlobCopied(BlobId, Bytes),
     RotFound(BlobId),

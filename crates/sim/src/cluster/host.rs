@@ -244,7 +244,8 @@ impl Host {
     }
 
     fn lose_page_cache(&mut self, cx: &mut Context) {
-        cx.oracle.power_cuts.note_tails_lost(self.incarnations.last().filter(|_| self.disk.has_cached_tail()));
+        let has_tail = self.disk.has_cached_tail() || !self.disk.cached_blobs.is_empty();
+        cx.oracle.power_cuts.note_tails_lost(self.incarnations.last().filter(|_| has_tail));
         self.disk.lose_power(&mut cx.rng);
     }
 

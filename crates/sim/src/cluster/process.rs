@@ -135,19 +135,28 @@ impl Process {
             HostEvent::Packet(packet) => self.receive(packet, cx),
             HostEvent::Poll if self.next_poll.is_some_and(|due| due <= cx.now()) => return self.poll(disk, cx),
             HostEvent::Poll | HostEvent::Thaw => {}
-            HostEvent::Synced(..) | HostEvent::BlobWritten(..) if self.writer.is_failing => {
+            HostEvent::Synced(..) | HostEvent::BlobMirrored(..) | HostEvent::BlobWritten(..)
+                if self.writer.is_failing =>
+            {
                 return Err(Exit::DiskFailed);
             }
             HostEvent::Synced(volume, ticket) => {
                 disk.sync(volume);
                 self.input(Input::Synced { volume, ticket }, cx);
             }
+            HostEvent::BlobMirrored(blob, ticket) => {
+                if let Some(bytes) = self.blobs.end_persisting(blob, ticket).filter(|_| !disk.blobs.contains_key(&blob))
+                {
+                    write_blob(disk, blob, bytes, cx)?;
+                    disk.cached_blobs.insert(blob);
+                    self.input(Input::BlobMirrored(blob), cx);
+                }
+            }
             HostEvent::BlobWritten(blob, ticket) => {
                 if let Some(bytes) = self.blobs.end_persisting(blob, ticket) {
-                    if disk.room_bytes(cx.now()).is_some_and(|room_bytes| room_bytes < bytes.len()) {
-                        return Err(Exit::DiskFull);
+                    if !disk.cached_blobs.remove(&blob) {
+                        write_blob(disk, blob, bytes, cx)?;
                     }
-                    disk.blobs.insert(blob, bytes);
                     self.input(Input::BlobPersisted(blob), cx);
                 }
             }
@@ -200,7 +209,7 @@ impl Process {
     fn handle_rot(&mut self, blob: BlobId, disk: &mut Disk, cx: &mut Context) {
         if disk.rotten.remove(&blob) {
             self.blobs.remove(blob);
-            disk.blobs.remove(&blob);
+            disk.remove_blob(blob);
             self.input(Input::BlobDamaged(blob), cx);
         }
     }
@@ -339,11 +348,14 @@ impl Process {
             }
             Output::CompleteBlob(partial) => self.blobs.complete(partial, &mut cx.oracle),
             Output::DropPartial(partial) => self.blobs.drop_partial(partial),
-            Output::PersistBlob { blob, .. } => {
+            Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
                 let at = self.writer.log_busy_until().max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
-                let written = HostEvent::BlobWritten(blob, self.blobs.begin_persisting(blob));
-                cx.agenda.add(at, Event::Host(self.life, written));
+                let ticket = self.blobs.begin_persisting(blob);
+                if matches!(output, Output::MirrorBlob(_)) {
+                    cx.after_about(cx.costs.turn, Event::Host(self.life, HostEvent::BlobMirrored(blob, ticket)));
+                }
+                cx.agenda.add(at, Event::Host(self.life, HostEvent::BlobWritten(blob, ticket)));
             }
             Output::CopyBlob { from, to } => {
                 if let Some(bytes) = self.blobs.read(from, "copy", &mut cx.oracle) {
@@ -352,8 +364,7 @@ impl Process {
             }
             Output::RemoveBlob(blob) => {
                 self.blobs.remove(blob);
-                disk.blobs.remove(&blob);
-                disk.rotten.remove(&blob);
+                disk.remove_blob(blob);
             }
             Output::StartWorker => cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp)),
             Output::Reply { reply: Reply::Terminated(reason), .. } if !reason.contains(PLANTED) => {
@@ -399,4 +410,12 @@ impl Process {
         };
         cx.in_order(&mut session.last_reply, event);
     }
+}
+
+fn write_blob(disk: &mut Disk, blob: BlobId, bytes: Bytes, cx: &Context) -> Result<(), Exit> {
+    if disk.room_bytes(cx.now()).is_some_and(|room_bytes| room_bytes < bytes.len()) {
+        return Err(Exit::DiskFull);
+    }
+    disk.blobs.insert(blob, bytes);
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! When `memory` durability may lose what was mirrored.
 //!
 //! That is only when a shard goes on from its copies' disks, and every one of those copies has lost its page cache with
-//! some of the log in it, or its disk. Killing a process is no excuse, and nor is a power cut that finds all synced.
+//! some of the log or of its attachments in it, or its disk. Killing a process is no excuse, and nor is a power cut that finds all synced.
 
 use std::collections::BTreeSet;
 

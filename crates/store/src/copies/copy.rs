@@ -6,8 +6,9 @@ use upwell_protocol::replication::{Body, Message, Position};
 use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time};
 
 use super::disk::{Scribe, Wal};
+use super::holdings::{Holdings, Presence};
 use super::log::{Log, Progress, Snapshot};
-use super::{Event, Limits, follower::Follower, holdings::Holdings, primary::Primary};
+use super::{Event, Limits, follower::Follower, primary::Primary};
 
 enum Role {
     /// The view gives this copy no part, but the shard may yet need it.
@@ -41,12 +42,8 @@ impl ShardCopy {
 
     /// Call once all blobs are found. An entry whose attachment is not among them was torn, like one that is cut short.
     pub fn finish_recovery(&mut self) {
-        self.note_attachments();
+        self.log.note_attachments(&self.holdings);
         self.log.keep_only_whole();
-    }
-
-    fn note_attachments(&mut self) {
-        self.log.note_attachments(|blob| self.holdings.has(blob));
     }
 
     pub fn release_blobs(&mut self, events: &mut Vec<Event>) {
@@ -54,7 +51,7 @@ impl ShardCopy {
     }
 
     pub fn reach(&self) -> Option<(Epoch, Lsn)> {
-        let tip = self.log.whole_tip();
+        let tip = self.log.whole_tip(Presence::Mirrored);
         (tip != Position::ORIGIN).then_some((tip.epoch, tip.lsn))
     }
 
@@ -125,13 +122,18 @@ impl ShardCopy {
 
     pub fn handle_blob_kept(&mut self, blob: BlobId) {
         if self.holdings.handle_kept(blob) {
-            self.note_attachments();
+            self.log.note_attachments(&self.holdings);
             match &mut self.role {
                 Role::Primary(primary) => primary.handle_blob_kept(blob),
                 Role::Follower(follower) => follower.handle_blob_kept(blob),
                 Role::Idle => {}
             }
         }
+    }
+
+    pub fn handle_blob_mirrored(&mut self, blob: BlobId) {
+        self.holdings.handle_mirrored(blob);
+        self.log.note_attachments(&self.holdings);
     }
 
     pub fn handle_blob_advanced(&mut self, blob: BlobId) {
@@ -148,12 +150,16 @@ impl ShardCopy {
     }
 
     pub fn durable(&self, durability: Durability) -> Position {
-        if durability == Durability::None { self.log.tip() } else { self.whole(self.scribe.durable()) }
+        if durability == Durability::None {
+            self.log.tip()
+        } else {
+            self.whole(self.scribe.durable(), Presence::Durable)
+        }
     }
 
     /// An entry counts only with its attachments.
-    fn whole(&self, written: Position) -> Position {
-        written.min(self.log.whole_tip())
+    fn whole(&self, written: Position, presence: Presence) -> Position {
+        written.min(self.log.whole_tip(presence))
     }
 
     pub fn stage(&mut self, wal: &mut Wal) {
@@ -162,9 +168,13 @@ impl ShardCopy {
 
     /// With `memory` durability, all that this copy has staged must have been written.
     pub fn poll(&mut self, now: Time, durability: Durability, wal: &mut Wal, events: &mut Vec<Event>) {
-        self.note_attachments();
+        self.log.note_attachments(&self.holdings);
         let durable = self.durable(durability);
-        let mirrored = if durability == Durability::Memory { self.whole(self.scribe.staged()) } else { durable };
+        let mirrored = if durability == Durability::Memory {
+            self.whole(self.scribe.staged(), Presence::Mirrored)
+        } else {
+            durable
+        };
         let progress = Progress { mirrored, durable };
         let is_sync_wanted = match &mut self.role {
             Role::Primary(primary) => {

@@ -8,8 +8,20 @@ use super::Event;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Holding {
-    Fetching { from: Option<SocketAddr> },
+    Fetching {
+        from: Option<SocketAddr>,
+    },
+    /// It would outlast the process, and is on its way to the disk.
+    Mirrored,
     Kept,
+}
+
+/// How safe a blob is on this copy, by the log's two marks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    Absent,
+    Mirrored,
+    Durable,
 }
 
 #[derive(Default)]
@@ -24,6 +36,18 @@ impl Holdings {
         self.0.get(&blob) == Some(&Holding::Kept)
     }
 
+    pub fn presence(&self, blob: BlobId) -> Presence {
+        match self.0.get(&blob) {
+            Some(Holding::Kept) => Presence::Durable,
+            Some(Holding::Mirrored) => Presence::Mirrored,
+            Some(Holding::Fetching { .. }) | None => Presence::Absent,
+        }
+    }
+
+    pub fn lacks(&self, blob: BlobId) -> bool {
+        self.presence(blob) == Presence::Absent
+    }
+
     /// With those that are being fetched.
     pub fn all(&self) -> impl Iterator<Item = BlobId> {
         self.0.keys().copied()
@@ -35,8 +59,14 @@ impl Holdings {
 
     pub fn keep(&mut self, blob: BlobId, from: Option<SocketAddr>, events: &mut Vec<Event>) {
         let fetching = Holding::Fetching { from };
-        if !self.has(blob) && self.0.insert(blob, fetching) != Some(fetching) {
+        if self.lacks(blob) && self.0.insert(blob, fetching) != Some(fetching) {
             events.push(Event::Keep { blob, from });
+        }
+    }
+
+    pub fn handle_mirrored(&mut self, blob: BlobId) {
+        if let Some(holding @ Holding::Fetching { .. }) = self.0.get_mut(&blob) {
+            *holding = Holding::Mirrored;
         }
     }
 

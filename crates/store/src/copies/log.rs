@@ -6,6 +6,8 @@ use bytes::Bytes;
 use upwell_protocol::BlobId;
 use upwell_protocol::replication::{Chunk, Entry, Position};
 
+use super::holdings::{Holdings, Presence};
+
 /// What an entry costs besides its records, in memory or in a frame, so that tiny ones count too.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
@@ -68,8 +70,8 @@ struct Slot {
 pub struct Attachment {
     pub index: u64,
     pub blob: BlobId,
-    /// It stays so if the blob is damaged later, since the entry may have been counted as saved by then.
-    has_come: bool,
+    /// The best so far. The blob may be damaged later, but the entry may have been counted as saved by then.
+    presence: Presence,
 }
 
 /// A snapshot, called the base, and the entries that follow it.
@@ -137,7 +139,7 @@ impl Log {
         let previous = entry.at.index - 1;
         assert!(self.position(previous).is_some(), "a log has no gaps, and its base is never taken back");
         self.truncate(previous);
-        let attachment = |&blob| Attachment { index: entry.at.index, blob, has_come: false };
+        let attachment = |&blob| Attachment { index: entry.at.index, blob, presence: Presence::Absent };
         self.attachments.extend(entry.attachments.iter().map(attachment));
         self.seal(entry.saved_index.min(previous));
         self.slots.push_back(Slot { offset: self.end_offset(), entry });
@@ -164,19 +166,19 @@ impl Log {
         self.attachments.iter()
     }
 
-    pub fn note_attachments(&mut self, has: impl Fn(BlobId) -> bool) {
-        self.attachments.iter_mut().for_each(|attachment| attachment.has_come |= has(attachment.blob));
+    pub fn note_attachments(&mut self, holdings: &Holdings) {
+        self.attachments.iter_mut().for_each(|it| it.presence = it.presence.max(holdings.presence(it.blob)));
     }
 
-    /// The end of what this copy has whole: the entry before the first whose attachment has yet to come.
-    pub fn whole_tip(&self) -> Position {
-        let lacking = self.attachments.iter().find(|attachment| !attachment.has_come);
+    /// The end of what this copy has whole: the entry before the first whose attachment is not yet so safe.
+    pub fn whole_tip(&self, presence: Presence) -> Position {
+        let lacking = self.attachments.iter().find(|attachment| attachment.presence < presence);
         lacking.map_or(self.tip(), |it| self.position(it.index - 1).expect("the base seals all before it"))
     }
 
     /// Gives up the rest, which this copy has never said that it has.
     pub fn keep_only_whole(&mut self) {
-        self.truncate(self.whole_tip().index);
+        self.truncate(self.whole_tip(Presence::Mirrored).index);
     }
 
     /// Makes the snapshot the base. Later entries stay if they follow from it.

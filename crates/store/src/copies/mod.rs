@@ -150,6 +150,14 @@ impl Copies {
         }
     }
 
+    /// A blob that is being kept would now outlast this process. That is enough to mirror an entry that carries it.
+    pub fn handle_blob_mirrored(&mut self, now: Time, blob: BlobId) {
+        if let Some(copy) = self.copies.get_mut(&blob.owner()) {
+            copy.handle_blob_mirrored(blob);
+            self.due = Some(now);
+        }
+    }
+
     /// More of the blob has come. However long the whole takes, a copy is not evicted while that goes on.
     pub fn handle_blob_advanced(&mut self, blob: BlobId) {
         self.copies.entry(blob.owner()).and_modify(|copy| copy.handle_blob_advanced(blob));

@@ -1,7 +1,7 @@
 //! Sees to it that a shard's blobs can be had again: by copying them before their records are saved, or by rebuilding them.
 
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Duration, Failure, Lsn, Map, Purpose, Value};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Durability, Duration, Failure, Lsn, Map, Purpose, Value};
 use upwell_store::tables::{Custody, Record};
 
 use super::reruns::Reruns;
@@ -43,9 +43,10 @@ impl Keeper {
     /// waits for the blob too, so this is only for one that is on its way. If others are waiting for saves, it is left
     /// until this node has written the blob: the copies will have had as long by the time that the record reaches them.
     fn attach(&mut self, cx: &mut Context, ledger: &Ledger, blob: &Blob) -> bool {
-        let is_attached = ledger.stopwatch.mean() >= QUICKEST_SAVE_TO_ATTACH
+        let spares_workers_the_disk = cx.view.charter.durability == Durability::Memory;
+        let is_attached = (spares_workers_the_disk || ledger.stopwatch.mean() >= QUICKEST_SAVE_TO_ATTACH)
             && cx.blobs.is_pushed(blob.id)
-            && (ledger.awaited().is_none() || cx.blobs.is_persisted(blob.id))
+            && (ledger.awaited().is_none() || cx.blobs.is_written(blob.id))
             && !cx.disks.may_lack(blob.size_bytes)
             && cx.copies.attach_blob(cx.now, blob.id);
         self.copying.insert(blob.id, is_attached);

@@ -45,7 +45,7 @@ impl Blobs {
     pub fn inherited(log: &Log, holdings: &Holdings) -> Self {
         let attachments = Attachments::inherited(log);
         let needed = attachments.blobs().map(|blob| (blob, true)).collect();
-        let missing = attachments.blobs().filter(|blob| !holdings.has(*blob)).map(|blob| (blob, Vec::new())).collect();
+        let missing = attachments.blobs().filter(|blob| holdings.lacks(*blob)).map(|blob| (blob, Vec::new())).collect();
         Self { needed, missing, attachments, ..Self::default() }
     }
 
@@ -113,7 +113,7 @@ impl Blobs {
         let held = holdings.kept().chain(self.attachments.blobs());
         self.leftovers = held.filter(|&blob| !self.is_needed(blob)).collect();
         self.needed.extend(self.leftovers.iter().map(|&blob| (blob, true)));
-        self.missing.extend(blobs.iter().filter(|&&blob| !holdings.has(blob)).map(|&blob| (blob, Vec::new())));
+        self.missing.extend(blobs.iter().filter(|&&blob| holdings.lacks(blob)).map(|&blob| (blob, Vec::new())));
         self.stage = Stage::Adopted;
     }
 
