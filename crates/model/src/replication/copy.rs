@@ -98,7 +98,7 @@ impl ShardCopy {
     }
 
     fn counted(&self, model: &Replication, written: Log) -> Position {
-        let is_held_back = self.whole(model) != self.log && !model.has(Defect::CountsAnEntryWithoutItsAttachment);
+        let is_held_back = model.attaches && !model.has(Defect::CountsAnEntryWithoutItsAttachment);
         if is_held_back { written.tip().min(self.whole(model).tip()) } else { written.tip() }
     }
 
