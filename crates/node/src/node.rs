@@ -419,16 +419,21 @@ impl Node {
                 self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_settled(blob))
             }
             BlobEvent::Missing(blob) => self.with_shard(now, blob.owner(), |shard, cx| shard.rebuild(cx, blob)),
-            BlobEvent::Freed(blob) if !self.shards.hold(blob) => {
+            BlobEvent::Freed(blob) if !self.is_needed(blob) => {
                 self.commons.blobs.discard(now, blob, &mut self.commons.outbox)
             }
             BlobEvent::Freed(_) => {}
         }
     }
 
+    /// Whether a shard or a copy here needs the blob, and so will say when it lets go. A copy may have begun to in this
+    /// very turn, so that the blobs have yet to hear of it.
+    fn is_needed(&self, blob: BlobId) -> bool {
+        self.shards.hold(blob) || self.commons.copies.is_keeping(blob)
+    }
+
     fn discard_if_unused(&mut self, now: Time, blob: BlobId) {
-        if self.shards.hold(blob) {
-            // The shard will say when it lets go.
+        if self.is_needed(blob) {
             return;
         }
         let may_yet_be_named = self.shards.get(blob.owner()).is_some_and(|shard| shard.may_yet_name(blob));

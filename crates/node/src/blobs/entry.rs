@@ -12,7 +12,7 @@ pub(super) struct Entry {
     pub persisted: bool,
     /// A copy of the blob's shard needs it, so it must be persisted and must stay.
     pub kept: bool,
-    /// A shard has let go of it since it was last stored, so its writer is not about to name it.
+    /// A shard has let go of it since it was last written here, so its writer is not about to name it.
     pub freed: bool,
     pub failure: Option<Failure>,
     /// Why its shard is having it copied.

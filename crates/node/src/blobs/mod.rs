@@ -130,6 +130,7 @@ impl Blobs {
 
     pub fn handle_stored(&mut self, now: Time, blob: BlobId, size_bytes: u64, view: Option<&View>, out: &mut Outbox) {
         self.downloads.cancel(now, blob, out);
+        self.entries.entry(blob).and_modify(|entry| entry.freed = false);
         let stock = Stock::whole(self.new_edition(), size_bytes);
         self.store(now, blob, stock, view, out);
     }
@@ -137,7 +138,7 @@ impl Blobs {
     fn store(&mut self, now: Time, blob: BlobId, stock: Stock, view: Option<&View>, out: &mut Outbox) {
         self.pulls.stop(blob);
         let entry = self.entries.entry(blob).or_default();
-        (entry.freed, entry.failure, entry.is_awaited) = (false, None, false);
+        (entry.failure, entry.is_awaited) = (None, false);
         entry.lacking.clear();
         if entry.present.is_some() {
             return;

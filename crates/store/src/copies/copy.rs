@@ -46,6 +46,10 @@ impl ShardCopy {
         self.log.keep_only_whole();
     }
 
+    pub fn is_keeping(&self, blob: BlobId) -> bool {
+        self.holdings.contains(blob)
+    }
+
     pub fn release_blobs(&mut self, events: &mut Vec<Event>) {
         self.holdings.retain(|_| false, events);
     }

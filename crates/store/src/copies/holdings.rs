@@ -36,6 +36,10 @@ impl Holdings {
         self.0.get(&blob) == Some(&Holding::Kept)
     }
 
+    pub fn contains(&self, blob: BlobId) -> bool {
+        self.0.contains_key(&blob)
+    }
+
     pub fn presence(&self, blob: BlobId) -> Presence {
         match self.0.get(&blob) {
             Some(Holding::Kept) => Presence::Durable,

@@ -142,6 +142,11 @@ impl Copies {
         self.due = Some(now);
     }
 
+    /// Whether the blob's latest event, which may be still to come, is [`Event::Keep`].
+    pub fn is_keeping(&self, blob: BlobId) -> bool {
+        self.copies.get(&blob.owner()).is_some_and(|copy| copy.is_keeping(blob))
+    }
+
     /// Answers [`Event::Keep`].
     pub fn handle_blob_kept(&mut self, now: Time, blob: BlobId) {
         if let Some(copy) = self.copies.get_mut(&blob.owner()) {
