@@ -298,6 +298,8 @@ impl Shards {
                 self.with(now, commons, id, |shard, cx| shard.reception().break_off(cx, session));
             }
         }
+        // If no record names it yet, no copy need have it, and its writer must be made to write it again.
+        self.with(now, commons, blob.owner(), |shard, _| shard.handle_blob_settled(blob));
     }
 
     /// The node has closed the session itself.

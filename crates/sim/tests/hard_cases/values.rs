@@ -104,3 +104,18 @@ fn an_actor_whose_replay_needs_a_lost_value_dies_rather_than_go_on_from_another_
         Ok(())
     });
 }
+
+fn late_put(library: &mut Library) -> Scene {
+    let script = library.add(Function::of([Compute(PAUSE / 8), Put { large: true, export: None }, Get(vec![0])]));
+    Scene { script, star: script }
+}
+
+#[test]
+fn a_put_whose_only_file_rots_before_it_is_copied_is_written_again() {
+    stage(late_put, |sim, _| {
+        sim.strike(Fault::StallBlobs(PAUSE / 4));
+        sim.run_for(PAUSE / 6)?;
+        sim.strike(Fault::RotBlobs(HOME));
+        finish_work(sim)
+    });
+}
