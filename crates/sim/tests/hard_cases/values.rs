@@ -5,7 +5,7 @@ use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Fault, HostId, Promise, finish_work};
 
-use crate::{AWAY, GO_AWAY, PATIENCE, PAUSE, destroy, run_until_started, stage, stage_unaudited};
+use crate::{AWAY, GO_AWAY, HOME, PATIENCE, PAUSE, destroy, run_until_started, stage, stage_unaudited};
 
 /// Has one task read a result, destroys the machine that made it, and has the driver read it too.
 fn reread_after_loss(maker: Function, expect: impl Fn(&[Failure]) -> bool) {
