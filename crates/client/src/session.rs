@@ -146,7 +146,8 @@ impl Session {
         let mut blobs = Vec::new();
         let value = self.author.stage(host, payload, || digest, &mut blobs)?;
         let (is_code, is_large) = (purpose == Purpose::Code, value.blob().is_some());
-        let made = self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, is_code })?;
+        let made =
+            self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, kind: purpose.into() })?;
         let object = self.own(&made, made.id.result(0));
         // It may be refused, and must then not be remembered as stored.
         if is_code && is_large && self.author.saves {

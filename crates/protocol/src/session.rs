@@ -73,8 +73,7 @@ pub enum Op {
         id: TaskId,
         value: Value,
         digest: Digest,
-        /// Its process will go on using it whether or not it was refused, so it is not refused if it is inline.
-        is_code: bool,
+        kind: PutKind,
     },
     /// Takes a hold on objects whose IDs came from inside a value, or from outside the engine. A step need not do this
     /// for refs inside its arguments or inside values that it reads, since those outlive it anyway.
@@ -191,6 +190,15 @@ pub enum Op {
     KeepRecording {
         name: String,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PutKind {
+    Value,
+    /// The arguments of a submission that follows, which were too large for it. Nothing else will be given the ref.
+    Arguments,
+    /// Its process will go on using it whether or not it was refused, so it is not refused if it is inline.
+    Code,
 }
 
 impl Op {

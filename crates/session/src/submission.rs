@@ -1,6 +1,6 @@
 //! Makes new things, learns their true IDs, and waits as long as the promises require.
 
-use upwell_protocol::session::{Branch, Op};
+use upwell_protocol::session::{Branch, Op, PutKind};
 use upwell_protocol::{CallerId, Cancel, Failure, ObjectId, TaskId, Time};
 
 use crate::operation::ready;
@@ -54,6 +54,16 @@ pub enum Purpose {
     Argument,
     /// As an argument, but it outlives the current step.
     Code,
+}
+
+impl From<Purpose> for PutKind {
+    fn from(purpose: Purpose) -> Self {
+        match purpose {
+            Purpose::Shown => PutKind::Value,
+            Purpose::Argument => PutKind::Arguments,
+            Purpose::Code => PutKind::Code,
+        }
+    }
 }
 
 /// What a submission inherits from whoever makes it.

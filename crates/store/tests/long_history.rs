@@ -43,7 +43,7 @@ impl Shard {
         shard.apply(Record::Submit { by: By::Lease { caller: CALLER, number: 1, driver: true }, spec: spec.into() });
         let by = By::Step { step: StepId { job: TASK, index: 0 }, slot: None };
         for put in puts() {
-            shard.apply(Record::Put { by, id: put.task, value: Value::done(), program: None });
+            shard.apply(Record::Put { by, id: put.task, value: Value::done(), program: None, is_arguments: false });
             shard.apply(Record::Hold {
                 routes: Vec::new(),
                 by,

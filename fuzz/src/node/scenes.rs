@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use upwell_node::Input;
-use upwell_protocol::session::{Finish, Op, Request};
+use upwell_protocol::session::{Finish, Op, PutKind, Request};
 use upwell_protocol::{Digest, Duration, Extras, Flow, Kind, SessionId, Spec, TaskId, Value};
 
 use super::cluster::Cluster;
@@ -26,7 +26,11 @@ pub fn play(cluster: &mut Cluster, node: usize, draws: &mut Draws) -> Option<()>
     let (kind, length) = (draws.below(4), draws.below(6));
     let mut scene = Scene { cluster, draws };
     let id = scene.next_id(driver)?;
-    scene.send(driver, None, Op::Put { id, value: Value::inline("code"), digest: Digest::default(), is_code: true })?;
+    scene.send(
+        driver,
+        None,
+        Op::Put { id, value: Value::inline("code"), digest: Digest::default(), kind: PutKind::Code },
+    )?;
     let task = Spec { kind: Kind::Task(plain_demand(1)), needs: vec![id.result(0)], ..declared()? };
     match kind {
         0 => scene.burst(driver, &task, length),

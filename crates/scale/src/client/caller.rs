@@ -1,6 +1,6 @@
 //! What the threads of one process share: its session, its clock and its sockets.
 
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{Op, PutKind};
 use upwell_protocol::{
     ActorOptions, Blob, Body, CallerId, Demand, Digest, Duration, INLINE_LIMIT_BYTES, Kind, Map, Name, ObjectId,
     Resources, SessionId, Spec, Time, Value, codec,
@@ -129,7 +129,7 @@ impl Caller {
         }
         let (id, value) =
             (self.session.next_id(), self.pack(Datum { size_bytes: function.code_bytes(), ..Datum::default() }, cx));
-        let (put, blobs) = (Op::Put { id, value, digest: Digest::default(), is_code: true }, self.take_blobs());
+        let (put, blobs) = (Op::Put { id, value, digest: Digest::default(), kind: PutKind::Code }, self.take_blobs());
         self.session.propose(self.clock, Default::default(), Purpose::Code, put, blobs);
         self.code.insert(function.label(), id.result(0));
         id.result(0)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 
-use upwell_protocol::session::{Op, Run};
+use upwell_protocol::session::{Op, PutKind, Run};
 use upwell_protocol::{Duration, Map, ObjectId, Spec, TaskId, Time};
 use upwell_session::{
     self as session, Confirmation, Get, Got, Operation, Progress, Proposal, Purpose, Question, Session, Ticket, Wait,
@@ -140,7 +140,7 @@ impl Thread {
             Want::Put(datum) => {
                 let (id, digest) = (caller.session.next_id(), digest_of(&datum.word.to_le_bytes()));
                 let value = caller.pack(datum, cx);
-                return self.propose(id, Op::Put { id, value, digest, is_code: false }, caller);
+                return self.propose(id, Op::Put { id, value, digest, kind: PutKind::Value }, caller);
             }
             Want::Get(objects) => return Awaited::Get(Get::new(self.context, objects, None)),
             Want::Wait(object, timeout) => {

@@ -4,7 +4,7 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::Serialize;
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{Op, PutKind};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Duration, Map, ObjectId, TaskId, Time, Value, codec, earliest};
 use upwell_session::{ChannelId, Fault, Output, Purpose, Role, Session, Signal, Staged, Urgency};
 
@@ -78,7 +78,7 @@ impl Caller {
             let (id, datum) = (self.session.next_id(), Datum { number: function.0 as u64, inner: None });
             let (value, digest) = (Value::inline(codec::encode(&datum)), Digest::default());
             cx.oracle.put(id, None, 0, digest, datum);
-            let put = Op::Put { id, value, digest, is_code: true };
+            let put = Op::Put { id, value, digest, kind: PutKind::Code };
             self.session.propose(cx.now(), Default::default(), Purpose::Code, put, Vec::new());
             id.result(0)
         })

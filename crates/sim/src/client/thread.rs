@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::{Op, Run};
+use upwell_protocol::session::{Op, PutKind, Run};
 use upwell_protocol::{
     ActorOptions, Cancel, Demand, Digest, Duration, Flow, Kind, Name, ObjectId, ShardId, Spec, TaskId, Time, UNIT,
     Yield,
@@ -293,8 +293,9 @@ impl Thread {
 
             Instruction::Put { large, export } => {
                 let inner = export.and_then(|slot| memory.slots[slot]);
-                self.put(inner, *large, caller, cx);
+                self.put(inner, *large, PutKind::Value, caller, cx);
             }
+            Instruction::PutArguments => self.put(None, true, PutKind::Arguments, caller, cx),
             Instruction::Task(invocation, placement) => {
                 let kind = Kind::Task(demand(self.wish, memory, UNIT, *placement, invocation.function, cx));
                 self.invoke(Some(kind), invocation, cx.library[invocation.function].returns(), caller, cx);
@@ -413,11 +414,11 @@ impl Thread {
         Submitter { program, step: self.context.step, instruction: self.next - 1, token: self.token() }
     }
 
-    fn put(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
+    fn put(&mut self, inner: Option<ObjectId>, large: bool, kind: PutKind, caller: &mut Caller, cx: &mut Context) {
         let (id, datum) = (caller.session.next_id(), Datum { number: self.token(), inner });
         let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
         cx.oracle.put(id, self.context.step, self.next - 1, digest, datum);
-        self.propose(Op::Put { id, value, digest, is_code: false }, id, vec![id.result(0)], caller, cx);
+        self.propose(Op::Put { id, value, digest, kind }, id, vec![id.result(0)], caller, cx);
     }
 
     fn yield_item(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {

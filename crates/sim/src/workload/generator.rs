@@ -213,7 +213,7 @@ impl Generator {
         let (placement, pause) = (self.soft_placement(), self.rng.span_ms(500..=6_000));
         let (declared, large) = (self.rng.percent(60), self.rng.percent(80));
         let compute = Instruction::Compute(self.compute_time());
-        let scene = match self.rng.below(11) {
+        let scene = match self.rng.below(12) {
             0 | 1 => {
                 let link = Function { declared, large, ..Function::of([compute]) };
                 scenes::chain(&mut self.library, self.rng.within(2..=10), link, placement, pause)
@@ -232,6 +232,11 @@ impl Generator {
             9 | 10 => {
                 let (size, run_time) = (self.rng.within(20..=80), Duration::from_micros(self.rng.below(150) as u64));
                 scenes::flurry(&mut self.library, size, declared, run_time, placement)
+            }
+            11 => {
+                let body = if declared { vec![] } else { vec![Instruction::Unseeded] };
+                let task = Function { declared, large: self.rng.percent(30), ..Function::of(body) };
+                scenes::large_arguments(&mut self.library, task, placement, pause / 4)
             }
             5 if workers_crash => scenes::crasher(&mut self.library),
             _ => {

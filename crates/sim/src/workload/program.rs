@@ -74,6 +74,8 @@ pub enum Instruction {
         large: bool,
         export: Option<Slot>,
     },
+    /// Adds a slot, for the large arguments of one task. That must follow, and then the release of the slot.
+    PutArguments,
     /// Adds a slot for each result.
     Task(Invocation, Placement),
     /// Adds a slot for the handle. A named actor is detached, and adds another for whether its name was free.

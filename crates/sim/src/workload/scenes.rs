@@ -154,6 +154,22 @@ pub fn flurry(library: &mut Library, size: usize, declared: bool, run_time: Dura
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// Batches of tasks, each with large arguments of its own.
+pub fn large_arguments(library: &mut Library, task: Function, placement: Placement, pause: Duration) -> Scene {
+    const BATCHES: usize = 4;
+    const TASKS_PER_BATCH: usize = 3;
+    let (star, mut body) = (library.add(task), Vec::new());
+    for batch in 0..BATCHES {
+        let slots = (batch * TASKS_PER_BATCH..(batch + 1) * TASKS_PER_BATCH).map(|nth| 2 * nth);
+        body.push(BeginBatch);
+        body.extend(
+            slots.clone().flat_map(|slot| [PutArguments, Task(star.with(&[slot], &[]), placement), Release(slot)]),
+        );
+        body.extend([Compute(pause / 100), EndBatch, Get(slots.map(|slot| slot + 1).collect()), Compute(pause)]);
+    }
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// The driver waits for one result that is saved, and is told of others that nobody has waited to see saved.
 pub fn poller(library: &mut Library, rounds: usize) -> Scene {
     let star = library.add(Function::of([Compute(Duration::from_millis(3)), Unseeded]));

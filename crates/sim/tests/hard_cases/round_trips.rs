@@ -1,8 +1,8 @@
 //! What common operations cost between machines, in simulated time. The unit is a save, which is one round trip.
 
 use upwell_protocol::{Duration, NodeId, Placement};
-use upwell_sim::workload::{Function, Instruction, Instruction::*, Library};
-use upwell_sim::{Detail, Promise, Setup, Simulation};
+use upwell_sim::workload::{Function, Instruction, Instruction::*, Library, scenes};
+use upwell_sim::{Detail, Fault, Promise, Setup, Simulation};
 
 use crate::{HOME, PATIENCE};
 
@@ -99,6 +99,20 @@ fn a_small_value_whose_ref_comes_in_a_result_is_read_without_asking_for_it() {
 fn a_large_value_is_copied_and_saved_in_one_round_trip() {
     let trips = round_trips(|_, nth| vec![Put { large: true, export: None }, Release(nth)]);
     assert!(trips < 1.2, "{trips}");
+}
+
+#[test]
+fn the_large_arguments_of_brief_tasks_in_a_batch_are_freed_before_they_would_be_copied() {
+    let mut library = Library::default();
+    let pause = Duration::from_millis(1_500);
+    let scene = scenes::large_arguments(&mut library, Function::default(), Placement::Anywhere, pause);
+    let mut sim = Simulation::new(Setup::plain(0, 3), library, Detail::Faults);
+    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).unwrap();
+    sim.start_driver(scene.script, HOME);
+    // Until the first batch has run, nobody knows that the tasks are brief.
+    sim.run_for(pause).unwrap();
+    sim.strike(Fault::StallBlobs(PATIENCE * 2));
+    assert!(sim.run_until(PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap(), "{}", sim.describe());
 }
 
 #[test]

@@ -44,6 +44,10 @@ pub enum Record {
         /// As in [`super::Marks`], which matter only to the primary that wrote this.
         #[serde(skip)]
         program: Option<CallerId>,
+        /// It is a driver's, and stands for the arguments of one submission. That may start before its own record is
+        /// saved, and so it may before this one is.
+        #[serde(skip)]
+        is_arguments: bool,
     },
     Hold {
         by: By,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{CallerId, Failure, Kind, Lsn, ObjectId, Placement, Spec, TaskId, Value};
+use upwell_protocol::{Failure, Kind, Lsn, ObjectId, Placement, Spec, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job::{Answer, Job};
@@ -88,10 +88,10 @@ pub(super) fn refuse(d: &mut Delivery, by: By, spec: &Spec, failure: &Failure) {
     objects.release_all(spec.creates());
 }
 
-pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value, program: Option<CallerId>) {
+pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value, marks: Marks) {
     let blob = admit_copied(d.tables, &value);
     create(d.tables, by, id, [id.result(0)], None);
-    d.tables.objects.seal(id.result(0), value, Marks { program, ..Marks::at(d.lsn) });
+    d.tables.objects.seal(id.result(0), value, marks);
     d.tables.objects.release_all(blob.into_iter().chain([id.result(0)]));
 }
 

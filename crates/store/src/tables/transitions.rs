@@ -19,7 +19,10 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
     match record {
         Record::Submit { by, spec } => submissions::submit(d, by, spec),
         Record::Refuse { by, spec, failure } => submissions::refuse(d, by, &spec, &failure),
-        Record::Put { by, id, value, program } => submissions::put(d, by, id, value, program),
+        Record::Put { by, id, value, program, is_arguments } => {
+            let marks = if is_arguments { Marks::default() } else { Marks { program, ..Marks::at(d.lsn) } };
+            submissions::put(d, by, id, value, marks)
+        }
         Record::Hold { by, objects, routes } => {
             let route_of = |id: &ObjectId| Some((*id, &routes.iter().find(|(owner, _)| *owner == id.owner())?.1));
             let routed: Vec<_> = objects.iter().filter_map(route_of).collect();

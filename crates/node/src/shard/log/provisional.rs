@@ -1,7 +1,9 @@
 //! Blobs that records name already, though no copy has been sent them.
 //!
-//! A program that runs ahead often makes a large value, reads it and drops it before anything has to be saved. A log
-//! entry is kept whole or not at all, so a blob that is made and freed within one is in no state that could be
+//! A program that runs ahead often makes a large value, reads it and drops it before anything has to be saved. So
+//! does a driver that passes large arguments to brief tasks in a batch.
+//!
+//! A log entry is kept whole or not at all, so a blob that is made and freed within one is in no state that could be
 //! recovered, and need never be copied. Those that are still alive when the entry closes become its attachments.
 
 use std::collections::BTreeMap;
@@ -16,6 +18,8 @@ const MAX_WINDOWS: u64 = 16;
 const BYTES_PER_US_OF_GRACE: u64 = 1_000;
 /// ...and for this long at most.
 const MAX_GRACE: Duration = Duration::from_millis(16);
+/// Most such tasks end between two flushes, however small their arguments.
+const BRIEF_TASK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct ProvisionalBlobs {
@@ -35,6 +39,16 @@ impl ProvisionalBlobs {
     /// How much may be provisional, or on its way.
     pub fn limit_bytes(cx: &Context, shard: ShardId) -> u64 {
         MAX_WINDOWS * cx.blobs.window_to_replicas_bytes(cx.outbox.me, shard, cx.view)
+    }
+
+    /// Whether a blob is worth keeping from the copies, for the sake of a task of this length that will free it.
+    pub fn would_outlast(blob: &Blob, takes: Duration) -> bool {
+        takes <= Self::grace(blob.size_bytes).max(BRIEF_TASK)
+    }
+
+    /// How long a flush waits for so many bytes to be freed.
+    fn grace(size_bytes: u64) -> Duration {
+        Duration::from_micros(size_bytes / BYTES_PER_US_OF_GRACE).min(MAX_GRACE)
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -81,7 +95,7 @@ impl ProvisionalBlobs {
 
     /// When to stop delaying, unless that waits for a save.
     pub fn flush_at(&self, flushed: Lsn) -> Option<Time> {
-        let grace = Duration::from_micros(self.total_bytes / BYTES_PER_US_OF_GRACE).min(MAX_GRACE);
+        let grace = Self::grace(self.total_bytes);
         let since = self.due_since.filter(|_| self.sent.is_none_or(|(_, end)| end > flushed))?;
         Some(if self.is_hurried { since } else { since + grace })
     }

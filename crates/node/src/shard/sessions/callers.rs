@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use upwell_protocol::session::Request;
-use upwell_protocol::{CallerId, Lsn, Map, SessionId, Time};
+use upwell_protocol::session::{Op, PutKind, Request};
+use upwell_protocol::{Blob, CallerId, Duration, Lsn, Map, ObjectId, SessionId, Time};
+
+use crate::shard::log::ProvisionalBlobs;
 
 pub(crate) struct Callers {
     /// The last ID given out.
@@ -20,6 +22,10 @@ pub(crate) struct Caller {
     pub driver: bool,
     /// Its latest submission was part of a program that runs ahead.
     pub runs_ahead: bool,
+    /// The code of its latest submission, if that was a task in a driver's batch.
+    pub batched_task: Option<ObjectId>,
+    /// How long another such should run, as of its latest put. `None` too if others are waiting for the shard's saves.
+    pub next_task_time: Option<Duration>,
     /// Its welcome, which nothing may overtake, waits for the log to be saved this far.
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
@@ -31,11 +37,20 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// Whether a driver's request has a blob that may well be freed before anything needs it to be saved.
+    pub fn may_put_off_copying(&self, op: &Op) -> bool {
+        let Op::Put { value, kind: PutKind::Arguments, .. } = op else { return self.runs_ahead };
+        let outlasts_task = |(blob, takes): (&Blob, _)| ProvisionalBlobs::would_outlast(blob, takes);
+        self.runs_ahead || value.blob().zip(self.next_task_time).is_some_and(outlasts_task)
+    }
+
     fn new(id: CallerId) -> Self {
         Caller {
             id,
             driver: false,
             runs_ahead: false,
+            batched_task: None,
+            next_task_time: None,
             welcomed_at: Lsn(0),
             backlog: VecDeque::new(),
             closed: None,

@@ -25,6 +25,8 @@ const HABIT_READS: u8 = 2;
 const RECENT_RESULTS: usize = 3;
 /// A caller has company if another has submitted this lately. Otherwise there is probably no save to share.
 const COMPANY: Duration = Duration::from_millis(2);
+/// A caller is alone if no other has waited for a submission for this long.
+const SOLITUDE: Duration = Duration::from_secs(1);
 const CALLEES_PER_SESSION: usize = 64;
 
 #[derive(Default)]
@@ -82,6 +84,11 @@ impl Pairing {
         }
         let will_wait = unread.iter().any(|it| self.expected.contains(&it.result));
         if will_wait && other.is_some_and(|(_, at)| now - at <= COMPANY) { now + SHARING_WAIT } else { AT_ONCE }
+    }
+
+    /// Whether this caller could hold up the shard's saves, and probably keep nobody else waiting.
+    pub fn is_alone(&self, now: Time, session: SessionId) -> bool {
+        self.submitters.into_iter().flatten().all(|(submitter, at)| submitter == session || now - at >= SOLITUDE)
     }
 
     pub fn handle_confirmed(&mut self, now: Time, session: SessionId) {

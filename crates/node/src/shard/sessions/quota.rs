@@ -1,7 +1,7 @@
 //! Keeps requests from filling the disks of a shard's copies. One that does not fit waits a moment for room, and is
 //! then refused: what it would have made is an error instead. A checkpoint that does not fit is left out.
 
-use upwell_protocol::session::{Op, Request, Stage, Warning};
+use upwell_protocol::session::{Op, PutKind, Request, Stage, Warning};
 use upwell_protocol::{Body, Duration, Failure, Kind, Need, SessionId, Time, Value};
 use upwell_store::tables::Record;
 
@@ -145,7 +145,7 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
             let size_bytes = spec.args.len() as u64;
             cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need_of(size_bytes)).filter(|_| may_refuse)
         }
-        Op::Put { value, is_code, .. } if !is_code || value.blob().is_some() => {
+        Op::Put { value, kind, .. } if *kind != PutKind::Code || value.blob().is_some() => {
             shortage_for(cx, desk, value, need_of(bytes_of(value)))
         }
         Op::Yield(yielded) => for_results(yielded.item.as_slice()),

@@ -101,10 +101,15 @@ impl Reception<'_> {
         }
         if let Op::Submit { spec, .. } = &request.op {
             caller.runs_ahead = spec.runs_ahead;
+            caller.batched_task = spec.code().filter(|_| caller.driver && !request.confirm && spec.callee().is_none());
+        } else if let Op::Put { .. } = &request.op {
+            let task = caller.batched_task.filter(|_| self.desk.pairing.is_alone(cx.now, session));
+            let run_time = self.desk.executor.run_times.estimate(task);
+            caller.next_task_time = run_time.is_known.then(|| run_time.expected());
         }
         if let Op::Put { value, .. } = &request.op
             && !caller.backlog.is_empty()
-            && !(caller.runs_ahead && may_be_provisional(cx, caller.id, value))
+            && !(caller.may_put_off_copying(&request.op) && may_be_provisional(cx, caller.id, value))
             && !cx.disks.may_lack(value.blob().map_or(0, |blob| blob.size_bytes))
         {
             self.desk.keeper.copy_ahead(cx, self.desk.ledger, value);
@@ -161,11 +166,16 @@ impl Reception<'_> {
                 Ruling::Refuse(failure) => Some(failure),
             };
             let (Desk { ledger, executor, keeper, .. }, request) = (&mut self.desk, &caller.backlog[0]);
-            let runs_ahead =
-                || if caller.driver { caller.runs_ahead } else { executor.sight_of(ledger, session).is_ahead() };
+            let may_put_off = || {
+                if caller.driver {
+                    caller.may_put_off_copying(&request.op)
+                } else {
+                    executor.sight_of(ledger, session).is_ahead()
+                }
+            };
             if !blobs.is_empty()
                 && !is_repeat
-                && runs_ahead()
+                && may_put_off()
                 && !keeper.put_off_copying(cx, ledger, Waiter::Session(session), values_of(request))
             {
                 return;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{Child, Op, Reply, Request, Stage};
+use upwell_protocol::session::{Child, Op, PutKind, Reply, Request, Stage};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
     Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, Lsn, ObjectId, Placement, SessionId, Spec,
@@ -140,14 +140,16 @@ impl Desk<'_> {
                     channel::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
                 }
             }
-            Op::Put { id, value, digest, .. } => {
+            Op::Put { id, value, digest, kind } => {
                 let refusal = if let Body::Failure(failure) = &value.body { Some(failure.clone()) } else { None };
                 let program = match self.sight_ahead(asker).unwrap_or(reader.sight) {
                     Sight::Ahead(program) => Some(program),
                     Sight::Driver => Some(id.caller),
                     _ => None,
                 };
-                self.make(cx, asker, id, (digest, Asks::Put), None, |by, _| Record::Put { by, id, value, program });
+                let is_arguments = kind == PutKind::Arguments && reader.sight == Sight::Driver && refusal.is_none();
+                let put = |by, _| Record::Put { by, id, value, program, is_arguments };
+                self.make(cx, asker, id, (digest, Asks::Put), None, put);
                 refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
             Op::Hold(objects) => self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, objects)),

@@ -53,7 +53,7 @@ impl Keeper {
         is_attached
     }
 
-    /// For the values of one request of a program that runs ahead. Lets its record name them without copying them yet,
+    /// For the values of one request, which may soon be freed. Lets its record name them without copying them yet,
     /// if it can. Returns false if the request had better wait for earlier ones to be copied.
     pub fn put_off_copying<'a>(
         &mut self,

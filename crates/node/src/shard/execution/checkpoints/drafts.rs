@@ -97,7 +97,7 @@ impl Drafts {
                 return None;
             }
             if let Some((id, value)) = capture.base.clone() {
-                ledger.commit(cx, Record::Put { by: *lease, id, value, program: None });
+                ledger.commit(cx, Record::Put { by: *lease, id, value, program: None, is_arguments: false });
             }
             let (step, state) = (point.step, capture.state.clone());
             let record = match point.covered {
