@@ -17,9 +17,8 @@ pub const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// for a machine to boot.
 pub const RETURN_PATIENCE: Duration = Duration::from_secs(300);
 
-/// With `memory` durability, how long a sync is put off while nobody is waiting for it. One that somebody does wait
-/// for would queue behind such syncs, if they were frequent.
-pub const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(20);
+/// With `memory` durability, how long a sync is put off while nobody is waiting for it.
+pub const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(5);
 /// How long the disk is quiet before an empty frame records that all before it was synced.
 pub const SEAL_DELAY: Duration = Duration::from_millis(100);
 

@@ -5,9 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
 use upwell_protocol::session::Reply;
-use upwell_protocol::{
-    BlobId, Durability, Duration, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, earliest,
-};
+use upwell_protocol::{BlobId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Effect, Record, Tables};
 
 use super::flush::{AT_ONCE, FlushTimer, LAZY_FLUSH};
@@ -37,10 +35,7 @@ pub(crate) struct Ledger {
     pub private: PrivateChildren,
     pub provisional: ProvisionalBlobs,
     pub snapshots: Snapshots,
-    /// Times the first mark.
     pub stopwatch: Stopwatch,
-    /// Times the second, where somebody waits for it and there are two.
-    sync_stopwatch: Stopwatch,
     gate: Gate<Deferred>,
     /// By the value or the blob that each lacks.
     parked: Map<ObjectId, Vec<Waiter>>,
@@ -97,7 +92,6 @@ impl Ledger {
             provisional: ProvisionalBlobs::default(),
             snapshots,
             stopwatch: Stopwatch::default(),
-            sync_stopwatch: Stopwatch::default(),
             gate: Gate::new(),
             parked: Map::default(),
             effects: Vec::new(),
@@ -119,11 +113,6 @@ impl Ledger {
 
     pub fn has_reached(&self, mark: Mark, lsn: Lsn) -> bool {
         self.reached.is_some_and(|reached| reached.of(mark) >= lsn.max(self.inherited))
-    }
-
-    /// How long a letter has lately waited for its save.
-    pub fn save_time(&self) -> Duration {
-        self.stopwatch.mean().max(self.sync_stopwatch.mean())
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -279,7 +268,6 @@ impl Ledger {
         if let Some(took) = self.stopwatch.poll(cx.now, self.reached.map(|reached| reached.mirrored)) {
             cx.chronicle.totals.saves.note(took);
         }
-        self.sync_stopwatch.poll(cx.now, self.reached.map(|reached| reached.saved));
         let is_due = |deadline: Option<Time>| deadline.is_some_and(|at| at <= cx.now);
         let is_snapshot_due = is_due(self.snapshots.deadline());
         let is_delayed =
@@ -290,9 +278,8 @@ impl Ledger {
             self.stopwatch.handle_flushed(cx.now, self.appended);
             self.snapshots.handle_flushed(cx, self.shard, &self.tables);
         }
-        if self.flush_timer.poll_sync() && cx.view.charter.durability == Durability::Memory {
+        if self.flush_timer.poll_sync() {
             cx.copies.hasten_sync(cx.now, self.shard);
-            self.sync_stopwatch.handle_flushed(cx.now, self.flush_timer.flushed());
         }
         if is_snapshot_due {
             self.attach_provisional_blobs(cx);

@@ -323,7 +323,7 @@ impl Placer {
             self.place_since(cx, ledger, executor, job, since);
         }
         self.starvation.poll(cx, ledger, executor);
-        executor.staffing.local.set_save_time(ledger.save_time());
+        executor.staffing.local.set_save_time(ledger.stopwatch.mean());
         pass_to_helpers(cx, ledger, &mut executor.staffing.local);
         let local = &executor.staffing.local;
         if self.reporter.deadline(local) <= cx.now {
