@@ -42,7 +42,8 @@ re-run that is merely slow must not let another caller in early. That is why `is
 while more than 32 calls are unsaved, and another caller must get in. Only one named case was aimed at that. The simulator now counts,
 from the wire, how far ahead of the log each direct call is made, and whether its session had ended.
 Seed 579 then catches that bug (`speculate-past-the-window`), and seed 130 a `wait` that does not end the session
-(`speculate-past-a-wait`). The command is `python3 crates/sim/plant_bugs.py NAME`.
+(`speculate-past-a-wait`). The command is `python3 crates/sim/plant_bugs.py NAME`. The four older bugs that are planted in this
+mechanism are still caught, but two of them rarely: by seeds 2351 and 4011. So the script now tries 6,000 seeds, not 3,000.
 
 **Cost.** None that we can measure. This is useful utilisation in five runs of each commit, taken in turn on an otherwise idle virtual
 machine of 32 cores, whose host had other tenants and took 11 s from the worst run:

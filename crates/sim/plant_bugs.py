@@ -1,6 +1,6 @@
 """Shows that the simulator can fail: plants one bug at a time in a copy of the engine, and expects a seed to catch it.
 
-python3 crates/sim/plant_bugs.py [--seeds 0..3000] [--threads N] [NAME ...]
+python3 crates/sim/plant_bugs.py [--seeds 0..6000] [--threads N] [NAME ...]
 """
 
 import argparse
@@ -301,7 +301,7 @@ def first_failure(workspace: Path, seeds: range, threads: int, *flags: str) -> s
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(BUGS))
-    parser.add_argument("--seeds", default="0..3000")
+    parser.add_argument("--seeds", default="0..6000")
     parser.add_argument("--threads", type=int, default=os.cpu_count())
     options = parser.parse_args()
     seeds = range(*map(int, options.seeds.split("..")))
