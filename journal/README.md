@@ -52,7 +52,8 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
 
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·
-[Slurm, Kubernetes and wheels](deployment.md) · [what a panic costs](panics.md) · [pinning the formats](formats.md)
+[Slurm, Kubernetes and wheels](deployment.md) · [node logs, spot machines and jobs' progress](operating.md) ·
+[what a panic costs](panics.md) · [pinning the formats](formats.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) ·
 [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md)

@@ -16,7 +16,7 @@ import pytest
 from selenium import webdriver
 
 import upwell
-from support import UPWELL, Counter, echo, kill_node_of, until
+from support import UPWELL, Counter, echo, kill_node_of, once_exists, until
 
 
 @contextlib.contextmanager
@@ -97,7 +97,7 @@ def test_a_browser_shows_a_node_die_and_the_cluster_recover(own_cluster, browser
 
         kill_node_of(own_cluster, counter)
         until(lambda: is_shown("#health", "3 of 4 nodes up") and is_shown("#events", "Counter was restored"))
-        until(lambda: is_shown("#events", "all its copies again") and is_shown("#copies", "every shard has its copies"))
+        until(lambda: is_shown("#events", "all its copies again") and is_shown("#copies", "all data has its copies"))
         assert len(re.findall(r"Node \w+ died", text_of(browser, "#events"))) == 1
         assert len(browser.find_elements("css selector", "#nodes .down")) == 1
         until(lambda: text_of(browser, "#actors tr:last-child td:last-child") == "1")
@@ -105,6 +105,87 @@ def test_a_browser_shows_a_node_die_and_the_cluster_recover(own_cluster, browser
         browser.find_element("css selector", "#ask input").send_keys(stuck.hex() + "\n")
         until(lambda: "which no node has" in text_of(browser, "#explanation"))
         assert browser.get_log("browser") == []
+
+
+def rows_of(browser, table):
+    script = (
+        "return [...document.querySelector(arguments[0]).rows].map(row => [...row.cells].map(it => it.textContent))"
+    )
+    return {cells[0]: cells[1:] for cells in browser.execute_script(script, table)[1:]}
+
+
+def test_a_browser_shows_each_jobs_progress_and_output_and_what_it_uses(own_cluster, browser, tmp_path):
+    own_cluster.up(2, 1, "--gpus", 1)
+    (tmp_path / "earlier.py").write_text("import upwell; upwell.get([upwell.remote(lambda: 1).remote()])")
+    own_cluster.command("submit", "--wait", tmp_path / "earlier.py")
+    upwell.init(own_cluster.address)
+
+    @upwell.remote
+    def score(number):
+        if number < 3:
+            raise ValueError(number)
+        print(f"<b>scored</b> {number}")
+
+    upwell.wait([score.remote(number) for number in range(10)], num_returns=10)
+    holders = [once_exists.options(num_gpus=1).remote(tmp_path / "go") for _ in range(5)]
+
+    def progress_of(function):
+        return next((cells[1:5] for name, cells in rows_of(browser, "#progress").items() if function in name), None)
+
+    with dashboard("--dir", own_cluster.directory) as link:
+        browser.get(link)
+        until(lambda: progress_of("once_exists") == ["0 of 5", "2", "3", ""])
+        assert progress_of("score") == ["7 of 10", "", "", "3"]
+        assert [cells[0] for cells in rows_of(browser, "#jobs").values()] == ["running", "ended"]
+        resources = until(lambda: "2 of 2 reserved" in (text := text_of(browser, "#resources")) and text)
+        assert re.search(r"Memory[\d.]+ .B of [\d.]+ GB.*Disk[\d.]+ .B free", resources)
+
+        until(lambda: "<b>scored</b> 9" in text_of(browser, "#prints"))
+        browser.find_element("css selector", "#filter").send_keys("</b> 4")
+        until(lambda: text_of(browser, "#prints").count("scored") == 1)
+
+        (tmp_path / "go").touch()
+        upwell.get(holders)
+        until(lambda: progress_of("once_exists") == ["5 of 5", "", "", ""])
+        press = "new PointerEvent('pointerdown', {bubbles: true})"
+        browser.execute_script(f"document.querySelector('#jobs .ended').dispatchEvent({press})")
+        assert "earlier.py" in text_of(browser, "#shown-job") and progress_of("lambda") == ["1 of 1", "", "", ""]
+        assert len(rows_of(browser, "#progress")) == 1
+        assert browser.get_log("browser") == []
+
+    listed = {job.get("name"): job["kind"] for job in json.loads(own_cluster.command("list", "jobs", "--json"))}
+    assert listed["earlier.py"] == "past"
+
+
+def test_workers_that_use_more_cores_than_their_node_offers_do_not_make_it_more_than_busy(own_cluster, tmp_path):
+    own_cluster.up(1, 0.05)
+    upwell.init(own_cluster.address)
+
+    @upwell.remote(num_cpus=0)
+    def spin(stop):
+        with upwell.unrecorded():
+            while not stop.exists():
+                sum(range(100_000))
+
+    def overloaded():
+        snapshot = json.loads(own_cluster.command("top", "--json"))
+        return snapshot["nodes"][0]["extra_cores"] and snapshot
+
+    spinning = [spin.remote(tmp_path / "stop") for _ in range(2)]
+    snapshot = until(overloaded)
+    assert (snapshot["nodes"][0]["busy_cpus"], snapshot["points"][-1]["busy"]) == (0.05, 1)
+    (tmp_path / "stop").touch()
+    upwell.get(spinning)
+
+
+def test_a_long_queue_is_counted_by_function(own_cluster):
+    own_cluster.up(1, 1)
+    upwell.init(own_cluster.address)
+    stuck = [function.options(resources={"licence": 1}) for function in (echo, once_exists)]
+    with upwell.batch():
+        _queued = [function.remote(1) for _ in range(15_000) for function in stuck]
+    [job] = json.loads(own_cluster.command("list", "jobs", "--json"))
+    assert [row["waiting"] for row in job["functions"]] == pytest.approx([15_000, 15_000], rel=0.1)
 
 
 def test_a_node_serves_its_probes_to_all_and_its_dashboard_only_for_the_token(tmp_path, home):

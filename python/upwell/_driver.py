@@ -52,6 +52,7 @@ class Driver(Mapping[str, Any]):
     def __init__(self, address: str, program: Program, node: EmbeddedNode | None, log_to_driver: bool) -> None:
         self.attachment = Attachment(Session.driver(address), program)
         self.address_info = _address_info(address, self.attachment)
+        self.attachment.session.name_program(program_name(sys.argv[0] if sys.argv else ""))
         self._node = node
         self._has_provisional_work = False
         self._printer = threading.Thread(target=self._print, args=(log_to_driver,), name="upwell-notices", daemon=True)
@@ -227,6 +228,13 @@ def init(
         for hook in after_init:
             hook()
         return _driver
+
+
+def program_name(script: str) -> str:
+    """For watchers. Its arguments are left out, since they may hold secrets."""
+    folder, file = os.path.split(script)
+    name = {"__main__.py": os.path.basename(folder), "-c": "python", "": "python"}.get(file, file)
+    return name.encode(errors="replace").decode()
 
 
 def _is_run_ahead_configured() -> bool:

@@ -10,6 +10,7 @@ from typing import Any
 
 import upwell
 from upwell import _as_ray
+from upwell._driver import program_name
 from upwell._native import Failure
 from upwell._printing import Printer, listeners
 from upwell._process import attached
@@ -32,7 +33,8 @@ def submit(argv: list[str]) -> str:
     # One that differs when it is run again goes on, as a task would.
     on_divergence = attached().program.on_divergence or "warn"
     host: Any = upwell.remote(num_cpus=0, checkpoint="every_call", on_divergence=on_divergence)(SubmittedScript)
-    job: str = host.remote().run.remote(path, source, argv).hex()
+    attached().session.name_program(program_name(path))
+    job: str = host.remote().run_submitted_script.remote(path, source, argv).hex()
     return job
 
 

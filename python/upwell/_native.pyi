@@ -673,6 +673,9 @@ class Session:
         It waits for the node to hang up first, so that the exit is not taken for a crash.
         """
 
+    def name_program(self, name: str) -> None:
+        """Tells watchers what this driver's program is called."""
+
     def run_ahead(self) -> None:
         """From now on this process's submissions and puts are provisional, and so are those of all its jobs."""
 

@@ -71,7 +71,7 @@ class SubmittedScript:
     `upwell list jobs` and `upwell stop` know it by its name.
     """
 
-    def run(self, path: str, source: str, argv: list[str]) -> Ending:
+    def run_submitted_script(self, path: str, source: str, argv: list[str]) -> Ending:
         process.is_script = True
         output = _Output(os.path.basename(path))
         process.snapshot_hooks.append(output)

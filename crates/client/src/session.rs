@@ -178,6 +178,12 @@ impl Session {
         Ok(())
     }
 
+    /// Tells watchers what this driver's program is called.
+    pub fn name_program(&self, name: String) -> Result<(), Error> {
+        self.author.exchange.open()?.speak().name_program(name);
+        Ok(())
+    }
+
     /// Whether the calling thread's program runs ahead.
     pub fn runs_ahead(&self) -> Result<bool, Error> {
         Ok(self.author.exchange.lock()?.session.program_for(self.author.contexts.get()).runs_ahead)

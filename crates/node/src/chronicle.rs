@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::session::{Notice, Warning};
 use upwell_protocol::watch::{Account, ErrorGroup, Incident, Print, Query, Remark, Span, Subject, Totals, What};
-use upwell_protocol::{Duration, Duty, Map, NodeId, Peer, SessionId, ShardId, Spec, Time, View};
+use upwell_protocol::{CallerId, Duration, Duty, Map, NodeId, Peer, SessionId, ShardId, Spec, Time, View};
 use upwell_store::tables::{MoveReason, Record, Tables};
+
+use crate::programs::Programs;
 
 const SPANS: usize = 2_048;
 /// Beyond a first ring full, one span is kept in this long...
@@ -23,6 +25,7 @@ const TRACEBACK_BYTES: usize = 8 << 10;
 #[derive(Default)]
 pub(crate) struct Chronicle {
     pub totals: Totals,
+    pub programs: Programs,
     /// For the operator's log. The node takes them each time that it is polled.
     pub unlogged: Vec<LogEvent>,
     spans: VecDeque<Span>,
@@ -83,7 +86,12 @@ impl Chronicle {
                 self.totals.crashes += 1;
                 self.note_error(now, label.clone(), "its worker died".into(), "");
             }
-            What::Failed(why) => self.note_error(now, label.clone(), "it was ended".into(), why),
+            What::Failed(why) => {
+                self.note_error(now, label.clone(), "it was ended".into(), why);
+                if let Some(task) = tables.job(id).filter(|job| job.actor.is_none()) {
+                    self.programs.note_end(now, task.spec(), 0, true);
+                }
+            }
             _ => {}
         }
         self.note(now, Subject::Job(id, label), what);
@@ -137,9 +145,10 @@ impl Chronicle {
         push(&mut self.prints, PRINTS, Print { at_us: now.0, source: source.into(), text: tail(text, PRINT_BYTES) });
     }
 
-    pub fn note_remark(&mut self, now: Time, remark: Remark) {
+    pub fn note_remark(&mut self, now: Time, from: CallerId, remark: Remark) {
         match remark {
             Remark::Raised { function, cause, traceback } => self.note_error(now, function, cause, &traceback),
+            Remark::Name(name) => self.programs.note_name(now, from, &name),
             Remark::Tally(tally) => {
                 self.totals.kept = self.totals.kept.wrapping_add(tally.kept);
                 self.totals.overhead.add(&tally.direct_overhead);
@@ -176,6 +185,7 @@ impl Chronicle {
             incidents: incidents.filter(concerns).take(query.incidents as usize).cloned().collect(),
             errors: errors.filter(|group| is_new(group.at_us)).take(query.errors as usize).cloned().collect(),
             prints: prints.filter(|print| is_new(print.at_us)).take(query.prints as usize).cloned().collect(),
+            programs: self.programs.report(query.programs as usize),
             ..Account::default()
         }
     }

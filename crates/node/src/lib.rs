@@ -11,6 +11,7 @@ mod event_log;
 mod io;
 mod node;
 mod panics;
+mod programs;
 mod relaying;
 mod replay;
 mod scheduling;

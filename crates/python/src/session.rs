@@ -259,6 +259,10 @@ impl Session {
         unsafe { libc::_exit(0) }
     }
 
+    fn name_program(&self, name: String) -> PyResult<()> {
+        self.client.name_program(name).or_raise()
+    }
+
     fn run_ahead(&self) -> PyResult<()> {
         self.client.run_ahead().or_raise()
     }

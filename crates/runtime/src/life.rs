@@ -339,10 +339,17 @@ impl<C: Core> Life<C> {
                 let (worker_cpu_us, blob_bytes) = (self.sessions.worker_cpu_us(), self.blobs.size_bytes());
                 let mut account = self.core.account(now, &query);
                 account.jobs.iter_mut().for_each(|job| job.pid = job.worker.and_then(|it| self.sessions.pid_of(it)));
+                let (memory_used_bytes, memory_bytes) = os::memory::usage().unwrap_or_default();
                 let observation = Observation {
                     status: Status { view: None, ..self.status() },
                     incarnation: self.incarnation,
-                    usage: Usage { worker_cpu_us, store_bytes: self.store_bytes, blob_bytes },
+                    usage: Usage {
+                        worker_cpu_us,
+                        store_bytes: self.store_bytes,
+                        blob_bytes,
+                        memory_used_bytes,
+                        memory_bytes,
+                    },
                     account,
                 };
                 self.sessions.send(session, NodeFrame::Observation(observation.into()), &self.blobs);

@@ -54,6 +54,12 @@ pub struct Unreported {
 }
 
 impl<I: RecordedInputs> Session<I> {
+    /// Tells watchers what this driver's program is called.
+    pub fn name_program(&mut self, name: String) {
+        self.queue(None, Op::Remark(Remark::Name(name).into()));
+        self.write(Urgency::Soon);
+    }
+
     /// No timer calls this, so what a worker did just before it fell idle is reported with its next such work.
     pub fn report_if_due(&mut self, now: Time) {
         if self.unreported.last_report.is_none_or(|at| now >= at + REPORT_GAP) {

@@ -14,11 +14,13 @@ const MAX_EVENTS: usize = 300;
 const FOLDING_S: f64 = 2.0;
 const MAX_ERROR_SOURCES: usize = 4_096;
 const MAX_ERRORS_SHOWN: usize = 50;
+const MAX_PRINTS: usize = 200;
 
 #[derive(Default)]
 pub(crate) struct History {
     /// Oldest first.
     pub events: Vec<Event>,
+    pub prints: Vec<PrintRow>,
     errors: BTreeMap<(String, String, Incarnation), ErrorRow>,
 }
 
@@ -47,6 +49,14 @@ pub struct ErrorRow {
     pub traceback: String,
 }
 
+#[derive(Clone, Serialize)]
+pub struct PrintRow {
+    pub at_s: f64,
+    pub node: String,
+    pub source: String,
+    pub text: String,
+}
+
 impl History {
     pub fn hear(&mut self, sighting: &Sighting) {
         let (account, node) = (&sighting.seen.account, sighting.node());
@@ -66,6 +76,12 @@ impl History {
             }
             self.add(Event { at_s, kind, text, count: 1, is_major, is_cause, life });
         }
+        for print in account.prints.iter().rev() {
+            let at_s = sighting.when(print.at_us);
+            let row = PrintRow { at_s, node: node.to_string(), source: print.source.clone(), text: print.text.clone() };
+            self.prints.insert(self.prints.partition_point(|known| known.at_s <= at_s), row);
+        }
+        self.prints.drain(..self.prints.len().saturating_sub(MAX_PRINTS));
         for group in &account.errors {
             let row = ErrorRow {
                 function: group.function.clone(),

@@ -10,10 +10,12 @@ mod line;
 pub mod listing;
 mod metrics;
 mod monitor;
+mod programs;
 mod site;
 pub mod words;
 
 pub use explain::{Explanation, explain, resolve};
-pub use line::{Error, Line, NODES_PER_S, Sighting};
+pub use line::{Error, Line, NODES_PER_S, Sighting, unix_s};
 pub use monitor::{Monitor, Snapshot};
+pub use programs::{FunctionRow, ProgramRow};
 pub use site::Site;

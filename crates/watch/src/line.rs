@@ -48,7 +48,7 @@ pub struct Sighting {
     pub unix_s: f64,
 }
 
-pub(crate) fn unix_s() -> f64 {
+pub fn unix_s() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 

@@ -3,9 +3,10 @@
 use serde::Serialize;
 use upwell_link::Address;
 use upwell_protocol::watch::{JobReport, Observation, Origin, Query, State};
-use upwell_protocol::{Duty, Member, NodeId, UNIT, View};
+use upwell_protocol::{CallerId, Duty, Member, NodeId, UNIT, View};
 
 use crate::line::{Error, Line, NODES_PER_S, Sighting};
+use crate::programs::{ProgramRow, Programs};
 use crate::words;
 
 /// The class of the actor that runs a submitted script.
@@ -18,6 +19,13 @@ pub struct NodeRow {
     pub state: &'static str,
     pub cpus: f64,
     pub reserved_cpus: f64,
+    pub gpus: f64,
+    pub reserved_gpus: f64,
+    pub is_spot: bool,
+    pub memory_used_bytes: u64,
+    pub memory_bytes: u64,
+    pub disk_free_bytes: Option<u64>,
+    pub disk_is_full: bool,
     pub running: u32,
     pub queued: u32,
     pub actors: u32,
@@ -26,8 +34,9 @@ pub struct NodeRow {
     pub store_bytes: u64,
     /// Proven copies of its shard.
     pub copies: usize,
-    /// These two take two answers to know.
+    /// These three take two answers to know. What workers use beyond `cpus` is in `extra_cores`.
     pub busy_cpus: Option<f64>,
+    pub extra_cores: Option<f64>,
     pub calls_per_s: Option<f64>,
 }
 
@@ -58,9 +67,11 @@ pub struct ActorColumns {
 #[derive(Serialize)]
 pub struct JobRow {
     pub id: String,
-    /// A "script" that was submitted, or a "driver" that is connected.
+    /// A "script" that was submitted, a "driver" that is connected, or a "past" driver or script.
     pub kind: &'static str,
-    pub node: String,
+    pub node: Option<String>,
+    #[serde(flatten)]
+    pub program: Option<ProgramRow>,
 }
 
 #[derive(Clone, Serialize)]
@@ -88,12 +99,22 @@ impl NodeRow {
             machine: member.info.machine.clone(),
             state,
             cpus: cpu as f64 / UNIT as f64,
+            gpus: member.info.resources.gpus() as f64 / UNIT as f64,
+            is_spot: member.info.is_spot(),
             copies: view.shards.get(&node.shard()).map_or(0, |it| it.proven().count()),
             ..NodeRow::default()
         };
         let Some(Observation { account, usage, status, .. }) = seen.filter(|_| member.alive) else { return row };
+        // A task that wakes from a get takes its CPU back even if none is free.
+        let reserved =
+            |all: i64, free: i64| if state == "joining" { 0.0 } else { (all - free.max(0)) as f64 / UNIT as f64 };
         NodeRow {
-            reserved_cpus: if state == "joining" { 0.0 } else { (cpu - account.free.cpu) as f64 / UNIT as f64 },
+            reserved_cpus: reserved(cpu, account.free.cpu),
+            reserved_gpus: reserved(member.info.resources.gpus(), account.free.gpus()),
+            memory_used_bytes: usage.memory_used_bytes,
+            memory_bytes: usage.memory_bytes,
+            disk_free_bytes: status.disk.map(|disk| disk.free_bytes),
+            disk_is_full: status.disk.is_some_and(|disk| disk.is_full()),
             running: account.running,
             queued: account.queued,
             actors: account.actor_count,
@@ -144,14 +165,29 @@ pub fn work(line: &mut Line, only: Option<NodeId>, query: &Query, limit: usize) 
 
 pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<JobRow>, Error> {
     let (peers, mut rows) = (line.peers(only)?, Vec::new());
-    for sighting in line.ask(&peers, |_| Query { actors: u32::MAX, ..Query::default() }) {
+    let sightings = line.ask(&peers, |_| Query { actors: u32::MAX, programs: limit as u32, ..Query::default() });
+    let mut programs = Programs::default();
+    sightings.iter().for_each(|sighting| programs.hear(sighting));
+    let programs = programs.rows(sightings.iter().map(|sighting| &sighting.seen.account));
+    let program_of = |driver: CallerId| programs.iter().find(|row| row.driver == driver.to_string()).cloned();
+    for sighting in &sightings {
         let (account, node) = (&sighting.seen.account, sighting.node());
         let scripts = account.jobs.iter().filter(|job| job.label == SCRIPT_CLASS).filter_map(|job| match job.state {
-            State::Serving(run) => Some((run.result(0).to_string(), "script")),
+            State::Serving(run) => Some((run.result(0).to_string(), "script", job.driver)),
             _ => None,
         });
-        let drivers = account.drivers.iter().map(|driver| (driver.to_string(), "driver"));
-        rows.extend(scripts.chain(drivers).map(|(id, kind)| JobRow { id, kind, node: node.to_string() }));
+        let drivers = account.drivers.iter().map(|driver| (driver.to_string(), "driver", *driver));
+        rows.extend(scripts.chain(drivers).map(|(id, kind, driver)| JobRow {
+            id,
+            kind,
+            node: Some(node.to_string()),
+            program: program_of(driver),
+        }));
+    }
+    for program in programs {
+        if rows.iter().flat_map(|row: &JobRow| &row.program).all(|listed| listed.driver != program.driver) {
+            rows.push(JobRow { id: program.driver.clone(), kind: "past", node: None, program: Some(program) });
+        }
     }
     rows.truncate(limit);
     Ok(rows)

@@ -74,6 +74,12 @@ pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -
     page.one("values_rebuilt_total", "Lost values that were recomputed.", counts.blobs_rebuilt);
     page.one("worker_cpu_seconds_total", "Processor time of workers.", usage.worker_cpu_us as f64 / 1e6);
     page.one("free_cpus", "CPUs that no task, actor or group holds.", account.free.cpu as f64 / UNIT as f64);
+    page.one("free_gpus", "GPUs that no task, actor or group holds.", account.free.gpus() as f64 / UNIT as f64);
+    page.one("memory_used_bytes", "Of the machine, or of the node's container.", usage.memory_used_bytes);
+    page.one("memory_bytes", "All that the machine has, or the container's limit.", usage.memory_bytes);
+    if let Some(disk) = status.disk {
+        page.one("disk_free_bytes", "On the disk that has the node's folder.", disk.free_bytes);
+    }
     page.one("running", "Tasks and calls that workers have.", account.running);
     page.one("queued", "Jobs in the node's own queue.", account.queued);
     page.one("jobs", "Tasks and actors in the shards that the node leads.", counts.jobs);

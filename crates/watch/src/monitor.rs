@@ -7,9 +7,10 @@ use upwell_protocol::watch::{Histogram, Observation, Query, State};
 use upwell_protocol::{NodeId, Outage, Peer, View};
 
 use crate::congestion;
-use crate::history::{ErrorRow, Event, History};
+use crate::history::{ErrorRow, Event, History, PrintRow};
 use crate::line::{Error, Line, NODES_PER_S, Sighting, unix_s};
 use crate::listing::{NodeRow, SpanRow, WorkRow, spans_of};
+use crate::programs::{ProgramRow, Programs};
 
 const POINTS: usize = 600;
 /// The stream of tasks comes from this many nodes, which are in every round, as the voters are.
@@ -19,6 +20,9 @@ const SPANS_PER_NODE: u32 = 400;
 const ROWS_PER_NODE: u32 = 32;
 const ROWS_SHOWN: usize = 100;
 const INCIDENTS_PER_NODE: u32 = 256;
+const PRINTS_PER_NODE: u32 = 50;
+const PROGRAMS_PER_NODE: u32 = 16;
+const PROGRAMS_SHOWN: usize = 50;
 const OUTAGES_SHOWN: usize = 5;
 
 pub struct Monitor {
@@ -29,6 +33,7 @@ pub struct Monitor {
     points: VecDeque<Point>,
     spans: Vec<SpanRow>,
     history: History,
+    programs: Programs,
 }
 
 struct Known {
@@ -63,6 +68,8 @@ pub struct Point {
 #[derive(Serialize)]
 pub struct Snapshot {
     pub at_s: f64,
+    pub jobs: Vec<ProgramRow>,
+    pub prints: Vec<PrintRow>,
     pub points: Vec<Point>,
     pub nodes: Vec<NodeRow>,
     pub shards: usize,
@@ -102,8 +109,8 @@ fn roll(living: &[Peer], is_regular: impl Fn(&Peer) -> bool, turn: &mut Option<N
 
 impl Monitor {
     pub fn new(line: Line) -> Self {
-        let (nodes, turn, points, spans, history) = Default::default();
-        Monitor { line, nodes, turn, points, spans, history }
+        let (nodes, turn, points, spans, history, programs) = Default::default();
+        Monitor { line, nodes, turn, points, spans, history, programs }
     }
 
     /// Call it about once a second. Rates appear with the second call.
@@ -119,6 +126,8 @@ impl Monitor {
             spans: if streaming.contains(&peer) { SPANS_PER_NODE } else { 0 },
             incidents: INCIDENTS_PER_NODE,
             errors: u32::MAX,
+            prints: PRINTS_PER_NODE,
+            programs: if self.nodes.contains_key(&peer.node) { PROGRAMS_PER_NODE } else { PROGRAMS_SHOWN as u32 },
             tasks: ROWS_PER_NODE,
             actors: ROWS_PER_NODE,
             ..Query::default()
@@ -142,6 +151,7 @@ impl Monitor {
 
     fn hear(&mut self, sighting: Sighting, overhead: &mut Histogram, saves: &mut Histogram) {
         self.history.hear(&sighting);
+        self.programs.hear(&sighting);
         self.spans.extend(spans_of(&sighting));
         let (node, mut latest) = (sighting.node(), sighting.seen);
         let rates = self.nodes.get(&node).map(|Known { latest: old, .. }| {
@@ -150,6 +160,7 @@ impl Monitor {
             Rates::between(old, &latest)
         });
         (latest.account.spans, latest.account.incidents, latest.account.errors) = Default::default();
+        (latest.account.prints, latest.account.programs) = Default::default();
         self.nodes.insert(node, Known { latest, rates });
     }
 
@@ -158,7 +169,10 @@ impl Monitor {
             let known = self.nodes.get(&member.info.peer.node);
             let rates = known.and_then(|known| known.rates);
             let row = NodeRow::new(member, view, known.map(|known| &known.latest));
-            NodeRow { busy_cpus: rates.map(|it| it.busy_cpus), calls_per_s: rates.map(|it| it.calls), ..row }
+            // Nothing confines workers to the CPUs that their node offers, if the machine has more.
+            let (busy_cpus, extra_cores) =
+                rates.map(|it| (it.busy_cpus.min(row.cpus), (it.busy_cpus - row.cpus).max(0.0))).unzip();
+            NodeRow { busy_cpus, extra_cores, calls_per_s: rates.map(|it| it.calls), ..row }
         });
         rows.collect()
     }
@@ -173,7 +187,7 @@ impl Monitor {
         let ms = |histogram: &Histogram, share| histogram.quantile_us(share).map(|us| us / 1e3);
         (cpus > 0.0).then(|| Point {
             at_s: unix_s(),
-            busy: sum(|it| it.busy_cpus) / cpus,
+            busy: nodes.iter().filter_map(|node| node.busy_cpus).sum::<f64>() / cpus,
             reserved: measured().map(|node| node.reserved_cpus).sum::<f64>() / cpus,
             calls_per_s: sum(|it| it.calls) * all_cpus / cpus,
             overhead_p50_ms: ms(overhead, 0.5),
@@ -192,8 +206,12 @@ impl Monitor {
         let rows =
             |jobs: Vec<_>| jobs.into_iter().take(ROWS_SHOWN).map(|(node, job)| WorkRow::new(job, node, view)).collect();
         let outages = view.shards.keys().filter_map(|shard| Outage::of(view, *shard));
+        let mut jobs = self.programs.rows(self.nodes.values().map(|known| &known.latest.account));
+        jobs.truncate(PROGRAMS_SHOWN);
         Snapshot {
             at_s: unix_s(),
+            jobs,
+            prints: self.history.prints.clone(),
             points: self.points.iter().cloned().collect(),
             nodes,
             shards: view.shards.len(),

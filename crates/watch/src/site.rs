@@ -14,11 +14,12 @@ use crate::{Error, Line, Monitor, Sighting, explain, metrics};
 /// Any number of pages share one round in this long. With no page open, no node is asked anything.
 const FRESH: Duration = Duration::from_millis(900);
 
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html", include_str!("../web/index.html")),
     ("/style.css", "text/css", include_str!("../web/style.css")),
     ("/main.js", "text/javascript", include_str!("../web/main.js")),
     ("/charts.js", "text/javascript", include_str!("../web/charts.js")),
+    ("/jobs.js", "text/javascript", include_str!("../web/jobs.js")),
     ("/panels.js", "text/javascript", include_str!("../web/panels.js")),
     ("/uplot.js", "text/javascript", include_str!("../web/uplot/uPlot.iife.js")),
     ("/uplot.css", "text/css", include_str!("../web/uplot/uPlot.min.css")),

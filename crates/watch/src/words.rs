@@ -100,9 +100,9 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
         What::Died => "died".into(),
         What::Left => "left".into(),
         // A small shard is rebuilt within one turn of the node's loop, during which its clock stands still.
-        What::TakenOver { jobs, took_us: 0 } => format!("was rebuilt on node {on}, with {jobs} job(s)"),
+        What::TakenOver { jobs, took_us: 0 } => format!("was rebuilt on node {on}, with {jobs} task(s) and actor(s)"),
         What::TakenOver { jobs, took_us } => {
-            format!("was rebuilt on node {on}, with {jobs} job(s), in {}", duration(*took_us))
+            format!("was rebuilt on node {on}, with {jobs} task(s) and actor(s), in {}", duration(*took_us))
         }
         What::Panicked(message) => format!("met a bug in Upwell on node {on}: {message}"),
         What::CopiesShort => "is short of copies".into(),

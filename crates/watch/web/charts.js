@@ -7,7 +7,6 @@ const [BLUE, ORANGE, GREEN] = PALETTE;
 // As in style.css, which a canvas does not read.
 const [FAINT, LINE, BAD] = ["#66727f", "#e3e7eb", "#c22f2f"];
 const GREY = "#9aa5b1";
-const OVERHEAD_AIM_MS = 5;
 const CHART_HEIGHT_PX = 125;
 const LEAST_SPAN_S = 30;
 const STREAM_S = 2;
@@ -38,7 +37,6 @@ const CHARTS = {
       { label: "p99", of: (point) => point.overhead_p99_ms, stroke: BLUE },
       { label: "p50", of: (point) => point.overhead_p50_ms, stroke: GREEN },
       { label: "save p99", of: (point) => point.save_p99_ms, stroke: ORANGE },
-      { label: "5 ms", of: () => OVERHEAD_AIM_MS, stroke: BAD, dash: [4, 4], width: 1 },
     ],
   },
   local: { ...share, series: [{ label: "local", of: (point) => point.local, stroke: GREEN, fill: `${GREEN}22` }] },

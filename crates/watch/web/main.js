@@ -1,6 +1,7 @@
 // Asks the server for a snapshot each second, while the page is in sight.
 
 import { drawCharts, drawStream } from "./charts.js";
+import { chooseJob, showJobs, showPrints, showResources } from "./jobs.js";
 import * as panels from "./panels.js";
 
 const PERIOD_MS = 1000;
@@ -18,13 +19,13 @@ async function ask(path) {
   return response.json();
 }
 
+let latest;
+
 async function refresh() {
   try {
     if (!document.hidden) {
-      const snapshot = await ask("snapshot");
-      panels.show(snapshot);
-      drawCharts(snapshot);
-      drawStream(snapshot);
+      latest = await ask("snapshot");
+      for (const show of [showJobs, showResources, showPrints, panels.show, drawCharts, drawStream]) show(latest);
     }
   } catch (error) {
     panels.showTrouble(error instanceof TypeError ? "The dashboard's server does not answer." : error.message);
@@ -44,7 +45,13 @@ document.getElementById("ask").addEventListener("submit", (event) => {
 document.addEventListener("pointerdown", (event) => {
   const id = event.target.closest("tr[data-id]")?.dataset.id;
   if (id) explain(id);
+  const job = event.target.closest("tr[data-job]")?.dataset.job;
+  if (job) {
+    chooseJob(job);
+    showJobs(latest);
+  }
 });
+document.getElementById("filter").addEventListener("input", () => latest && showPrints(latest));
 addEventListener("hashchange", takeToken);
 takeToken();
 refresh();

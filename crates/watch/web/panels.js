@@ -4,12 +4,17 @@ const MOST_LABELLED_NODES = 16;
 const EPISODE_GAP_S = 5;
 const NODE_MAP_AREA_PX2 = 100_000;
 
-const byId = (id) => document.getElementById(id);
-const total = (rows, of) => rows.reduce((sum, row) => sum + of(row), 0);
+export const byId = (id) => document.getElementById(id);
+export const total = (rows, of) => rows.reduce((sum, row) => sum + of(row), 0);
 export const clock = (at) => new Date(at * 1000).toTimeString().slice(0, 8);
-const duration = (us) => (us == null ? "–" : us < 1e6 ? `${Math.round(us / 1e3)} ms` : `${(us / 1e6).toFixed(1)} s`);
-const bytes = (size) => (size < 1e9 ? `${(size / 1e6).toFixed(1)} MB` : `${(size / 1e9).toFixed(1)} GB`);
+export const bytes = (size) => (size < 1e9 ? `${(size / 1e6).toFixed(1)} MB` : `${(size / 1e9).toFixed(1)} GB`);
 export const count = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+
+export function duration(us) {
+  if (us == null) return "–";
+  if (us < 1e6) return `${us < 1e4 ? +(us / 1e3).toFixed(2) : Math.round(us / 1e3)} ms`;
+  return us < 120e6 ? `${(us / 1e6).toFixed(1)} s` : us < 7200e6 ? `${Math.round(us / 60e6)} min` : `${(us / 3600e6).toFixed(1)} h`;
+}
 
 export function element(tag, children = [], className = "") {
   const made = Object.assign(document.createElement(tag), { className });
@@ -17,10 +22,13 @@ export function element(tag, children = [], className = "") {
   return made;
 }
 
-function fillTable(id, heading, rows, whenEmpty) {
-  const lines = rows.map(({ cells, id, className }) => {
-    const line = element("tr", cells.map((cell) => element("td", `${cell}`)), className);
+export function fillTable(id, heading, rows, whenEmpty) {
+  const lines = rows.map(({ cells, id, job, className }) => {
+    const line = element("tr", cells.map((cell) => element("td", cell)), className);
     if (id) line.dataset.id = id;
+    if (job) line.dataset.job = job;
+    // A long name is cut short.
+    line.firstChild.title = line.firstChild.textContent;
     return line;
   });
   const head = element("tr", heading.map((name) => element("th", name)));
@@ -38,16 +46,19 @@ function setAlert(text) {
 const SHADINGS = {
   busy: (node) => node.busy_cpus / node.cpus,
   queue: (node) => node.queued / (4 * node.cpus),
+  memory: (node) => node.memory_used_bytes / node.memory_bytes,
+  gpus: (node) => node.reserved_gpus / node.gpus,
   store: (node) => node.blob_bytes / node.store_bytes,
 };
 
 function describe(node) {
-  const title = `${node.machine}  ${node.id}`;
-  if (node.state === "down") return `${title}\ndown\nits shard has ${node.copies} copies`;
+  const title = `${node.machine}  ${node.id}${node.is_spot ? "  spot" : ""}`;
+  if (node.state === "down") return `${title}\ndown\nits data has ${node.copies} copies elsewhere`;
   return [
     node.state === "ready" ? title : `${title}  ${node.state}`,
     `${node.busy_cpus?.toFixed(1) ?? "?"} of ${node.cpus} CPUs busy, ${count(node.calls_per_s ?? 0)} calls/s`,
-    `${node.actors} actors, ${count(node.queued)} queued, ${bytes(node.blob_bytes)}`,
+    `${node.actors} actors, ${count(node.queued)} queued${node.gpus ? `, ${node.reserved_gpus} of ${node.gpus} GPUs reserved` : ""}`,
+    `memory ${bytes(node.memory_used_bytes)}, free disk ${node.disk_free_bytes == null ? "?" : bytes(node.disk_free_bytes)}`,
   ].join("\n");
 }
 
@@ -57,17 +68,14 @@ function showNodes(nodes) {
   map.style.setProperty("--cell", `${isDense ? Math.max(6, Math.min(40, Math.sqrt(NODE_MAP_AREA_PX2 / nodes.length))) : 240}px`);
   // Cells are kept from one second to the next, so that a tooltip stays open.
   while (map.children.length < nodes.length) map.append(element("div"));
+  while (map.children.length > nodes.length) map.lastChild.remove();
   nodes.forEach((node, index) => {
     const load = Math.min(1, SHADINGS[byId("shading").value](node) || 0);
     const cell = Object.assign(map.children[index], { className: node.state, title: describe(node) });
     cell.textContent = isDense ? "" : describe(node);
     cell.style.background = node.state === "ready" ? `hsl(211 62% ${94 - (isDense ? 60 : 28) * load}%)` : "";
   });
-  const sum = (field) => total(nodes, (node) => node[field]);
-  byId("store").textContent =
-    `Object store: ${count(sum("objects"))} objects. Large values and their copies take ${bytes(sum("blob_bytes"))}; ` +
-    `there is memory for ${bytes(sum("store_bytes"))}.`;
-  byId("actor-count").textContent = `${count(sum("actors"))} in all; those restarted most come first`;
+  byId("actor-count").textContent = `${count(total(nodes, (node) => node.actors))} in all; those restarted most come first`;
 }
 
 // The latest episode comes first, and each reads from its cause down to its last recovery.
@@ -107,7 +115,7 @@ function showErrors(errors) {
 export function show({ nodes, shards, shards_short, outages, congestion, events, actors, tasks, errors }) {
   const up = nodes.filter((node) => node.state !== "down").length;
   setPill("health", `${up} of ${nodes.length} nodes up`, up < nodes.length);
-  const copies = shards_short ? `${shards_short} of ${shards} shards short of copies` : "every shard has its copies";
+  const copies = shards_short ? `the data of ${shards_short} of ${shards} nodes is short of copies` : "all data has its copies";
   setPill("copies", copies, shards_short);
   setAlert(outages.concat(congestion ?? []).join("\n"));
   showNodes(nodes);
@@ -122,7 +130,7 @@ export function show({ nodes, shards, shards_short, outages, congestion, events,
   fillTable("actors", ["Class", "Node", "State", "Restores from", "Checkpoint age", "To replay", "Kept", "Restarts"], actors.map(actorRow), "None.");
 
   const taskRow = ({ id, label, node, why }) => ({ id, cells: [label, node, why] });
-  fillTable("tasks", ["Function", "Node", "It…"], tasks.map(taskRow), "None.");
+  fillTable("tasks", ["Function", "Node", "State"], tasks.map(taskRow), "None.");
 }
 
 export function showTrouble(text) {

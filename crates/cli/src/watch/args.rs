@@ -57,7 +57,7 @@ pub struct Top {
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Things {
     Nodes,
-    /// Scripts that were submitted and are running, and drivers that are connected
+    /// Scripts that were submitted and are running, drivers that are connected, and past ones
     Jobs,
     Actors,
     Tasks,

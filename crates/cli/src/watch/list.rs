@@ -3,7 +3,7 @@
 use serde::Serialize;
 use upwell_protocol::watch::Query;
 use upwell_watch::listing::{self, JobRow, NodeRow, WorkRow};
-use upwell_watch::words;
+use upwell_watch::{FunctionRow, ProgramRow, unix_s, words};
 
 use super::args::{List, Things};
 use crate::{error::Error, say, table::table};
@@ -37,16 +37,61 @@ fn nodes(rows: &[NodeRow]) -> String {
         let cpus = format!("{} of {}", it.reserved_cpus, it.cpus);
         let [running, queued, actors] = [it.running, it.queued, it.actors].map(|count| count.to_string());
         let (stored, copies) = (words::bytes(it.blob_bytes), it.copies.to_string());
-        [it.id.clone(), it.machine.clone(), it.state.into(), cpus, running, queued, actors, stored, copies]
+        let gpus = if it.gpus > 0.0 { format!("{} of {}", it.reserved_gpus, it.gpus) } else { "-".into() };
+        let memory = format!("{} of {}", words::bytes(it.memory_used_bytes), words::bytes(it.memory_bytes));
+        [
+            it.id.clone(),
+            it.machine.clone(),
+            it.state.into(),
+            cpus,
+            gpus,
+            memory,
+            running,
+            queued,
+            actors,
+            stored,
+            copies,
+        ]
     };
     table(
-        ["ID", "MACHINE", "STATE", "CPUS HELD", "RUNNING", "QUEUED", "ACTORS", "STORED", "COPIES"],
+        [
+            "ID",
+            "MACHINE",
+            "STATE",
+            "CPUS HELD",
+            "GPUS HELD",
+            "MEMORY",
+            "RUNNING",
+            "QUEUED",
+            "ACTORS",
+            "STORED",
+            "COPIES",
+        ],
         rows.iter().map(cells),
     )
 }
 
 fn jobs(rows: &[JobRow]) -> String {
-    table(["ID", "KIND", "NODE"], rows.iter().map(|it| [it.id.clone(), it.kind.into(), it.node.clone()]))
+    let cells = |it: &JobRow| {
+        let program = it.program.clone().unwrap_or(ProgramRow { state: "idle", ..ProgramRow::default() });
+        let sum = |count: fn(&FunctionRow) -> u64| program.functions.iter().map(count).sum::<u64>().to_string();
+        let [done, failed, left] = [sum(|it| it.succeeded), sum(|it| it.failed), sum(|it| it.running + it.waiting)];
+        let started =
+            program.started_s.map(|at_s| format!("{} ago", words::duration(((unix_s() - at_s) * 1e6) as u64)));
+        let [name, node, started] = [program.name, it.node.clone(), started].map(|cell| cell.unwrap_or("-".into()));
+        [
+            it.id.clone(),
+            name.escape_debug().to_string(),
+            it.kind.into(),
+            node,
+            program.state.into(),
+            started,
+            done,
+            failed,
+            left,
+        ]
+    };
+    table(["ID", "NAME", "KIND", "NODE", "STATE", "STARTED", "DONE", "FAILED", "LEFT"], rows.iter().map(cells))
 }
 
 fn actors(rows: &[WorkRow]) -> String {

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use upwell_protocol::watch::{Account, JobReport, Origin, Outcome, Query, State, Vitals};
-use upwell_protocol::{Body, ObjectId, Spec, TaskId, Time};
+use upwell_protocol::watch::{Account, Backlog, JobReport, Origin, Outcome, Query, State, Vitals};
+use upwell_protocol::{Body, CallerId, Map, ObjectId, Spec, TaskId, Time};
 use upwell_store::tables::{Job, Progress, Step};
 
 use super::execution::Executor;
@@ -18,6 +18,8 @@ const MAX_LISTED: usize = 2_000;
 const MAX_SEARCHED_STEPS: usize = 50_000;
 /// What an actor's log keeps is worked out from so many of its steps, and so many holds of each.
 const MAX_SAMPLED: usize = 32;
+/// What a long queue is made of is worked out from so many of its tasks.
+const MAX_SAMPLED_TASKS: usize = 512;
 
 pub(super) struct Inspection<'a> {
     pub now: Time,
@@ -47,12 +49,41 @@ impl Inspection<'_> {
         let actors = tables.open_jobs().filter(|job| job.actor.is_some() && job.group().is_none());
         account.jobs.extend(actors.take(MAX_LISTED.min(query.actors as usize)).map(|job| self.report_actor(job)));
 
+        if query.programs > 0 {
+            account.backlog.extend(self.backlog());
+        }
         if let Some(id) = query.about {
             account.jobs.extend(self.find(id.task));
             if id.owner() == self.ledger.shard {
                 account.outcome = Some(self.outcome(id));
             }
         }
+    }
+
+    fn backlog(&self) -> Vec<Backlog> {
+        let tables = self.ledger.tables();
+        let sample: Vec<_> = tables.sample_shelved_jobs(MAX_SAMPLED_TASKS).collect();
+        let jobs = tables
+            .open_jobs()
+            .filter(|job| job.group().is_none() && job.actor.as_ref().is_none_or(|it| it.death.is_none()));
+        let steps = jobs.flat_map(|job| job.indices().rev().map_while(|index| job.step(index).filter(is_open)));
+        let specs = steps.map(|step| &*step.spec).chain(tables.unsent_calls()).take(MAX_SEARCHED_STEPS);
+
+        let mut counts = Map::<(CallerId, &str), (f64, u64)>::default();
+        for (spec, weight) in
+            specs.map(|spec| (spec, 1.0)).chain(sample.iter().map(|(job, weight)| (job.spec(), *weight)))
+        {
+            let (unfinished, running) = counts.entry((spec.driver, &spec.label)).or_default();
+            *unfinished += weight;
+            *running += u64::from(self.executor.attempts.contains_key(&spec.id));
+        }
+        let rows = counts.into_iter().take(MAX_LISTED).map(|((driver, function), (unfinished, running))| Backlog {
+            driver,
+            function: function.to_owned(),
+            unfinished: unfinished.round() as u64,
+            running,
+        });
+        rows.collect()
     }
 
     fn outcome(&self, id: ObjectId) -> Outcome {

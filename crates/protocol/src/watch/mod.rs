@@ -23,6 +23,8 @@ pub struct Query {
     pub prints: u32,
     pub tasks: u32,
     pub actors: u32,
+    /// These are the most lately active, whatever `since_us` is.
+    pub programs: u32,
     /// Keeps spans and incidents to those of this task, call or actor, and asks how it stands.
     pub about: Option<ObjectId>,
 }
@@ -44,6 +46,9 @@ pub struct Usage {
     pub store_bytes: u64,
     /// In memory or on disk, copies for other nodes included.
     pub blob_bytes: u64,
+    /// Of the whole machine, or of the node's container if that has a limit. Caches that can be dropped count as free.
+    pub memory_used_bytes: u64,
+    pub memory_bytes: u64,
 }
 
 /// What the core knows.
@@ -62,6 +67,8 @@ pub struct Account {
     pub errors: Vec<ErrorGroup>,
     pub prints: Vec<Print>,
     pub jobs: Vec<JobReport>,
+    pub programs: Vec<ProgramReport>,
+    pub backlog: Vec<Backlog>,
     /// What the owner of the query's subject knows of it, if that shard is here.
     pub outcome: Option<Outcome>,
 }
@@ -122,11 +129,47 @@ pub struct Direction {
     pub busy_us: u64,
 }
 
-/// What a worker tells its node, only for watchers.
+/// What this incarnation has seen of one driver's work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProgramReport {
+    pub driver: CallerId,
+    /// Only the node that the driver first came to knows this.
+    pub name: Option<String>,
+    pub first_at_us: u64,
+    pub last_at_us: u64,
+    pub functions: Vec<(String, Finished)>,
+}
+
+/// The runs of one function that have ended on a node, without replays.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Finished {
+    pub succeeded: u64,
+    pub failed: u64,
+    pub took_us: u64,
+}
+
+/// The tasks or calls of one function that a shard has, and that have not ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Backlog {
+    pub driver: CallerId,
+    pub function: String,
+    /// In a long queue, this is estimated from a sample.
+    pub unfinished: u64,
+    /// Those of them that a worker has.
+    pub running: u64,
+}
+
+/// What a client tells its node, only for watchers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Remark {
-    Raised { function: String, cause: String, traceback: String },
+    Raised {
+        function: String,
+        cause: String,
+        traceback: String,
+    },
     Tally(Tally),
+    /// From a driver: what its program is called.
+    Name(String),
 }
 
 /// Work that the node does not see, or sees too late to time.

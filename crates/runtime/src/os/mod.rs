@@ -3,6 +3,7 @@
 pub mod aio;
 pub mod clock;
 pub mod heap;
+pub mod memory;
 pub mod process;
 pub mod signals;
 pub mod threads;

@@ -129,6 +129,15 @@ impl Jobs {
         })
     }
 
+    /// Up to `limit` shelved jobs from all over the shelf, each with how many it stands for.
+    pub fn sample_shelf(&self, limit: usize) -> impl Iterator<Item = (Job, f64)> {
+        let rows: Vec<_> = self.shelf.values().step_by(self.shelf.len().div_ceil(limit).max(1)).collect();
+        let scale = self.shelved as f64 / rows.iter().map(|row| row.len()).sum::<usize>() as f64;
+        // Another column of each, so as not to fall into step with a loop that submits several functions in turn.
+        let picks = rows.into_iter().enumerate().filter(|(_, row)| !row.is_empty());
+        picks.map(move |(index, row)| (row[index % row.len()].decode(), row.len() as f64 * scale))
+    }
+
     /// Visits them all, in no particular order, and keeps none decoded.
     pub fn for_each(&self, mut visit: impl FnMut(TaskId, &Job)) {
         self.open.iter().for_each(|(id, job)| visit(*id, job));

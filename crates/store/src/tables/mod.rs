@@ -244,6 +244,11 @@ impl Tables {
         self.jobs.open().map(|(_, job)| job)
     }
 
+    /// A sample of the tasks that [`Tables::open_jobs`] leaves out, each with how many it stands for.
+    pub fn sample_shelved_jobs(&self, limit: usize) -> impl Iterator<Item = (Job, f64)> {
+        self.jobs.sample_shelf(limit)
+    }
+
     /// The calls that wait for an argument, or are behind one that does, in no particular order.
     pub fn unsent_calls(&self) -> impl Iterator<Item = &Spec> {
         self.lanes.unsent()

@@ -16,6 +16,10 @@ pub(super) fn record(cx: &mut Context, ledger: &mut Ledger, mut replay: Replay, 
     let is_new = step.progress == Progress::Open;
     let took = Duration::from_micros(finish.took_us.into());
     cx.chronicle.note_step(cx.now, &step.spec, attempt.session, finish.took_us);
+    if is_new {
+        let has_failed = finish.results.iter().any(|result| result.is_error);
+        cx.chronicle.programs.note_end(cx.now, &step.spec, finish.took_us, has_failed);
+    }
     if attempt.is_timed {
         cx.chronicle.totals.overhead.note(cx.now - (attempt.started_at + took));
     }

@@ -304,7 +304,11 @@ impl Desk<'_> {
                     cx.outbox.outputs.extend(recording.map(|it| Output::Keep(it.into())));
                 }
             }
-            Op::Remark(remark) => cx.chronicle.note_remark(cx.now, *remark),
+            Op::Remark(remark) => {
+                if let By::Lease { caller, .. } = lease {
+                    cx.chronicle.note_remark(cx.now, caller, *remark);
+                }
+            }
         }
     }
 

@@ -1,0 +1,111 @@
+//! Users' jobs, past and present, and how far each of their functions has got. One job is all that one driver started.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use upwell_protocol::watch::{Account, Finished};
+use upwell_protocol::{CallerId, Incarnation};
+
+use crate::line::Sighting;
+use crate::listing::SCRIPT_CLASS;
+
+/// Beyond this, the one that has been idle longest is forgotten.
+const MAX_PROGRAMS: usize = 200;
+/// Like its class, this is no function of the user's.
+const SCRIPT_METHOD: &str = "run_submitted_script";
+
+/// What nodes have counted. It outlasts them, for as long as the watcher runs.
+#[derive(Default)]
+pub(crate) struct Programs(BTreeMap<CallerId, Program>);
+
+struct Program {
+    name: Option<String>,
+    first_s: f64,
+    last_s: f64,
+    finished: BTreeMap<Incarnation, Vec<(String, Finished)>>,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct ProgramRow {
+    pub driver: String,
+    pub name: Option<String>,
+    /// "running" while it has unfinished work, else "idle" while its driver is connected, and else "ended".
+    pub state: &'static str,
+    pub started_s: Option<f64>,
+    pub last_active_s: Option<f64>,
+    pub functions: Vec<FunctionRow>,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct FunctionRow {
+    pub function: String,
+    pub succeeded: u64,
+    pub failed: u64,
+    pub running: u64,
+    pub waiting: u64,
+    pub took_us: u64,
+}
+
+impl Programs {
+    pub fn hear(&mut self, sighting: &Sighting) {
+        for report in &sighting.seen.account.programs {
+            let (first_s, last_s) = (sighting.when(report.first_at_us), sighting.when(report.last_at_us));
+            let new = Program { name: None, first_s, last_s, finished: BTreeMap::new() };
+            let program = self.0.entry(report.driver).or_insert(new);
+            program.name = report.name.clone().or(program.name.take());
+            (program.first_s, program.last_s) = (program.first_s.min(first_s), program.last_s.max(last_s));
+            program.finished.insert(sighting.seen.incarnation, report.functions.clone());
+        }
+        while self.0.len() > MAX_PROGRAMS {
+            let idlest = self.0.iter().min_by(|a, b| a.1.last_s.total_cmp(&b.1.last_s)).map(|(driver, _)| *driver);
+            self.0.retain(|driver, _| Some(*driver) != idlest);
+        }
+    }
+
+    /// `present` is what each living node last said. Those that have not ended come first, and then the latest.
+    pub fn rows<'a>(&'a self, present: impl Iterator<Item = &'a Account>) -> Vec<ProgramRow> {
+        let mut functions = BTreeMap::<CallerId, BTreeMap<&str, FunctionRow>>::new();
+        for (driver, program) in &self.0 {
+            let rows = functions.entry(*driver).or_default();
+            for (name, finished) in program.finished.values().flatten() {
+                let row = rows.entry(name).or_default();
+                row.succeeded += finished.succeeded;
+                row.failed += finished.failed;
+                row.took_us += finished.took_us;
+            }
+        }
+        let mut connected = BTreeSet::new();
+        for account in present {
+            connected.extend(account.drivers.iter().copied());
+            for backlog in &account.backlog {
+                let row = functions.entry(backlog.driver).or_default().entry(&backlog.function).or_default();
+                row.running += backlog.running;
+                row.waiting += backlog.unfinished.saturating_sub(backlog.running);
+            }
+        }
+        // A driver that did nothing, as that of `upwell wait` does, was no job.
+        let jobs = functions.into_iter().filter(|(_, functions)| !functions.is_empty());
+        let mut rows: Vec<_> = jobs.map(|(driver, it)| self.row(driver, it, connected.contains(&driver))).collect();
+        let rank = |row: &ProgramRow| (row.state == "ended", -row.started_s.unwrap_or(f64::MAX));
+        rows.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("times are numbers"));
+        rows
+    }
+
+    fn row(&self, driver: CallerId, functions: BTreeMap<&str, FunctionRow>, is_connected: bool) -> ProgramRow {
+        let program = self.0.get(&driver);
+        let state = match functions.values().any(|row| row.running + row.waiting > 0) {
+            true => "running",
+            false if is_connected => "idle",
+            false => "ended",
+        };
+        let own = functions.into_iter().filter(|(name, _)| ![SCRIPT_CLASS, SCRIPT_METHOD].contains(name));
+        ProgramRow {
+            driver: driver.to_string(),
+            name: program.and_then(|program| program.name.clone()),
+            state,
+            started_s: program.map(|program| program.first_s),
+            last_active_s: program.map(|program| program.last_s),
+            functions: own.map(|(name, row)| FunctionRow { function: name.to_owned(), ..row }).collect(),
+        }
+    }
+}
