@@ -13,6 +13,8 @@ a few hundred bytes share those machines, and have 5 ms in all.
 **Chosen:** the last. A blob is an object of the shard where it was made, so holds collect it like any other, and a result
 that goes to another shard is only a pointer.
 
+Small blobs have since come to [travel with their records](attachments.md), where that saves a slow round trip.
+
 **Where large begins.** The main job's 100 KB fragments are 2% of its tasks, so their copying was suspected of setting its
 p99. With the limit raised from 32 to 128 KB (`c4f753f`, removed in the next commit), three alternating runs on a noisy
 host gave a median utilisation of 49.0% against 49.4% undeclared, and 64.3% against 62.6% declared, with task p99s near

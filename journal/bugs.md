@@ -521,6 +521,12 @@ such a function could never be sent from a script. Each has a test, in `test_env
 A run that probably had this cure failed once more with a `TypeError` from a submission, whose message was not kept. Reading found a second way to the
 same state: a cancellation could strike while the modules were being exchanged. It now waits, as it does for an import. That too has a test.
 
+## A put waited for ever after its only file was damaged
+
+A driver sent a `put` again after its node had lost power. The node still had a file under that ID, and so kept those bytes, and then found them
+damaged. No copy had the blob, and nothing woke the session that was waiting for them to. It is now woken and closed, so that the driver writes the blob
+again. A dense seed found it, and `a_put_whose_only_file_rots_before_it_is_copied_is_written_again` stages it.
+
 ## Found on sixty machines
 
 | What went wrong | Cause | Cure |

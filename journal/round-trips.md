@@ -111,10 +111,27 @@ and utilisation followed that.
 Each difference is far inside its range, but the first two point the same way. If that is real, the suspect is that a slow disk makes saves pass `SLOW_SAVE`, so that letters go in
 advance on loopback too. A threshold on the network's part of a save would not do that.
 
+## A chain that hops
+
+A link cost two round trips: its result went to its owner, and the next task left only once the owner had saved that.
+
+- *Have the maker send its result straight to the next task's node.* That would cost one. But only the owner knows whether it has given the task
+  up, and the maker would have to be told of readers that come later. Not built.
+- *Move the task early, and forward the value.* **Chosen** (`6268d0b`). A task that may run on only one node goes there at once, and asks its owner for what it
+  lacks. The owner could already show a driver a small result from another shard without saving it, so it may tell a shard too. It does that in a plain
+  message, and the letter still follows. So a link costs a round trip and a half.
+
+Only values of up to 1 kB that hold no refs are forwarded, since a ref needs the hold that comes with its letter. Any shard that has asked for one gains.
+
+Among eight nodes the chain still took 2.2. Each wrote to the owner only every 370 ms, which was too seldom for letters to go in advance. The pause that
+ends that is now 64 saves, if that is more than 250 ms.
+
+A reader's credit for pushes is now renewed each time that it has read eight. Before, every seventeenth call with 200 kB took 93 ms in place of 47.
+
 ## What is left
 
-- **A blob and its record take a round trip each**, one after the other.
-- **A chain that hops costs two a link**, since each result goes back to its owner before the next task leaves. To reach one, a task would
-  have to move to its node before its arguments are ready.
+- **[A blob now travels with its record](attachments.md)**, if it fits in the link's window. The first six or seven puts of 1 MB on a path of 20 ms still take
+  seven to fifteen round trips each, while the window grows.
+- **A chain of actors' calls that hops costs two a link**, and so does one of tasks that could run anywhere. A call waits for its arguments in its caller's shard,
+  which keeps the caller's order.
 - **A result with refs inside waits for its reader's save** too, which is one more. Only a driver needs that, since a worker dies with its node.
-- None of this has been timed between real machines.

@@ -22,12 +22,11 @@ an operator.
   another process synced the file every 2 ms (measured once, by a bare loop on a busy machine, on ext4). A disk that is so slow that
   the kernel throttles writers would hold up the loop, which it does not with `disk`. That was not tried.
 - **A sync is put off for 5 ms, unless somebody is waiting for it.** The primary then says so in its next message to each follower.
-  No other delay was tried.
 - **A new primary reports neither mark until its opening entry is saved,** and a learner is proven only with all that is mirrored.
 - **A refusal waits for the disks,** and confirmations wait behind it. Otherwise a driver could be told that its `put` had failed,
   send it again after a power cut, and have it succeed.
-- **Blobs are on every disk before their record,** as with `disk`. That is what lets every process be killed, and it makes large
-  values slower than in the old mode.
+- **Blobs were at first on every disk before their record,** as with `disk`. Those of up to 2 MB are now
+  [mirrored with it](attachments.md). Larger ones are slower than in the old mode.
 
 **What it still gives up** is in [the guarantees](../docs/guarantees.md#with-memory-durability). One case is easy to overlook. If
 both backups lose power and the primary is declared dead before they are, the coordinator waits for the backups' disks alone, though
@@ -57,8 +56,35 @@ The old mode waited for no disk at all and missed both targets too, so no choice
 not traced. The likely cause is that more than one call in a hundred still waits for the disks, by crossing nodes or carrying a blob,
 and that such a wait is dearer than with `disk`: it goes through a thread, and syncs a growing file from the page cache.
 
-**To try next.** Keep the direct log as it is with `disk`, and mirror into a small ring file that is never synced and is believed only
-within one boot. Carry values of up to 128 kB in the log, or mirror blobs too.
+### A second look
+
+Two waits were not needed. **The log was appended to**, so every write and every sync also had to update the file's size and blocks, where the direct log
+writes over zeros. It now does the same. And **a result of 100 kB waited for three synced files** before its own node could read it, and now only for their
+page caches. Measured on a virtual machine of 32 cores that ran nothing else, three runs of each in turn, as medians and ranges. The rows after the main job's come
+from the outside script of [the baseline](baseline.md).
+
+| `memory` durability | Before (`7d7b112`) | After | After, on a quieter host |
+|---|---|---|---|
+| The main job: utilisation | 59.1% (55.3–62.3) | 61.2% (51.6–62.7) | 63.1% (62.1–65.7) |
+| p99 of tasks, ms | 9.5 (7.3–12.2) | 7.1 (6.4–10.3) | 6.0 (5.3–6.1) |
+| p99 of actor calls, ms | 9.9 (8.8–12.2) | 8.2 (6.8–13.9) | 6.7 (5.4–7.4) |
+| Median of the tasks that return 100 kB, ms | 8.7 (6.8–9.8) | 6.0 (5.7–7.7) | 5.7 (5.1–5.7) |
+| Sixteen nodes, skewed: p99, ms | 117 (68–895) | 13 (11–16) | 8.8 (6.7–11.9) |
+| Tasks a second in a plain loop | 7,200 (5,500–8,000) | 7,800 (6,900–7,900) | 9,900 (9,700–10,300) |
+| Broadcasts of 10 MB a second | 23 (20–25) | 22 (22–25) | not run |
+
+The last column is a later commit too, with other changes in it. Only the skewed rate's gain is outside the ranges. With `disk` the main job kept 54.8% both
+before and after, with a p99 of tasks of 7.7 and 7.5 ms. So this mode is no longer the worse in the tail, but **its targets are still missed**:
+
+- **The main job** is about where the old mode was, which waited for no disk at all. Its batches are 1.3% of its tasks, and cost over 5 ms at the median. In one
+  trace, on eight cores, such a task spent 6.6 ms in its worker for 2 ms of work, and 2.4 on its blob before blobs were mirrored.
+- **A broadcast** sends letters that name 10 MB, so that must be on three disks first. Here they are one disk, which wrote 0.9 to 1.4 GB/s. That allows 30 to 45 a second
+  if nothing else took any time. The old mode reached 58 by writing nothing before it went on, and could not restart after a power cut.
+- **Under skew** the tasks that move wait twice for three syncs, on a disk that sixteen nodes share.
+
+**What did not help.** A move was priced by the time to mirror a record, though its letters wait for the disks. We priced it by those, and put off
+unawaited syncs for 20 ms in place of 5 (`4e350bd`). The skewed rate's median rose from 1.7 to 2.5 ms, and its p99 was 11.8 (7.8–463) against 8.8. Nothing else moved,
+so both went in the next commit but one. They were not tried apart.
 
 ## Evidence
 
