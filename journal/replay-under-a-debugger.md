@@ -47,3 +47,16 @@ with two gave the task its reply as its arguments. They are now in the order of 
 
 What C code writes could have been read by a thread in each worker. That thread would die with a crashing worker, just before the stack that it most needs to read, and process images would
 have to carry it. So the node reads the pipes. It sees a pipe become readable no later than the result that follows, so output stays ahead of results without a flush.
+
+## What it costs
+
+A step that succeeds pays for nothing but its worker's title and the node's note of whose output a worker's is. These are measured, with eight runs of each
+build taken in turn, on cores that were set aside on a machine that was otherwise very busy. The difference is far inside the spread, so they rule out only a
+large cost. Each cell has the median and the range.
+
+| | Before (`44182f5e`) | After (`424367f1`) |
+|---|---|---|
+| Useful utilisation on eight cores (`python -m benchmarks.training --nodes 2 --seconds 5`) | 57.0% (48.1 to 60.5) | 56.5% (53.2 to 61.2) |
+| Thousands of empty tasks a second on a private node of four cores (one `get` of 300,000, after 20,000 to warm up) | 96 (85 to 145) | 98 (81 to 122) |
+
+How long a node's loop pauses to copy a recording at the limit of 100,000 entries has not been measured.
