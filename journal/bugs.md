@@ -551,3 +551,10 @@ We read that off the times. Killing random workers under the same program gave t
 The node does not learn what ended a worker, so it cannot tell a kill from a crash. It now waits for a third death, unless only one retry is left. With the
 default of three retries a step that does die of its inputs still gets others, for its last attempt. `test_a_task_keeps_its_inputs_if_it_is_killed_twice_at_one_point`
 tests the case. Three kills between the same two calls still fork a step, and its driver is told.
+
+## An actor died for good when all of its node's workers were killed at once
+
+It was given to one idle worker after another that had been killed too, and each counted as a crash of its own. After two crashes in a
+row it now waits for a worker that has started since any ended. A task still takes any worker, as does an actor that has limits of its own and was in
+a call. Found by `make ordinary` on an overloaded machine, in 3 of 180 programs. Guarded by
+`no_worker_that_was_there_when_another_went_is_a_newcomer`, which tests only the pool's part.

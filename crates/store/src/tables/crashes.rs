@@ -28,6 +28,12 @@ fn retries_left(job: &Job, index: u64) -> u32 {
     max_retries.saturating_sub(own_crashes.unwrap_or(job.crashes)).min(restarts_left)
 }
 
+impl Job {
+    pub fn has_crashed_repeatedly(&self) -> bool {
+        self.crashes >= 2
+    }
+}
+
 /// `during` is the index of the step that was running, if one was.
 pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
     let job = d.tables.jobs.named(id);

@@ -205,6 +205,10 @@ impl Executor {
         let (environment, gpus) = (job.demand().terms.environment, self.staffing.local.gpus_of(id));
         let tenant = (job.spec().driver, environment);
         if job.actor.is_some() {
+            // If the idle workers were killed along with its own, each of them would cost it another of its retries.
+            if job.has_crashed_repeatedly() && !self.staffing.has_newcomer() {
+                return false;
+            }
             let claimed = match job.is_captured() {
                 true => self.staffing.claim_for_capture(),
                 false => self.staffing.claim_for_actor(&gpus, environment),
