@@ -11,34 +11,42 @@ theme:
 
 nav:
   - Upwell: README.md
-  - Using it:
+  - Starting:
       - docs/tutorial.md
+      - docs/concepts.md
       - docs/from-ray.md
-      - Placement: docs/placement.md
-      - Libraries and tools: docs/libraries.md
+      - docs/recovery.md
+      - Guarantees: docs/guarantees.md
+  - Writing programs:
       - docs/ray-libraries.md
+      - Libraries and tools: docs/libraries.md
+      - Placement: docs/placement.md
       - docs/compatibility.md
       - docs/api.md
-  - Running it:
-      - docs/operating.md
-      - docs/backups.md
-      - docs/watching.md
+  - When something is wrong:
+      - docs/troubleshooting.md
       - docs/debugging.md
+      - docs/watching.md
+  - Running a cluster:
+      - docs/operating.md
       - docs/slurm.md
       - docs/kubernetes.md
-  - Trusting it:
-      - Guarantees: docs/guarantees.md
-      - Inputs in a replay: docs/inputs.md
+      - docs/backups.md
+  - Recovery in detail:
       - docs/checkpoints.md
       - docs/snapshots.md
+      - Inputs in a replay: docs/inputs.md
       - Threads and coroutines: docs/threads.md
       - docs/divergence.md
-      - Audit: docs/audit.md
-      - docs/fuzzing.md
+  - Measurements:
       - docs/performance.md
       - docs/scale.md
       - docs/climb.md
       - docs/long-runs.md
+  - Inside:
+      - docs/specification.md
+      - Audit: docs/audit.md
+      - docs/fuzzing.md
       - ARCHITECTURE.md
       - docs/glossary.md
       - journal/README.md
