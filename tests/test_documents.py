@@ -63,3 +63,13 @@ def test_every_verb_flag_and_target_that_a_page_shows_exists(page):
             assert set(re.findall(r"--[a-z-]+", use[2])) <= set(re.findall(r"--[a-z-]+", help_of(use[1]))), line
         if use := re.match(r"make ([a-z-]+)", line):
             assert f"\n{use[1]}:" in (ROOT / "Makefile").read_text(), line
+
+
+def test_the_messages_that_troubleshooting_lists_are_in_the_source():
+    files = [*ROOT.glob("python/upwell/**/*.py"), *ROOT.glob("crates/*/src/**/*.rs")]
+    continued_string = r'\\\n\s*|"\n\s*f?"'
+    source = "".join(re.sub(continued_string, "", file.read_text()) for file in files)
+    cells = re.findall(r"^\| (`.*?`) \|", (ROOT / "docs/troubleshooting.md").read_text(), re.MULTILINE)
+    phrases = [part.strip() for cell in cells for message in re.findall("`(.*?)`", cell) for part in message.split("…")]
+    assert phrases
+    assert [phrase for phrase in phrases if phrase not in source] == []
