@@ -133,7 +133,7 @@ class Script:
         common = f"--engine={self._host.engine}", f"--address={self._host.address}", f"--start-at={start_s}"
         command = [sys.executable, "-m", f"benchmarks.{program}", *common, f"--seconds={seconds}", *flags]
         with open(self._settings.out / f"{program}.log", "ab") as log:
-            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, start_new_session=True)
 
         def report() -> dict | None:
             left_s = max(1, start_s + seconds + OVERTIME_S - time.time())
