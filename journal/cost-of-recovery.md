@@ -86,5 +86,10 @@ Each run is the best of eight spells of 0.15 s.
 | Tasks in a loop | 5.6, 4.3, 3.9 | 5.4, 4.6, 4.2 | 5.0, 4.6, 4.8 |
 | Actor calls in a loop | 5.2, 4.6, 5.4 | 6.8, 5.2, 5.8 | 7.1, 5.6, 5.6 |
 
-**The loops have not been won back**, and the workers in a loop of tasks now use twice the processor time, on cores that were idle. The
+On 32 idle cores, at `ea776e26` and in two runs in turn with `17597a7`, tasks one at a time went from 7,000 and 5,800 a second to 14,600 and
+13,800. The loops overlapped there: 120 and 139 thousand tasks against 132 and 136, and 103 and 83 thousand calls against 99 and 97. Only the later
+build had link-time optimisation, which flatters it. Declared nested tasks on eight nodes made 1.07 and 1.36 million against 1.13 and 1.30 in an
+earlier pair of builds, so they have lost nothing since `17597a7`. The fifth that they seemed to lose before that was not bisected.
+
+**The loops are not shown to have been won back**, and the workers in a loop of tasks now use twice the processor time, on cores that were idle. The
 node's thread bounds both loops. Its largest new item is the check of each request, at 0.2 µs, and the rest is spread over dozens of functions.
