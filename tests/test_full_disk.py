@@ -83,10 +83,15 @@ def race_for_the_room():
 
 
 def show_that_it_is_full(cluster, folder):
-    status = os.statvfs(folder)
+    def is_full_once_topped_up():
+        """Values that were dropped just before may still be being deleted."""
+        status = os.statvfs(folder)
+        if (spare_bytes := status.f_bavail * status.f_frsize - 100_000_000) > 0:
+            os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, spare_bytes)
+        return all(node["disk_is_full"] for node in cluster.nodes())
+
     with open(f"{folder}/ballast", "wb") as ballast:
-        os.posix_fallocate(ballast.fileno(), 0, status.f_bavail * status.f_frsize - 100_000_000)
-    until(lambda: all(node["disk_is_full"] for node in cluster.nodes()))
+        until(is_full_once_topped_up)
     assert "disks are full" in cluster.command("status")
 
 
