@@ -537,7 +537,7 @@ again. A dense seed found it, and `a_put_whose_only_file_rots_before_it_is_copie
 
 ## The engine's own reading was laid at an actor's door
 
-Five of fourteen chaos runs on `1e723d3` warned that an actor which cannot be pickled had read a file by way of C. It had not. We learn of such reads from
+Eight of 21 chaos runs on `1e723d3` warned that an actor which cannot be pickled had read a file by way of C. It had not. We learn of such reads from
 the kernel's count for the thread, less what the engine owns up to. The first time that a worker's waits were short enough to spin in, it counted its cores, and
 Rust's library read three files of the control group for that, on the actor's thread. `strace` showed them. An actor that pickles only took a needless
 checkpoint, so nothing had shown this before. The cores are now counted as the session opens. `a_thread_that_begins_to_spin_owns_up_to_every_byte_that_it_reads` tests it.
@@ -546,7 +546,7 @@ checkpoint, so nothing had shown this before. The cores are now counted as the s
 
 In one chaos run of 21 a long task sent an item twice, with a warning. It had killed itself in a pause, come back from a savepoint, and been killed by the
 fault `kill_workers` in the same pause. After two deaths at one point the engine blamed the step's inputs and drew them afresh, which gives up the exact replay.
-We read that off the times. Killing random workers under the same program gave the same warning once in 140 runs of it.
+We read that off the times. Killing random workers under the same program gave the same warning once in 140 runs of it, and in none of 431 with the cure below.
 
 The node does not learn what ended a worker, so it cannot tell a kill from a crash. It now waits for a third death, unless only one retry is left. With the
 default of three retries a step that does die of its inputs still gets others, for its last attempt. `test_a_task_keeps_its_inputs_if_it_is_killed_twice_at_one_point`
