@@ -6,6 +6,8 @@ EXACT, WRONG, NOT_EXERCISED = 0, 1, 3
 
 # The documents say that these have no checkpoint, and that their user is told so. That warning excuses nothing else.
 RECOVERED_SLOWLY = {"bullet_arm", "curriculum_generator", "epoch_iterator", "external_simulator", "results_in_memory"}
+RECOVERED_SLOWLY |= {"bullet_rewinds", "coroutine_controller", "digested_recording", "evolving_bodies"}
+RECOVERED_SLOWLY |= {"tarred_demonstrations", "zipped_trajectories"}
 
 _WARNING = re.compile(r"upwell: warning: (?!This program spends)(.*)")
 _SLOW = re.compile(r"cannot be checkpointed")
