@@ -558,3 +558,11 @@ It was given to one idle worker after another that had been killed too, and each
 row it now waits for a worker that has started since any ended. A task still takes any worker, as does an actor that has limits of its own and was in
 a call. Found by `make ordinary` on an overloaded machine, in 3 of 180 programs. Guarded by
 `no_worker_that_was_there_when_another_went_is_a_newcomer`, which tests only the pool's part.
+
+## A task that followed a log never saw another line after its node died
+
+Its replay was given a copy of what the file had held when it was opened, and kept that for good. Now each read that passes
+the end of that copy is recorded, as a length and a checksum. The replay reads as much from the real file, and goes on with
+that file once it has caught up. Recording the bytes themselves would survive a rotated log too, but would copy every followed log
+into the cluster's. Found by `python -m chaos.ordinary tailed_telemetry`. Guarded by
+`test_a_task_that_follows_a_log_reads_it_as_before_and_then_goes_on`.

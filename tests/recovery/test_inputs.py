@@ -412,6 +412,68 @@ def test_what_an_actor_read_by_way_of_c_is_checkpointed_or_else_warned_of(testbe
         assert ballast_bytes and "add_rows" in testbed.warnings()[0]
 
 
+def append(path, text):
+    with path.open("a") as file:
+        file.write(text)
+
+
+@upwell.remote
+def follow(sink, path, mode):
+    """Sends each line with the number of times that it has found none."""
+    misses = 0
+    with open(path, mode) as file:
+        while len(line := file.readline()) != len("end\n"):
+            if line:
+                upwell.get(sink.add.remote((int(line), misses)))
+            else:
+                misses += 1
+                time.sleep(0.01)
+
+
+def start_following(testbed, mode):
+    path, sink = pathlib.Path(testbed.cluster.directory, "telemetry"), Sink.remote()
+    path.write_text("0\n")
+    follower = follow.remote(sink, path, mode)
+    for number in 1, 2:
+        until(lambda number=number: len(upwell.get(sink.read.remote())) == number)
+        append(path, f"{number}\n")
+    until(lambda: len(upwell.get(sink.read.remote())) == 3)
+    return path, sink, follower
+
+
+@pytest.mark.parametrize("mode", ["r", "rb"])
+def test_a_task_that_follows_a_log_reads_it_as_before_and_then_goes_on(testbed, mode):
+    path, sink, follower = start_following(testbed, mode)
+    testbed.kill_node_of("follow")
+    append(path, "3\nend\n")
+    upwell.get(follower, timeout=60)
+    assert [number for number, _ in upwell.get(sink.read.remote())] == [0, 1, 2, 3]
+    assert not testbed.warnings()
+
+
+def test_a_followed_log_that_has_been_replaced_is_named(testbed):
+    path, _, follower = start_following(testbed, "r")
+    path.unlink()
+    path.write_text("7\n")
+    testbed.kill_node_of("follow")
+    until(lambda: any(str(path) in warning for warning in testbed.warnings()))
+    upwell.cancel(follower, force=True)
+
+
+def test_a_file_that_grew_after_it_was_read_is_replayed_as_it_was(testbed):
+    path = pathlib.Path(testbed.cluster.directory, "rows")
+    path.write_text("a\nb")
+
+    def program(sink):
+        with path.open() as file:
+            seen = [list(file), file.read(), path.read_bytes()]
+        upwell.get(sink.add.remote(seen))
+        return seen
+
+    returned, sent = run_through_a_death(testbed, 1, program, meanwhile=lambda: append(path, "c\n"))
+    assert [returned] == sent == [[["a\n", "b"], "", b"a\nb"]]
+
+
 def test_a_large_file_that_has_changed_is_named(testbed):
     path = pathlib.Path(testbed.cluster.directory, "weights")
     path.write_bytes(bytes(3_000_000))

@@ -17,6 +17,7 @@ import weakref
 from typing import Any, NamedTuple
 
 from upwell._native import address_of, digest
+from upwell._recording import unrecorded
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
@@ -42,6 +43,7 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
         return _buffered, (type(file), file.raw, file.tell() if file.seekable() else None)
     if file.closed:
         return _closed, (file.name, file.mode)
+    _leave_copy(file)
     status, link = os.fstat(file.fileno()), f"/proc/self/fd/{file.fileno()}"
     path, flags = os.readlink(link), fcntl.fcntl(file, fcntl.F_GETFL) & _KEPT_FLAGS
     if not stat.S_ISREG(status.st_mode) and path != os.devnull:
@@ -50,6 +52,12 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
         with open(link, "rb") as whole:
             return _temporary, (whole.read(), file.mode, flags, file.tell())
     return _reopen, (path, file.name, file.mode, flags, file.tell(), status.st_size)
+
+
+def _leave_copy(raw: Any) -> None:
+    """A replay's copy of a file that has since grown must not be saved in place of that file."""
+    if leave := getattr(raw, "leave_copy", None):
+        leave()
 
 
 def _reopen(path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int) -> io.FileIO:
@@ -112,8 +120,10 @@ def _position_in(file: Any) -> int:
     last = os.pread(file.fileno(), 1, max(end - 1, 0))
     if not is_utf8 or not last.isascii() or last == b"\r":  # Half a character may be waiting in the decoder.
         raise pickle.PicklingError(f"it is not known how far next() has read {file.name}: use readline()")
+    _leave_copy(getattr(file.buffer, "raw", None))
     file.buffer.seek(0, os.SEEK_END)
-    ahead = file.read().encode()
+    with unrecorded():
+        ahead = file.read().encode()
     data = os.pread(file.fileno(), min(end, 2 * len(ahead)), max(0, end - 2 * len(ahead)))
     file.seek(position := end - _length_before_translation(ahead, data))
     file.flush()  # It counts again.

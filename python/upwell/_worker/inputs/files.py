@@ -15,8 +15,9 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._native import Recorder
+from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import intents, made, outside, sites
+from upwell._worker.inputs import growth, intents, made, outside, sites
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
@@ -37,6 +38,8 @@ _SYSTEM_FOLDERS = "/proc/", "/sys/", "/dev/", "/etc/", "/usr/"
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _MAX_UNLOGGED_BYTES = 8 << 20
 """Past this, small files too are only checked, so that a task which reads a whole data set does not copy it."""
+
+_GROWTH = site_of("growth")
 
 _real_open = builtins.open
 
@@ -99,6 +102,10 @@ def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:
     if opened and "a" in mode:  # A replay must know where this began.
         outside.save_before_writing()
     outside.touch(past.size_bytes if past and "r" in mode else 0)
+    if past and past.content is not None and "+" not in mode:
+        is_copy = not opened and _content_of(path) != past.content
+        handle = _copy(reopen, past.content) if is_copy else opened[0] if opened else reopen()
+        return growth.follow(handle, site ^ _GROWTH, path, past.content, is_copy=is_copy)
     if opened or past is None or "w" in mode:
         return opened[0] if opened else reopen()
     if "x" in mode:
@@ -141,6 +148,17 @@ def _content_of(path: str) -> bytes | None:
     with contextlib.suppress(OSError), _real_open(path, "rb") as file:
         return file.read(outside.MAX_RECORDED_BYTES + 1)
     return None
+
+
+def _copy(reopen: Any, content: bytes) -> Any:
+    """By way of the real file if there is one, so that its buffer is as large as before, and fills alike."""
+    try:
+        file = reopen()
+    except OSError:
+        return reopen(opener=lambda *_: _in_memory(content))
+    with io.FileIO(_in_memory(content)) as copy:
+        os.dup2(copy.fileno(), file.fileno(), inheritable=False)
+    return file
 
 
 def _in_memory(content: Any) -> int:
