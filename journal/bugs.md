@@ -566,3 +566,9 @@ the end of that copy is recorded, as a length and a checksum. The replay reads a
 that file once it has caught up. Recording the bytes themselves would survive a rotated log too, but would copy every followed log
 into the cluster's. Found by `python -m chaos.ordinary tailed_telemetry`. Guarded by
 `test_a_task_that_follows_a_log_reads_it_as_before_and_then_goes_on`.
+
+## An actor died after recovery if its own thread had sent its PID or its node ID
+
+Such values were left out of the comparison only within a step, and an actor's thread belongs to none. Its own tape now says, for
+each value that it sends, which parts were left out. A coroutine that outlives its call is still compared in full, and the actor's
+death says so. Found by `python -m chaos.ordinary heartbeat_threads`. Guarded by `test_where_a_thread_runs_is_no_divergence`.

@@ -10,13 +10,14 @@ import collections
 import functools
 import itertools
 import re
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 from upwell._canonical.forms import Reduced, compared_as
 from upwell._native import Recorder, stand_in
 from upwell._process import process
-from upwell._recording import recall, record, site_of
+from upwell._recording import recall, record, replayed, site_of
 from upwell._serialization import dumps
 
 T = TypeVar("T")
@@ -25,6 +26,7 @@ _MAX_PARTS = 256
 """Of one value. A location is seldom found any deeper in."""
 _MAX_CHARACTERS = 4096
 _SITE = site_of("location") >> 1
+_THREADS_FLAG, _THREADS_PLACES = site_of("thread sent a location"), site_of("where it was")
 
 told: dict[Any, Callable[[], Any] | None] = {}
 """Each location that this process's code has learnt, and how to ask again. With None it is an earlier process's.
@@ -33,13 +35,27 @@ Any thread may add to it, so copy it before going through it."""
 readers: dict[bytes, collections.Counter[int]] = {}
 """For each step that may know one, how many values each of its branches has sent since."""
 reruns: set[bytes] = set()
-"""The steps under way that an earlier attempt began. That may have known one."""
+"""The steps under way that an earlier attempt began, which may have known one. An actor with threads is always here."""
+
+
+class _Thread(threading.local):
+    has_tape = False
+
+
+_thread = _Thread()
+
+
+def watch_thread() -> None:
+    """For an actor's own thread. Its tape is read in order, so every value is looked at, whatever has been told."""
+    _thread.has_tape = True
+    reruns.add(b"threads")
 
 
 def tell(ask: Callable[[], T]) -> T:
     location = ask()
     if branch := Recorder.branch():
         readers.setdefault(branch.step, collections.Counter())
+    if branch or _is_on_threads_tape():
         location = next((known for known in list(told) if known == location), location)
         told[location] = ask
     return location
@@ -49,7 +65,7 @@ def masked(value: Any) -> Any:
     """What to pickle in the value's place. Call it only if anything has been `told`, or there are `reruns`."""
     branch = Recorder.branch()
     if not branch:
-        return value
+        return _masked_for_thread(value) if _is_on_threads_tape() else value
     # A number may equal a PID by chance, and in only one of two attempts. So a replay masks what the first run did. It
     # need not have asked at the same point, or at all, if what asked was an import or filled a cache.
     if Recorder.is_replaying() and (past := recall(_site_by_content(value))):
@@ -62,6 +78,24 @@ def masked(value: Any) -> Any:
         places, known = _places_to_mask(value, sent[branch.id]), tuple(told)
     else:
         return value
+    return _mask(value, places, known)
+
+
+def _is_on_threads_tape() -> bool:
+    return _thread.has_tape and Recorder.is_recording()
+
+
+def _masked_for_thread(value: Any) -> Any:
+    """The first run decides which parts are masked, since a number may equal a PID in only one of two attempts."""
+    present = tuple(told)
+    places = [place for place, part in enumerate(_first_parts(value)) if _is_location(part)] if present else []
+    if not Recorder.decide(_THREADS_FLAG, bool(places)):
+        return value
+    places, past = replayed(_THREADS_PLACES, lambda: (places, present))
+    return _mask(value, places, tuple(dict.fromkeys(past + present)))
+
+
+def _mask(value: Any, places: list[int], known: Iterable[Any]) -> Any:
     if not places:
         return value
     rest = _without(value, set(places), _pattern(tuple(known)), itertools.count())

@@ -358,3 +358,34 @@ def test_a_shutdown_hook_can_wait_for_the_actors_threads(testbed, tmp_path):
 
     Tidy.remote().__ray_terminate__.remote()
     until((tmp_path / "tidied").exists)
+
+
+@pytest.mark.parametrize("can_rest", [False, True])
+def test_where_a_thread_runs_is_no_divergence(testbed, can_rest):
+    @remote
+    class Robot(Replayed):
+        def __init__(self, sink):
+            self.sink, self.beats, self.stopped = sink, 0, threading.Event()
+            self.thread = threading.Thread(target=self.beat, daemon=True)
+            self.thread.start()
+            if not can_rest:
+                self.never_rest()
+
+        def beat(self):
+            while not self.stopped.wait(0.01):
+                node = upwell.get_runtime_context().get_node_id()
+                get(self.sink.add.remote((self.beats, os.getpid(), f"on {node}")))
+                self.beats += 1
+
+        def stop(self):
+            self.stopped.set()
+            self.thread.join()
+            return self.beats
+
+    sink = Sink.options(num_cpus=0).remote()
+    robot = Robot.remote(sink)
+    until(lambda: len(get(sink.read.remote())) > 5)
+    testbed.kill_node_of("Robot")
+    until(lambda: len({node for _, _, node in get(sink.read.remote())}) == 2)
+    beats = get(robot.stop.remote())
+    assert [beat for beat, _, _ in get(sink.read.remote())] == list(range(beats))
