@@ -724,6 +724,95 @@ def test_a_rerun_tells_a_move_that_it_had_made_from_one_that_fails(testbed, was_
     assert upwell.get(sink.read.remote()) == [True, str(folder / "archive" / "log") if was_moved else "missing"]
 
 
+def cut_short(testbed, work, kill, *, is_task=False):
+    """What `work` returns in a call or a task that is killed just after it has done that work once."""
+    root = pathlib.Path(testbed.cluster.directory)
+    (folder := root / "files").mkdir(exist_ok=True)
+
+    def work_and_wait():
+        result = work(folder)
+        with upwell.unrecorded():
+            (root / "worked").touch()
+            while not (root / "killed").exists():
+                time.sleep(0.01)
+        return result
+
+    @upwell.remote
+    class Clerk:
+        def call(self):
+            return work_and_wait()
+
+    ref = upwell.remote(work_and_wait).remote() if is_task else (_clerk := Clerk.remote()).call.remote()
+    until((root / "worked").exists)
+    kill("work_and_wait" if is_task else "Clerk")
+    (root / "killed").touch()
+    return upwell.get(ref)
+
+
+@pytest.mark.parametrize("by_touch", [True, False])
+def test_a_rerun_tells_its_own_lock_file_from_anothers(testbed, by_touch):
+    (locks := pathlib.Path(testbed.cluster.directory, "files")).mkdir()
+    (locks / "taken").touch()
+
+    def claim(path):
+        try:
+            path.touch(exist_ok=False) if by_touch else open(path, "x").close()
+        except FileExistsError:
+            return False
+        return True
+
+    def claim_both(folder):
+        return claim(folder / "taken"), claim(folder / "free")
+
+    assert cut_short(testbed, claim_both, testbed.kill_node_of, is_task=True) == (False, True)
+    assert not testbed.warnings()
+
+
+def test_a_rerun_follows_a_link_to_where_it_led_before_the_call_moved_it(testbed):
+    (versions := pathlib.Path(testbed.cluster.directory, "files")).mkdir()
+    (versions / "v1").mkdir()
+    (versions / "latest").symlink_to(versions / "v1")
+
+    def publish(folder):
+        latest = folder / "latest"
+        (folder / "v2").mkdir()
+        had_backup = (folder / "backup").is_symlink()
+        old = latest.resolve()
+        latest.unlink()
+        shutil.rmtree(old)
+        (folder / "backup").symlink_to("v2")
+        latest.symlink_to("v2")
+        return had_backup, old.name
+
+    assert cut_short(testbed, publish, testbed.kill_node_of) == (False, "v1")
+    assert sorted(os.listdir(versions)) == ["backup", "latest", "v2"] and (versions / "latest").is_dir()
+
+
+@pytest.mark.parametrize("takes_node", [True, False])
+def test_a_call_writes_no_second_file_under_a_new_name_unless_it_is_warned_of(testbed, takes_node):
+    def spill(folder):
+        (folder / uuid.uuid4().hex).write_text("block")
+        return folder
+
+    folder = cut_short(testbed, spill, testbed.kill_node_of if takes_node else testbed.kill_worker_of)
+    if takes_node:
+        assert len(os.listdir(folder)) == 1 and not testbed.warnings()
+    else:
+        (warning,) = until(testbed.warnings)
+        assert "Clerk.call" in warning and str(folder) in warning
+
+
+def test_a_worker_that_dies_after_a_call_has_followed_its_change_is_not_warned_of(testbed):
+    sink = Sink.remote()
+
+    def spill(folder):
+        (folder / uuid.uuid4().hex).write_text("block")
+        upwell.get(sink.add.remote(None))
+        return os.listdir(folder)
+
+    assert len(cut_short(testbed, spill, testbed.kill_worker_of)) == 1 and not testbed.warnings()
+
+
 def test_a_call_that_was_cut_short_after_writing_to_a_map_is_warned_of(testbed):
     path = pathlib.Path(testbed.cluster.directory, "visits")
 

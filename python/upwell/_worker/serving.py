@@ -30,6 +30,7 @@ from upwell._process import process, thread
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
+from upwell._worker.inputs import crash_notes
 from upwell._worker.library import Library
 from upwell._worker.output import Output
 from upwell._worker.performance import Performance, complete
@@ -246,6 +247,8 @@ class Worker:
                 randomness.end_task(run.id)
             if self._snapshots.is_in_use:
                 self._snapshots.end_task(run)
+        if crash_notes.watched:
+            crash_notes.end_step(run)
         if _locations.readers or _locations.reruns:
             _locations.readers.pop(run.id, None)
             _locations.reruns.discard(run.id)

@@ -17,21 +17,32 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import growth, intents, made, outside, sites
+from upwell._worker.inputs import crash_notes, growth, intents, made, outside, sites
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
-    "os": "listdir stat walk",
-    "os.path": "exists lexists isfile isdir getsize getmtime",
+    "os": "listdir stat lstat walk",
+    "os.path": "exists lexists isfile isdir islink getsize getmtime",
     "glob": "glob iglob",
-    "pathlib.Path": "exists is_file is_dir stat iterdir glob rglob",
+    "pathlib.Path": "exists is_file is_dir is_symlink stat lstat iterdir glob rglob",
 }
 _ACTIONS = {
     "os": "mkdir makedirs remove unlink rmdir rename replace symlink link system",
     "shutil": "rmtree move copy copy2 copyfile copytree",
-    "pathlib.Path": "mkdir touch unlink rmdir rename replace",
+    "pathlib.Path": "mkdir touch unlink rmdir rename replace symlink_to hardlink_to",
 }
-_MADE_AT = {"mkdir": 0, "touch": 0, "rename": 1, "replace": 1, "symlink": 1, "link": 1}
+_RESOLVERS = {"os": "readlink", "os.path": "realpath", "pathlib.Path": "resolve readlink"}
+_OF_PRESENCE = "exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"
+_MADE_AT = {
+    "mkdir": 0,
+    "touch": 0,
+    "rename": 1,
+    "replace": 1,
+    "symlink": 1,
+    "link": 1,
+    "symlink_to": 0,
+    "hardlink_to": 0,
+}
 """Which argument is the path that each makes. The other actions go by way of these, or of `open`."""
 _SYSTEM_FOLDERS = "/proc/", "/sys/", "/dev/", "/etc/", "/usr/"
 """What these hold describes the machine that the code is on now. /dev/shm is an ordinary folder."""
@@ -62,9 +73,10 @@ class _Sighting(NamedTuple):
 def install() -> None:
     builtins.open = sites.replace(io, "open", _open)
     _notice(os, "scandir")
-    for table, has_effect in (_QUESTIONS, False), (_ACTIONS, True):
+    asking, acting = (functools.partial(_recording, has_effect=has_effect) for has_effect in (False, True))
+    for table, wrap in (_QUESTIONS, asking), (_ACTIONS, acting), (_RESOLVERS, _resolving):
         for owner, names in table.items():
-            when_imported(owner.partition(".")[0], functools.partial(_record_all, owner, names.split(), has_effect))
+            when_imported(owner.partition(".")[0], functools.partial(_record_all, owner, names.split(), wrap))
 
 
 def _notice(module: Any, name: str) -> None:
@@ -84,7 +96,7 @@ def _notice(module: Any, name: str) -> None:
 def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:
     frame = sites.caller()
     path = frame and len(args) < 6 and not keywords.get("opener") and _path_worth_recording(frame, file)
-    if not path or not isinstance(mode, str):
+    if not frame or not path or not isinstance(mode, str):
         return _real_open(file, mode, *args, **keywords)
     if "r" not in mode:
         made.note(path)
@@ -92,15 +104,17 @@ def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:
     reopen = functools.partial(_real_open, file, mode, *args, **keywords)
     opened: list[Any] = []
 
-    def look() -> _Sighting | None:
+    def look(first_open: Any) -> _Sighting | None:
         if "a" not in mode and ("r" not in mode or "+" in mode):
-            outside.save_before_writing()
-        opened.append(reopen())
+            outside.save_before_writing(path)
+        opened.append(first_open())
         return _sight(opened[0].fileno(), is_read="r" in mode)
 
-    past = outside.observe(site, look)
+    is_claim = "x" in mode and not sites.is_by(frame, Author.PACKAGE)
+    with intents.announced(site, "open", reopen) if is_claim else contextlib.nullcontext(reopen) as first_open:
+        past = outside.observe(site, functools.partial(look, first_open))
     if opened and "a" in mode:  # A replay must know where this began.
-        outside.save_before_writing()
+        outside.save_before_writing(path)
     outside.touch(past.size_bytes if past and "r" in mode else 0)
     if past and past.content is not None and "+" not in mode:
         is_copy = not opened and _content_of(path) != past.content
@@ -189,11 +203,11 @@ def _skipping_what_is_there(file: Any, offset: int) -> Any:
     return file
 
 
-def _record_all(owner_name: str, names: list[str], has_effect: bool, module: Any) -> None:
+def _record_all(owner_name: str, names: list[str], wrap: Any, module: Any) -> None:
     owner = functools.reduce(getattr, owner_name.split(".")[1:], module)
     for name in names:
         real = getattr(owner, name)
-        stand_in = sites.replace(owner, name, _recording(real, name, has_effect))
+        stand_in = sites.replace(owner, name, wrap(real, name))
         for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks:
             if real in able:
                 able.add(stand_in)
@@ -202,7 +216,6 @@ def _record_all(owner_name: str, names: list[str], has_effect: bool, module: Any
 def _recording(real: Any, name: str, has_effect: bool) -> Any:
     """Libraries are left to see the real thing: they ask in order to act on this machine."""
     is_lazy = name in ("walk", "iglob", "iterdir", "rglob") or (name == "glob" and real.__module__ != "glob")
-    is_of_presence = name in ("exists", "lexists", "isfile", "isdir", "is_file", "is_dir")
     place = _MADE_AT.get(name)
 
     def call(*args: Any, **keywords: Any) -> Any:
@@ -215,12 +228,29 @@ def _recording(real: Any, name: str, has_effect: bool) -> Any:
         if is_lazy:
             return _each(site, iter(act()))
         if has_effect:
-            return outside.observe(site, intents.announced(site, name, act), has_effect=True)
-        if not is_of_presence:
+            with intents.announced(site, name, act) as change:
+                return outside.observe(site, change, again=act if name in intents.CLAIMERS else change)
+        if name not in _OF_PRESENCE:
             return outside.observe(site, act)
         was_there, machine = outside.observe(site, lambda: (act(), _this_machine()))
         # What was on a lost machine's own disk is gone, and must be made again.
         return was_there and (machine == _this_machine() or act())
+
+    return call
+
+
+def _resolving(real: Any, name: str) -> Any:
+    """A link may have been pointed elsewhere since, even by this step. But another machine's folders are its own."""
+
+    def call(*args: Any, **keywords: Any) -> Any:
+        frame = sys._getframe().f_back
+        if not args or not frame or not sites.is_by(frame, Author.USER) or not Recorder.is_recording():
+            return real(*args, **keywords)
+        act = functools.partial(real, *args, **keywords)
+        link, target = outside.observe(sites.at(frame, name), lambda: (os.path.abspath(args[0]), act()))
+        folder = os.path.dirname(os.path.join(os.path.dirname(link), target))
+        is_unmoved = link == os.path.abspath(args[0])
+        return target if is_unmoved and os.path.isdir(folder) else act()
 
     return call
 
@@ -243,6 +273,7 @@ def _each(site: int, items: Any) -> Any:
 def forget_machine() -> None:
     """For a process that has been restored from an image."""
     _this_machine.cache_clear()
+    crash_notes.check_again()
 
 
 @functools.cache

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, TypeVar
 from upwell._native import Performer, Recorder
 from upwell._process import attached, process
 from upwell._recording import recall, record, site_of, unrecorded
+from upwell._worker.inputs import crash_notes
 
 T = TypeVar("T")
 
@@ -37,12 +38,13 @@ def touch_unrecorded() -> None:
     touch()
 
 
-def save_before_writing() -> None:
+def save_before_writing(path: str) -> None:
     """A call that is run again would otherwise find its own file, and perhaps write a second beside it.
 
     A task is not held up so. It may read and write any number of files, and logs none unless it makes calls.
     """
     if process.actor and not process.actor.overlap and not process.actor.background and not process.is_script:
+        crash_notes.note_change(path)
         Recorder.save()
 
 
@@ -53,26 +55,29 @@ def take_reads() -> tuple[int | None, bool]:
     return reads
 
 
-def observe(site: int, act: Callable[[], T], *, has_effect: bool = False) -> T:
+def observe(site: int, act: Callable[[], T], *, again: Callable[[], object] | None = None) -> T:
     """What `act` returned or raised in an earlier attempt, or else what it does now.
 
-    One that has an effect is tried again all the same, since the effect may have been lost with its machine.
+    One that has an effect is tried `again` all the same, since the effect may have been lost with its machine.
     """
     touch()
     outcome: Any
     if past := recall(site):
         (outcome,) = past
-        if has_effect and not isinstance(outcome, _Raised):
+        if again and not isinstance(outcome, _Raised):
             with contextlib.suppress(OSError), unrecorded():
-                act()
+                again()
     else:
+        crash_notes.check()
         try:
             with unrecorded():
                 outcome = act()
         except OSError as error:
             record(site, _Raised(error))
+            crash_notes.count_observation()
             raise
         record(site, outcome)
+    crash_notes.count_observation()
     if isinstance(outcome, _Raised):
         raise outcome.error
     return outcome  # type: ignore[no-any-return]
