@@ -572,3 +572,16 @@ into the cluster's. Found by `python -m chaos.ordinary tailed_telemetry`. Guarde
 Such values were left out of the comparison only within a step, and an actor's thread belongs to none. Its own tape now says, for
 each value that it sends, which parts were left out. A coroutine that outlives its call is still compared in full, and the actor's
 death says so. Found by `python -m chaos.ordinary heartbeat_threads`. Guarded by `test_where_a_thread_runs_is_no_divergence`.
+
+## A re-run tripped on its own lock file, and on its own link
+
+The fourth audit found three programs that changed files and were silently wrong. They had three causes.
+
+- `touch(exist_ok=False)` and `open(path, "x")` saved no intent, so a re-run took its own lock file for another's. They now save one, and their outcome
+  too, since others race for the same file and its presence does not show who won. A death between those two saves is warned of. An action that was bound to
+  fail saves nothing, so it no longer counts towards a step's 256 intents. `test_a_rerun_tells_its_own_lock_file_from_anothers` tests the claim.
+- Links were not recorded. A re-run resolved `latest` to the folder that its lost run had just published, and removed that as the old one.
+  `test_a_rerun_follows_a_link_to_where_it_led_before_the_call_moved_it` tests the cure.
+- If only the worker dies, the inputs since the last call are [dropped on purpose](recorded-inputs.md), intents and UUIDs among them. **That is not cured.** To keep
+  them would trap code that leaves a marker and crashes. The worker now leaves a note on its machine before each change, and a re-run that finds one
+  beyond the end of its record names the file in a warning. A task's plain writes leave no note, nor do calls that overlap, and a re-run on another node sees none.

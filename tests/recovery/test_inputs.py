@@ -659,6 +659,8 @@ def test_a_call_that_leaves_a_marker_and_crashes_finds_it_on_its_next_attempt(te
             return datetime.datetime.now
 
     assert upwell.get(Flaky.remote().call.remote()) == datetime.datetime.now
+    (warning,) = until(testbed.warnings)
+    assert "Flaky.call" in warning and str(marker) in warning
 
 
 def test_a_thread_may_learn_where_it_runs_while_others_send_values(testbed):
