@@ -247,7 +247,8 @@ def test_an_embedded_node_ends_with_its_script_and_leaves_no_files(foreground, h
 
 def test_nodes_stay_in_the_session_that_started_them_and_outlive_its_terminal(tmp_path):
     source = f"""
-import os, subprocess, time, upwell
+import os, signal, subprocess, time, upwell
+signal.signal(signal.SIGHUP, signal.SIG_DFL)  # The tests may be running under nohup.
 os.open(os.ttyname(0), os.O_RDWR)  # It becomes this session's terminal.
 subprocess.run([{str(UPWELL)!r}, "up", "--nodes=1", "--cpus=1", "--dir={tmp_path}"], stdout=subprocess.DEVNULL)
 print("ready", flush=True)
