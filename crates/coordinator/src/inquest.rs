@@ -1,4 +1,4 @@
-//! The leader's part in failure detection. A node is alive if, and only if, it answers the leader.
+//! The leader's part in failure detection. A node is dead if a neighbour reports it and it does not answer the leader.
 //!
 //! With one judge, a broken link between two other nodes kills neither. And since joining takes the same round
 //! trip, a node that was declared dead stays out until its fault has healed.
@@ -22,8 +22,8 @@ use crate::{outbox::Outbox, topology};
 const PINGS: u32 = 12;
 /// A suspect that has used up this part of it has probably died, and then nobody is left to report its neighbours.
 const WIDEN_AFTER_ONE_IN: u32 = 4;
-/// A node that nobody has reported is given this many timeouts. If it is dead, it is reported sooner: by whoever becomes
-/// its neighbour once the dead around it have been buried.
+/// A node that nobody has reported is asked for this many timeouts. If it is dead, it is reported sooner: by whoever
+/// becomes its neighbour once the dead around it have been buried.
 const UNREPORTED_TIMEOUTS: u32 = 3;
 /// How long a verdict waits for other open cases, so that deaths that came together are committed together.
 const GATHER_FOR: Duration = Duration::from_millis(100);
@@ -34,6 +34,8 @@ struct Case {
     opened: Time,
     /// When the node was reported as silent. One that is asked as a precaution may never be.
     accused: Option<Time>,
+    /// It is to have a seat, so the leader cannot just let the matter drop.
+    is_needed: bool,
     next_ping: Time,
     widened: bool,
     convicted: Option<Time>,
@@ -42,6 +44,11 @@ struct Case {
 }
 
 impl Case {
+    /// Otherwise all that is known is that the leader cannot reach it, which may well be the leader's own fault.
+    fn matters(&self) -> bool {
+        self.accused.is_some() || self.is_needed || self.convicted.is_some()
+    }
+
     /// How long most voters took to answer, once they have.
     fn control_time(&self, me: Peer, council: &Council) -> Option<Duration> {
         let answered = |seat: &Peer| if *seat == me { Some(Duration::ZERO) } else { self.controls.get(seat).copied() };
@@ -75,15 +82,17 @@ impl Inquest {
 
     /// For one of which nothing is known. Its silence says little, since the leader has yet to connect to it.
     pub fn check(&mut self, now: Time, peer: Peer, why: Suspicion) {
-        self.case(now, peer, why);
+        let is_needed = matches!(why, Suspicion::Candidate);
+        self.case(now, peer, why).is_needed |= is_needed;
     }
 
     fn case(&mut self, now: Time, peer: Peer, why: Suspicion) -> &mut Case {
         if !self.cases.contains_key(&peer) {
             self.unlogged.push(LogEvent::Suspected { suspect: peer, why });
         }
-        let (accused, widened, convicted, controls) = Default::default();
-        self.cases.entry(peer).or_insert(Case { opened: now, accused, next_ping: now, widened, convicted, controls })
+        let (accused, is_needed, widened, convicted, controls) = Default::default();
+        let case = Case { opened: now, accused, is_needed, next_ping: now, widened, convicted, controls };
+        self.cases.entry(peer).or_insert(case)
     }
 
     pub fn dismiss(&mut self, peer: Peer) {
@@ -137,11 +146,13 @@ impl Inquest {
             let grace = delays.grace(now, [me.node, peer.node]).max(delays::grace(control_time));
             timeouts.with_grace(timeouts.verdict(), grace)
         };
+        let unreported_limit = timeouts.failure * UNREPORTED_TIMEOUTS;
+        self.cases.retain(|_, case| case.matters() || now - case.opened < unreported_limit);
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
             let (after, voters_took) = (now - case.opened, case.control_time(me, council));
             let patience = patience_with(peer, voters_took.unwrap_or(timeouts.longest));
-            let as_if_accused = case.opened + timeouts.failure * UNREPORTED_TIMEOUTS;
+            let as_if_accused = case.opened + unreported_limit;
             if now >= case.accused.map_or(as_if_accused, |at| at.min(as_if_accused)) + patience
                 && case.convicted.is_none()
             {

@@ -99,7 +99,7 @@ fn a_dead_nodes_neighbour_lives_although_its_connection_to_the_leader_is_slow_to
         if has_victim {
             cluster.nodes[SIZE - 1].frozen_until = cluster.now + ms(60_000);
         }
-        cluster.run_for(ms(4500));
+        cluster.run_for(ms(20_000));
         cluster.cuts.clear();
         cluster.run_for(ms(5000));
         assert_eq!(cluster.is_listed(SIZE - 1), !has_victim);
