@@ -41,6 +41,7 @@ nav:
   - Measurements:
       - docs/performance.md
       - docs/scale.md
+      - docs/full-size.md
       - docs/climb.md
       - docs/long-runs.md
   - Inside:

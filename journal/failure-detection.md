@@ -81,5 +81,14 @@ It was not enough. In the next run, with `upwell list` running beside the leader
 within 90 ms or not at all, and for two seconds the silent ones were neighbours of neighbours, to which it had no connection. Each silent one had its own neighbours
 asked, six deep.
 
-**What we do.** The leader's word alone no longer convicts in less than 5.4 s. That costs little, because once a node is buried the ring closes, and a dead
-neighbour is reported by its new one. The handshakes that a node has itself begun now also go ahead of its callers'.
+**The second cure** gave such a node 5.4 s, and put the handshakes that a node has itself begun ahead of its callers'. It failed [at 2,000 nodes](../docs/full-size.md). The fifty
+real deaths were all found through their neighbours' reports. But the leader's new connections stalled for longer than 5.4 s, and before the partition it had convicted 287 nodes
+that nobody had reported, in waves six seconds apart. A longer timeout was the wrong kind of answer, twice.
+
+**What we do.** The leader's word alone convicts no dead node's neighbour. It still asks, since a refusal proves a crash at once, but after three timeouts it lets the matter drop.
+That costs little: once a node is buried the ring closes, and a dead neighbour is reported by its new one. Only a node that is to have a seat is still convicted by silence
+alone. This has run on 128 nodes, and not on 2,000.
+
+**What is left.** The leader's machine counted 287,000 overflows of a listening queue. That node also served the drivers, to which every node had just sent a result. A dial is given up after
+2 s and made again within 100 ms, so we suspect that the leader spent its time on handshakes that their callers had already abandoned. Waiting longer once TCP has connected,
+backing off, and keeping the leader off a node that has drivers are all untried. In the partition it convicted 202 nodes that had been reported, about as many as were cut off.
