@@ -585,3 +585,9 @@ The fourth audit found three programs that changed files and were silently wrong
 - If only the worker dies, the inputs since the last call are [dropped on purpose](recorded-inputs.md), intents and UUIDs among them. **That is not cured.** To keep
   them would trap code that leaves a marker and crashes. The worker now leaves a note on its machine before each change, and a re-run that finds one
   beyond the end of its record names the file in a warning. A task's plain writes leave no note, nor do calls that overlap, and a re-run on another node sees none.
+
+## Writes to a file opened with `r+` were lost after a replay
+
+If the file had changed since it was first opened, a replay was given a copy in memory, and kept it to the end. Now the handle goes over to the real file as soon
+as a write makes the two equal. A copy that is closed before that, or is still in use well after the replay, is warned of by the file's name. That warning is needless
+if somebody else has rightly changed the file since. We found this by reading the code.

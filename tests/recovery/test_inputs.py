@@ -663,6 +663,34 @@ def test_a_call_that_leaves_a_marker_and_crashes_finds_it_on_its_next_attempt(te
     assert "Flaky.call" in warning and str(marker) in warning
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_file_that_is_updated_in_place_gets_the_later_writes_or_is_named(testbed, is_edited):
+    folder = pathlib.Path(testbed.cluster.directory)
+    (folder / "scores").write_text("....")
+
+    def program(sink):
+        with open(folder / "scores", "r+") as file:
+            print("a", end="", file=file, flush=True)
+            upwell.get(sink.add.remote("written"))
+            with upwell.unrecorded():
+                while not (folder / "killed").exists():
+                    time.sleep(0.01)
+            file.write("b")
+
+    sink = Sink.remote()
+    ref = interrupted.remote(sink, program)
+    until(lambda: upwell.get(sink.read.remote()))
+    if is_edited:
+        (folder / "scores").write_text("a..!")
+    testbed.kill_node_of("interrupted")
+    (folder / "killed").touch()
+    upwell.get([sink.open.remote(), ref])
+    if is_edited:
+        assert str(folder / "scores") in until(testbed.warnings)[0]
+    else:
+        assert (folder / "scores").read_text() == "ab.."
+
+
 def test_a_thread_may_learn_where_it_runs_while_others_send_values(testbed):
     @upwell.remote(max_calls=1)
     def race():

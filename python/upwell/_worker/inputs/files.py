@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from upwell._native import Recorder
 from upwell._recording import site_of
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import crash_notes, growth, intents, made, outside, sites
+from upwell._worker.inputs import crash_notes, growth, intents, made, outside, sites, updates
 from upwell._worker.inputs.sites import Author
 
 _QUESTIONS = {
@@ -127,7 +127,9 @@ def _open(file: Any, mode: str = "r", *args: Any, **keywords: Any) -> Any:
     if "a" in mode:
         return _skipping_what_is_there(reopen(), past.size_bytes)
     if past.content is not None:
-        return reopen() if _content_of(path) == past.content else reopen(opener=lambda *_: _in_memory(past.content))
+        if _content_of(path) == past.content:
+            return reopen()
+        return updates.rejoin(reopen(opener=lambda *_: _in_memory(past.content)), path)
     present = reopen()
     if not (sighting := _sight(present.fileno(), is_read=True, may_copy=False)) or not past.matches(sighting):
         outside.report_change(f"the file {path}")
