@@ -91,7 +91,9 @@ impl Consoles {
     fn add(&mut self, pipe: Pipe) {
         self.workers.entry(pipe.pid).or_default();
         self.next_token.0 += 1;
-        if os::watch(&self.registry, &pipe.end, self.next_token).is_ok() {
+        // A worker's children may outlive it and keep the pipe open, and a read must never wait for them.
+        let is_nonblocking = rustix::io::ioctl_fionbio(&pipe.end, true).is_ok();
+        if is_nonblocking && os::watch(&self.registry, &pipe.end, self.next_token).is_ok() {
             self.pipes.insert(self.next_token, pipe);
         }
     }
