@@ -13,13 +13,13 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: endurance build test lint test-rust test-python chaos ordinary demo bench scale rust-tools system-tools
-.PHONY: test-libraries bench-libraries advisories formats fuzz wheel site test-deployment test-wheel
+.PHONY: test-bugs test-libraries bench-libraries advisories formats fuzz wheel site test-deployment test-wheel
 .NOTPARALLEL:
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
 
-test: lint test-rust test-python test-libraries test-deployment test-wheel site chaos
+test: lint test-rust test-python test-bugs test-libraries test-deployment test-wheel site chaos
 
 lint: .venv/dev-tools rust-tools
 	cargo fmt --all --check
@@ -36,7 +36,8 @@ test-rust: .venv/build-tools
 HEAVY_TESTS := $(patsubst %,tests/test_%.py,climb crowd dashboard documents endurance examples fleet machines simulated training)
 TEST_PROCESSES ?= 4
 test-python: build .venv/dev-tools system-tools
-	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile $(addprefix --ignore=,$(HEAVY_TESTS))
+	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) --dist loadfile \
+		$(addprefix --ignore=,$(HEAVY_TESTS) tests/test_bugs.py)
 	$(BIN)/python -m pytest -ra $(HEAVY_TESTS)
 
 # Ray's own libraries on Upwell. Ray stays out of .venv, so that no other test can find it.
@@ -44,6 +45,12 @@ OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
 test-libraries: build .venv/dev-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
 	$(BIN)/python -m pytest -ra --numprocesses $(TEST_PROCESSES) tests/ray_libraries
+
+# A program for each bug that has been found, on a cluster of its own. It needs root.
+BUG_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+test-bugs: build .venv/dev-tools system-tools build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+	$(BIN)/python -m pytest -ra --numprocesses $(BUG_PROCESSES) --dist worksteal -m "not alone" tests/test_bugs.py
+	$(BIN)/python -m pytest -ra -m alone tests/test_bugs.py
 
 # The same programs at length, on Upwell and on Ray, at both ends of the range. It needs root, and about twenty minutes.
 bench-libraries: build .venv/dev-tools $(patsubst %,build/ray/%/.done,common $(OLDEST_RAY) $(NEWEST_RAY))
@@ -135,10 +142,12 @@ endurance: build .venv/plot-tools
 rust-tools:
 	@cargo fmt --version > /dev/null 2>&1 && cargo clippy --version > /dev/null 2>&1 || rustup component add rustfmt clippy
 
-# The dashboard is tested in a real browser, and /metrics by a real Prometheus. Installing them needs root.
+# The dashboard is tested in a real browser, /metrics by a real Prometheus, and faults on real links and disks.
+# Installing them needs root.
 system-tools:
-	@which chromium chromedriver prometheus promtool > /dev/null || { apt-get update && DEBIAN_FRONTEND=noninteractive \
-		apt-get install --yes --no-install-recommends chromium chromium-driver prometheus; }
+	@which chromium chromedriver prometheus promtool ip nft mkfs.ext4 > /dev/null || { apt-get update && \
+		DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends \
+		chromium chromium-driver prometheus iproute2 nftables e2fsprogs; }
 
 .venv/build-tools:
 	$(PYTHON) -m venv .venv

@@ -1,0 +1,34 @@
+# Bug K2: open.
+"""An actor has a snapshot, and the other machines are then replaced by ones without AVX2, which a mount over
+/proc/cpuinfo stands for. When its own machine dies it waits for ever, although it is pure Python. It should come
+back."""
+
+import itertools
+
+from harness import *
+from _tools import *
+
+
+@ray.remote
+class Tickets:
+    def __init__(self):
+        self.numbers = (number for number in itertools.count())
+
+    def work(self):
+        sum(range(3_000_000))
+        return next(self.numbers)
+
+
+def main():
+    start()
+    tickets = Tickets.remote()
+    calls = keep_busy(tickets, 7)
+    time.sleep(2)
+    with open("/proc/cpuinfo") as real, open(f"{DIR}/cpuinfo", "w") as lesser:
+        lesser.write(real.read().replace(" avx2", ""))
+    subprocess.run(["mount", "--bind", f"{DIR}/cpuinfo", "/proc/cpuinfo"], check=True)  # In this case's own namespace.
+    lose("Tickets")
+    return differs(answer(tickets.work.remote()), calls)
+
+
+run(main)

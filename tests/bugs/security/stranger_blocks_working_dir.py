@@ -1,0 +1,27 @@
+# Bug X3: open.
+"""Another user makes `upwell-packages-UID` in the temporary folder, with the victim's UID. From then on every task
+of the victim that has a `working_dir` fails on that machine. It should run."""
+
+from _tools import *
+
+
+@ray.remote
+def read():
+    return open("config.txt").read()
+
+
+def main():
+    (WORK / "project").mkdir()
+    (WORK / "project" / "config.txt").write_text("42")
+    if not CONTROL:
+        as_stranger((SHARED / f"upwell-packages-{os.getuid()}").mkdir)
+    ray.init(address=up(), runtime_env={"working_dir": str(WORK / "project")})
+    try:
+        answer = get(read.remote(), 20)
+    except Exception as error:
+        answer = type(error).__name__
+    print(f"got {answer}, expected 42")
+    return answer != "42"
+
+
+run(main)

@@ -1,0 +1,52 @@
+# Bug X4: open.
+"""Another user, who has no key, connects to a node's Unix socket in a loop. The node's loop does nothing but turn
+them away, so its tasks stop. They should go on at about their usual pace."""
+
+from _tools import *
+
+SECONDS = 10
+
+
+def knock(name):
+    while True:
+        with socket.socket(socket.AF_UNIX) as line:
+            line.connect_ex(name)
+
+
+def main():
+    address = up(1, 2)
+    (name,) = node_sockets()
+    driver = script(
+        "driver.py",
+        f"""
+        import time
+        import upwell as ray
+
+        ray.init({address!r})
+        double = ray.remote(lambda x: 2 * x)
+        while True:
+            assert ray.get(double.remote(21)) == 42
+            print(time.monotonic(), flush=True)
+            time.sleep(0.01)
+    """,
+    )
+    tasks = launch(sys.executable, driver)
+    assert until(tasks.output)
+    for _ in range(4):
+        stranger(knock, "\0nobody listens here" if CONTROL else name)
+    began = time.monotonic()
+    time.sleep(SECONDS)
+    ends = [
+        began,
+        *(float(it) for it in tasks.output().splitlines() if it[0].isdigit() and float(it) > began),
+        time.monotonic(),
+    ]
+    gap = max(b - a for a, b in zip(ends, ends[1:]))
+    print(
+        f"{len(ends) - 2} tasks ended in {SECONDS} s, and the longest gap was {gap:.1f} s; expected hundreds, "
+        f"and no gap of 3 s"
+    )
+    return gap > 3 or len(ends) < 50
+
+
+run(main)
