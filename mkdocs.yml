@@ -46,6 +46,7 @@ nav:
       - docs/long-runs.md
   - Inside:
       - docs/specification.md
+      - Promises: docs/promises.md
       - Audit: docs/audit.md
       - docs/fuzzing.md
       - ARCHITECTURE.md
