@@ -4,7 +4,7 @@ import os
 import signal
 import sys
 
-from upwell import _native
+from upwell import _launch, _native
 
 
 def main() -> None:
@@ -14,7 +14,7 @@ def main() -> None:
     if sys.argv[1:2] == ["node"] and "--embedded" not in sys.argv:
         lean = os.path.join(os.path.dirname(__file__), "_lean.py")
         os.execv(sys.executable, [sys.executable, "-S", lean, *sys.argv[1:]])
-    sys.exit(_native.main(["upwell", *sys.argv[1:]]))
+    sys.exit(_native.main(["upwell", *sys.argv[1:]], _launch.__file__))
 
 
 if __name__ == "__main__":

@@ -7,10 +7,9 @@ import json
 import os
 import signal
 import subprocess
-import sys
 from typing import NamedTuple
 
-from upwell import _labels, _options
+from upwell import _labels, _launch, _options
 
 _STOP_TIMEOUT_S = 2
 
@@ -43,14 +42,14 @@ class Size(NamedTuple):
             "--labels": json.dumps(self.labels) if self.labels else None,
         }
         words = [str(word) for flag in flags.items() if flag[1] is not None for word in flag]
-        return [sys.executable, "-m", "upwell", "node", *words, *more]
+        return _launch.command("upwell", "node", *words, *more)
 
 
 class EmbeddedNode:
     """It watches this process, and so ends with it even if `stop` is never called."""
 
     def __init__(self, size: Size) -> None:
-        command = size.node_command("--embedded", "--socket", f"upwell-{os.getpid()}-{os.urandom(8).hex()}")
+        command = size.node_command("--embedded")
         # It makes itself a process group, but must stay in this session, or its workers would not give way to us.
         self._node = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, bufsize=0)
 

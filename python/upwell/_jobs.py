@@ -28,7 +28,7 @@ def submit(argv: list[str]) -> str:
     with tokenize.open(path) as file:
         source = file.read()
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
-    sys.path[:1] = os.path.dirname(path), _as_ray.FOLDER
+    sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
     # With a checkpoint beside its result, a script that has ended is never replayed.
     # One that differs when it is run again goes on, as a task would.
     on_divergence = attached().program.on_divergence or "warn"

@@ -38,8 +38,8 @@ Incoming: TypeAlias = bytes | tuple[int, Buffer, list[Buffer], list[ObjectRef[An
 not copies: the loan ends when the last is dropped, and they stay valid after the session closes. If the reader has no
 step, `refs` are already held on its lease. The engine's own `Value::done()` reads as `b""`."""
 
-def main(argv: list[str]) -> int:
-    """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name."""
+def main(argv: list[str], launcher: str) -> int:
+    """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name. See `_launch.py`."""
 
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""

@@ -10,14 +10,13 @@ import os
 import re
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from upwell import _driver
+from upwell import _driver, _launch
 from upwell._embedded import Size
 
 T = TypeVar("T")
@@ -180,7 +179,7 @@ class Cluster:
         return f"{','.join(map(endpoint, self._running()))}/{str(self.address).rpartition('/')[2]}"
 
     def _has_settled(self) -> bool:
-        command = [sys.executable, "-m", "upwell", "status", "--json", "--address", self._everyones_address()]
+        command = _launch.command("upwell", "status", "--json", "--address", self._everyones_address())
         answer = subprocess.run(command, capture_output=True, text=True)
         if answer.returncode != 0:
             return False

@@ -231,9 +231,6 @@ pub struct Node {
     /// The whole cluster of one script: no disk, no port, no copies
     #[arg(long, hide = true, conflicts_with_all = ["join", "dir", "listen", "key_file", "durability", "copies"])]
     pub embedded: bool,
-    /// The name of the Unix socket
-    #[arg(long, hide = true, value_name = "NAME")]
-    pub socket: Option<String>,
     /// The file that the node's output goes to, which it then rotates
     #[arg(long, hide = true, value_name = "FILE")]
     pub log: Option<PathBuf>,

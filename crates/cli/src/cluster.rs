@@ -22,6 +22,7 @@ use upwell_protocol::NodeId;
 
 use crate::args::{Durability, Timeouts};
 use crate::error::{At, Error};
+use crate::python::Python;
 use crate::machine::Share;
 use crate::process::{self, Process};
 
@@ -171,11 +172,11 @@ impl LocalNode<'_> {
         serde_json::from_slice(&fs::read(self.run_file("json")).ok()?).ok()
     }
 
-    pub fn start(&self, python: &Path) -> Result<Child, Error> {
+    pub fn start(&self, python: &Python) -> Result<Child, Error> {
         create_private_folder(&self.dir())?;
         create_private_folder(&self.cluster.dir.join(RUN_FOLDER))?;
         let log = OpenOptions::new().create(true).append(true).open(self.log()).at(&self.log())?;
-        let mut child = process::spawn_detached(&mut self.command(python), log).at(python)?;
+        let mut child = process::spawn_detached(&mut self.command(python), log).at(&python.executable)?;
         let (path, draft) = (self.run_file("json"), self.run_file("new"));
         let note = || fs::write(&draft, serde_json::to_vec(&Process::find(child.id()))?);
         if let Err(error) = note().and_then(|()| fs::rename(&draft, &path)).at(&path) {
@@ -186,10 +187,10 @@ impl LocalNode<'_> {
         Ok(child)
     }
 
-    fn command(&self, python: &Path) -> Command {
+    fn command(&self, python: &Python) -> Command {
         let Settings { share, durability, copies, retention_s, timeouts, founded, .. } = &self.cluster.settings;
-        let mut command = Command::new(python);
-        command.args(["-m", "upwell", "node", "--dir"]).arg(self.dir());
+        let mut command = python.command("upwell");
+        command.args(["node", "--dir"]).arg(self.dir());
         command.arg("--log").arg(self.log());
         command.arg("--key-file").arg(self.cluster.dir.join(KEY_FILE)).args([
             format!("--join={}", self.cluster.address()),

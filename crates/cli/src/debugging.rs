@@ -16,6 +16,7 @@ use upwell_runtime::{Playback, Recordings, WORKER_ENVIRONMENT};
 use upwell_watch::{Line, words};
 
 use crate::error::{At, Error};
+use crate::python::Python;
 use crate::target::Target;
 use crate::{say, watch};
 
@@ -90,7 +91,7 @@ pub struct Profile {
     output: PathBuf,
 }
 
-pub fn run(verb: &Verb, python: &Path) -> Result<(), Error> {
+pub fn run(verb: &Verb, python: &Python) -> Result<(), Error> {
     match verb {
         Verb::Replay(args) => replay(args, python),
         Verb::Stack(args) => stack(args),
@@ -98,7 +99,7 @@ pub fn run(verb: &Verb, python: &Path) -> Result<(), Error> {
     }
 }
 
-fn replay(args: &Replay, python: &Path) -> Result<(), Error> {
+fn replay(args: &Replay, python: &Python) -> Result<(), Error> {
     let recording = fetch(args)?;
     if let Some(path) = &args.save {
         return fs::write(path, recording).at(path);
@@ -110,7 +111,8 @@ fn replay(args: &Replay, python: &Path) -> Result<(), Error> {
     );
     let socket = unix::fresh_name();
     let listener = unix::listen(&socket).map_err(upwell_link::Error::from)?;
-    let mut words = args.under.iter().flat_map(|it| it.split_whitespace()).map(OsString::from).chain([python.into()]);
+    let under = args.under.iter().flat_map(|it| it.split_whitespace()).map(OsString::from);
+    let mut words = under.chain(python.unbuffered("upwell._worker.replay"));
     let program = PathBuf::from(words.next().expect("Python is among them"));
     let mut command = Command::new(&program);
     let manner = if args.step {
@@ -120,7 +122,7 @@ fn replay(args: &Replay, python: &Path) -> Result<(), Error> {
     } else {
         "post-mortem"
     };
-    command.args(words).args(["-u", "-m", "upwell._worker.replay"]).env("UPWELL_SOCKET", socket);
+    command.args(words).env("UPWELL_SOCKET", socket);
     command.env("UPWELL_REPLAY", format!("{manner} {}", playback.failed.result(0))).env_remove("UPWELL_ADDRESS");
     command.envs(WORKER_ENVIRONMENT.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     let mut worker = command.spawn().at(&program)?;

@@ -1,20 +1,21 @@
 //! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
 use std::os::unix::process::CommandExt;
-use std::{path::Path, path::PathBuf, process::Command, thread};
+use std::{path::PathBuf, process::Command, thread};
 
 use upwell_link::KEY_FILE_VARIABLE;
 
 use crate::args::{Mode, Run, Submit, Wait};
 use crate::error::{At, Error};
+use crate::python::Python;
 use crate::target::{ADDRESS_VARIABLE, Target};
 
-pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
+pub fn run(args: &Run, python: &Python) -> Result<(), Error> {
     if args.drill {
         return drill(args, python);
     }
     let Run { target, mode, debug, script, .. } = args;
-    let mut command = Command::new(python);
+    let mut command = python.command("upwell._as_ray");
     command.envs(environment_of(mode)).envs(key_of(target));
     if target.is_named() {
         command.env(ADDRESS_VARIABLE, address_of(target)?);
@@ -22,40 +23,40 @@ pub fn run(args: &Run, python: &Path) -> Result<(), Error> {
     if *debug {
         command.env("UPWELL_LOCAL_MODE", "1");
     }
-    Err(command.args(["-m", "upwell._as_ray"]).args(script).exec()).at(python)
+    Err(command.args(script).exec()).at(&python.executable)
 }
 
-fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Path) -> Result<(), Error> {
+fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Python) -> Result<(), Error> {
     // Whatever fits on a private node must fit on one of these.
     let cpus = cpus.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from) as f64);
-    let mut command = Command::new(python);
-    command.envs(environment_of(mode)).args(["-m", "upwell._drill"]).arg(format!("--cpus={cpus}"));
+    let mut command = python.command("upwell._drill");
+    command.envs(environment_of(mode)).arg(format!("--cpus={cpus}"));
     command
         .args(gpus.map(|gpus| format!("--gpus={gpus}")))
         .args(resources.as_ref().map(|it| format!("--resources={it}")));
-    Err(command.arg("--").args(script).exec()).at(python)
+    Err(command.arg("--").args(script).exec()).at(&python.executable)
 }
 
-pub fn submit(Submit { target, mode, wait, script }: &Submit, python: &Path) -> Result<(), Error> {
+pub fn submit(Submit { target, mode, wait, script }: &Submit, python: &Python) -> Result<(), Error> {
     let verb = if *wait { "run" } else { "submit" };
-    Err(driver(python, verb, target)?.envs(environment_of(mode)).args(script).exec()).at(python)
+    Err(driver(python, verb, target)?.envs(environment_of(mode)).args(script).exec()).at(&python.executable)
 }
 
-pub fn wait(Wait { job, target }: &Wait, python: &Path) -> Result<(), Error> {
-    Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(python)
+pub fn wait(Wait { job, target }: &Wait, python: &Python) -> Result<(), Error> {
+    Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(&python.executable)
 }
 
-pub fn stop(target: &Target, what: &[String], python: &Path) -> Result<(), Error> {
-    Err(driver(python, "stop", target)?.args(what).exec()).at(python)
+pub fn stop(target: &Target, what: &[String], python: &Python) -> Result<(), Error> {
+    Err(driver(python, "stop", target)?.args(what).exec()).at(&python.executable)
 }
 
 fn environment_of(mode: &Mode) -> Option<(&'static str, &'static str)> {
     mode.run_ahead.then_some(("UPWELL_RUN_AHEAD", "1"))
 }
 
-fn driver(python: &Path, verb: &str, target: &Target) -> Result<Command, Error> {
-    let mut command = Command::new(python);
-    command.args(["-m", "upwell._jobs", verb, &address_of(target)?]).envs(key_of(target));
+fn driver(python: &Python, verb: &str, target: &Target) -> Result<Command, Error> {
+    let mut command = python.command("upwell._jobs");
+    command.args([verb, &address_of(target)?]).envs(key_of(target));
     Ok(command)
 }
 

@@ -10,6 +10,7 @@ mod node;
 mod operator;
 mod ports;
 mod process;
+mod python;
 mod readiness;
 mod rotation;
 mod slurm;
@@ -20,17 +21,17 @@ mod up;
 mod watch;
 
 use std::io::{self, Write};
-use std::{ffi::OsString, fmt::Display, path::Path, path::PathBuf};
+use std::{ffi::OsString, fmt::Display, path::Path};
 
 use clap::{CommandFactory, Parser};
 
 use args::{Command, Verb};
 use cluster::{Cluster, FolderLock};
 use error::Error;
+pub use python::Python;
 
-/// Runs the command and returns its exit code. `args` starts with the program's name, as `sys.argv` does. `python` is
-/// the interpreter that has the `upwell` module: nodes and workers are started with it.
-pub fn main(args: Vec<OsString>, python: PathBuf) -> i32 {
+/// Runs the command and returns its exit code. `args` starts with the program's name, as `sys.argv` does.
+pub fn main(args: Vec<OsString>, python: Python) -> i32 {
     let command = match Command::try_parse_from(args) {
         Ok(command) => command,
         Err(usage) => {
@@ -52,7 +53,7 @@ pub fn running_here() -> Option<String> {
     target::running_here().map(|found| found.address().to_string())
 }
 
-fn run(verb: Verb, python: &Path) -> Result<(), Error> {
+fn run(verb: Verb, python: &Python) -> Result<(), Error> {
     match verb {
         Verb::Up(args) => up::up(&args, python),
         Verb::Status(args) => status::status(&args),

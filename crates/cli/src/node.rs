@@ -12,6 +12,7 @@ use upwell_watch::Site;
 
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
 use crate::error::Error;
+use crate::python::Python;
 use crate::machine::{self, Share};
 use crate::{ports, rotation, say, target, watch};
 
@@ -19,11 +20,11 @@ use crate::{ports, rotation, say, target, watch};
 const TITLE_BYTES: usize = 48;
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub fn node(args: Node, python: &Path) -> Result<(), Error> {
+pub fn node(args: Node, python: &Python) -> Result<(), Error> {
     if args.embedded { embedded(&args, python) } else { standalone(&args, python) }
 }
 
-fn embedded(args: &Node, python: &Path) -> Result<(), Error> {
+fn embedded(args: &Node, python: &Python) -> Result<(), Error> {
     // Ctrl-C is to interrupt the script, and leave the cluster to it.
     crate::process::leave_terminal();
     let charter = Charter { durability: Durability::None, copies: 1, ..charter(&args.charter) };
@@ -31,7 +32,7 @@ fn embedded(args: &Node, python: &Path) -> Result<(), Error> {
     Ok(upwell_runtime::run(options, |listening| say(Address::Local(listening.socket)))?)
 }
 
-fn standalone(args: &Node, python: &Path) -> Result<(), Error> {
+fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     let founds = args.join.is_none() || args.found;
     if !founds && args.charter != args::Charter::default() {
         return Err(Error::CharterWhenJoining);
@@ -91,7 +92,7 @@ fn check_welcome(contacts: &[SocketAddr], key: &Key) -> Result<(), Error> {
     refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()).map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
-fn common_options(args: &Node, key: Key, python: &Path) -> Options {
+fn common_options(args: &Node, key: Key, python: &Python) -> Options {
     let share = Share::new(&args.size, 1);
     let mut labels = args.labels.clone().unwrap_or_default();
     labels.extend(args.spot.then(|| (SPOT_LABEL.0.to_owned(), SPOT_LABEL.1.to_owned())));
@@ -109,15 +110,7 @@ fn common_options(args: &Node, key: Key, python: &Path) -> Options {
         key,
         timeouts: args.timeouts.or_default(),
         store_bytes: share.store_bytes,
-        // `-u` also stops C's stdio from holding back output, which would be lost with a worker that is killed.
-        worker_command: vec![
-            python.into(),
-            "-u".into(),
-            "-m".into(),
-            "upwell._worker".into(),
-            " ".repeat(TITLE_BYTES).into(),
-        ],
-        socket: args.socket.clone(),
+        worker_command: python.unbuffered("upwell._worker").into_iter().chain([" ".repeat(TITLE_BYTES).into()]).collect(),
         die_with: args.die_with,
     }
 }

@@ -1,14 +1,15 @@
 //! `upwell slurm`, and what a Slurm job has been given of this machine. Not every site enforces that with cgroups.
 
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::{env, ffi::OsString, process::Command};
+use std::path::PathBuf;
+use std::{env, ffi::OsString};
 
 use clap::Args;
 use serde::Serialize;
 
 use crate::args::Durability;
 use crate::error::{At, Error};
+use crate::python::Python;
 use crate::machine;
 
 #[derive(Args, Serialize)]
@@ -29,11 +30,11 @@ pub struct Slurm {
 }
 
 /// This process becomes the Python module that looks after the node and the script.
-pub fn launch(args: &Slurm, python: &Path) -> Result<(), Error> {
-    let options = serde_json::to_string(args).at(args.scratch.as_deref().unwrap_or(python))?;
-    let mut command = Command::new(python);
-    command.args(["-m", "upwell._slurm"]).arg(machine::home()).arg(options).args(&args.script);
-    Err(command.exec()).at(python)
+pub fn launch(args: &Slurm, python: &Python) -> Result<(), Error> {
+    let options = serde_json::to_string(args).at(args.scratch.as_deref().unwrap_or(&python.executable))?;
+    let mut command = python.command("upwell._slurm");
+    command.arg(machine::home()).arg(options).args(&args.script);
+    Err(command.exec()).at(&python.executable)
 }
 
 pub fn allocated_cores() -> Option<usize> {

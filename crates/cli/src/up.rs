@@ -9,6 +9,7 @@ use upwell_protocol::NodeId;
 use crate::args::{DEFAULT_COPIES, DEFAULT_RETENTION_S, Up};
 use crate::cluster::{Cluster, FolderLock, LocalNode, Settings};
 use crate::error::{At, Error};
+use crate::python::Python;
 use crate::machine::Share;
 use crate::process::State;
 use crate::readiness::{self, Unready};
@@ -22,7 +23,7 @@ const READY_TIMEOUT: Duration = Duration::from_secs(180);
 /// Each round costs every node a handshake, and the nodes share this machine.
 const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(5);
 
-pub fn up(args: &Up, python: &Path) -> Result<(), Error> {
+pub fn up(args: &Up, python: &Python) -> Result<(), Error> {
     let dir = args.folder.path()?;
     let _lock = FolderLock::take(&dir)?;
     let (cluster, answers) = match Cluster::load(&dir)? {
@@ -41,7 +42,7 @@ pub fn up(args: &Up, python: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-fn found(dir: &Path, args: &Up, python: &Path) -> Result<(Cluster, Answers), Error> {
+fn found(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
     let nodes = args.nodes.unwrap_or(DEFAULT_NODES);
     let claims = ports::for_local_cluster(nodes.into())?;
     let settings = Settings {
@@ -69,7 +70,7 @@ fn found(dir: &Path, args: &Up, python: &Path) -> Result<(Cluster, Answers), Err
     }
 }
 
-fn restart(cluster: Cluster, args: &Up, python: &Path) -> Result<(Cluster, Answers), Error> {
+fn restart(cluster: Cluster, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
     cluster.check_format()?;
     if let Some(flag) = changed_flag(&cluster.settings, args) {
         return Err(Error::Reconfigured { dir: cluster.dir, flag });
@@ -104,7 +105,7 @@ fn is_down(node: LocalNode) -> bool {
     node.process().is_none_or(|process| process.state() == State::Gone)
 }
 
-fn start_and_wait(cluster: &Cluster, python: &Path) -> Result<Answers, Error> {
+fn start_and_wait(cluster: &Cluster, python: &Python) -> Result<Answers, Error> {
     cluster.key.install()?;
     let ids: Vec<NodeId> = cluster.nodes().map(|node| node.id).collect();
     let mut started: BTreeMap<NodeId, Child> = BTreeMap::new();
@@ -116,7 +117,7 @@ fn start_and_wait(cluster: &Cluster, python: &Path) -> Result<Answers, Error> {
                 Entry::Vacant(entry) if is_down(node) => drop(entry.insert(node.start(python)?)),
                 Entry::Vacant(_) => {}
                 Entry::Occupied(mut child) => {
-                    if child.get_mut().try_wait().at(python)?.is_some() {
+                    if child.get_mut().try_wait().at(&python.executable)?.is_some() {
                         return Err(Error::NodeExited { number: node.id.0, log: node.log_tail() });
                     }
                 }

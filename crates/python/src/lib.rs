@@ -55,8 +55,9 @@ mod _native {
     };
 
     #[pyfunction]
-    fn main(py: Python, argv: Vec<OsString>) -> PyResult<i32> {
-        let python: PathBuf = py.import("sys")?.getattr("executable")?.extract()?;
+    fn main(py: Python, argv: Vec<OsString>, launcher: PathBuf) -> PyResult<i32> {
+        let executable = py.import("sys")?.getattr("executable")?.extract()?;
+        let python = upwell_cli::Python { executable, launcher };
         Ok(py.detach(|| upwell_cli::main(argv, python)))
     }
 

@@ -41,7 +41,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         key: Key::load(Path::new(key_file))?,
         store_bytes: STORE_BYTES,
         worker_command: [python, "-u", "-m", "upwell._worker"].map(Into::into).into(),
-        socket: None,
         timeouts: Default::default(),
         die_with: Some(std::os::unix::process::parent_id()),
     };

@@ -46,7 +46,7 @@ impl Host {
             Some(tcp) => advertised(tcp.local_addr()?, options.advertise)?,
             None => (Ipv4Addr::LOCALHOST, 0).into(),
         };
-        let socket = options.socket.clone().unwrap_or_else(unix::fresh_name);
+        let socket = unix::fresh_name();
         let unix = unix::listen(&socket).map_err(cannot_listen(socket.clone()))?;
         unix.set_nonblocking(true)?;
 

@@ -29,8 +29,6 @@ pub struct Options {
     pub store_bytes: u64,
     /// The program and arguments of the template from which workers are forked.
     pub worker_command: Vec<OsString>,
-    /// The name of the Unix socket. Otherwise it is random.
-    pub socket: Option<String>,
     /// The node ends when this process does.
     pub die_with: Option<u32>,
 }

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import upwell
+from upwell import _launch
 from upwell._drill import VARIABLE, report
 from upwell._drill.logbook import Logbook
 from upwell._native import Failure
@@ -46,13 +47,13 @@ class Cluster:
             self._command("down")
 
     def _command(self, verb: str, *flags: str) -> str:
-        command = [sys.executable, "-m", "upwell", verb, "--dir", str(self._folder / "cluster"), *flags]
+        command = _launch.command("upwell", verb, "--dir", str(self._folder / "cluster"), *flags)
         environment = os.environ | {VARIABLE: str(self._folder)}
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, env=environment).stdout
 
 
 def _run(script: list[str], cluster: Cluster, logbook: Logbook) -> int:
-    command = [sys.executable, "-m", "upwell._as_ray", *script]
+    command = _launch.command("upwell._as_ray", *script)
     program = subprocess.Popen(command, env=os.environ | {"UPWELL_ADDRESS": cluster.address})
     try:
         while program.poll() is None:

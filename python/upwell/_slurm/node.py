@@ -6,13 +6,13 @@ import contextlib
 import os
 import signal
 import subprocess
-import sys
 import tempfile
 from collections.abc import Iterator
 
+from upwell import _launch
 from upwell._slurm import LaunchError
 
-UPWELL = [sys.executable, "-m", "upwell"]
+UPWELL = _launch.command("upwell")
 
 
 class Node:

@@ -45,7 +45,7 @@ class Surroundings:
             if self._setting:
                 self._swap_modules(setting)
             self._setting = setting
-            sys.path[:] = dict.fromkeys([*folders, *path, program.directory, *self._own_path])
+            sys.path[:] = dict.fromkeys([*folders, *path, *self._own_path])
             with contextlib.suppress(OSError):  # This machine may not have it, and most code does not care.
                 os.chdir(folders[0] if environment.working_dir else program.directory)
             self._swap_variables(environment.env_vars, folders)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::process::{Command, Stdio};
-use std::{path::Path, thread, time::Duration};
+use std::{thread, time::Duration};
 
 use serde_json::json;
 use upwell_protocol::watch::Query;
@@ -16,6 +16,7 @@ use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
 
 use self::args::{Dashboard, Explain, Logs, Stop, Verb};
 use crate::error::Error;
+use crate::python::Python;
 use crate::target::Target;
 use crate::{jobs, say};
 
@@ -23,7 +24,7 @@ const DASHBOARD_PORT: u16 = 7780;
 /// For one round, over all nodes.
 const MAX_PRINTS: u32 = 20_000;
 
-pub fn run(verb: &Verb, python: &Path) -> Result<(), Error> {
+pub fn run(verb: &Verb, python: &Python) -> Result<(), Error> {
     match verb {
         Verb::Dashboard(args) => dashboard(args),
         Verb::Top(args) => top::top(args),
@@ -122,7 +123,7 @@ fn logs(Logs { target, node, follow, json }: &Logs) -> Result<(), Error> {
 }
 
 /// Watching changes nothing, so this only finds out what the ID is, and leaves the rest to a driver.
-fn stop(Stop { job, target }: &Stop, python: &Path) -> Result<(), Error> {
+fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     let mut line = line(target)?;
     let explanation = upwell_watch::explain(&mut line, *job)?;
     let Some(found) = explanation.job else {

@@ -69,7 +69,6 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         key: key.clone(),
         store_bytes: STORE_BYTES,
         worker_command: vec!["cat".into()],
-        socket: None,
         die_with: None,
     }
 }

@@ -1,0 +1,27 @@
+"""How each of Upwell's own Python processes is started.
+
+`python -m` would look for every module in the working directory first, where another user may have left one.
+"""
+
+import sys
+
+
+def command(module: str, *arguments: str) -> list[str]:
+    return [sys.executable, __file__, module, *arguments]
+
+
+def _main() -> None:
+    if not getattr(sys.flags, "safe_path", False):
+        del sys.path[0]  # This file's folder, whose `types` would hide the standard library's.
+    import importlib.util
+    import os
+    import runpy
+
+    if importlib.util.find_spec("upwell") is None:  # Whoever started this had it by a path of their own.
+        sys.path.append(os.path.dirname(os.path.dirname(__file__)))
+    del sys.argv[0]
+    runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)
+
+
+if __name__ == "__main__":
+    _main()
