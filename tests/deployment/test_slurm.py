@@ -124,15 +124,17 @@ def test_two_jobs_on_one_machine_get_ports_and_memory_of_their_own(srun, tmp_pat
 def test_a_script_carries_on_when_one_of_its_nodes_is_killed(srun):
     source = """
         import os, psutil, upwell
-        from support import Counter, on_node
+        from support import Counter, on_node, until
         victim = upwell.nodes()[-1]["NodeID"]
         counter = Counter.options(**on_node(victim, soft=True)).remote()
         counts = [upwell.get(counter.add.remote())]
         psutil.Process(upwell.get(counter.pid.remote())).parents()[1].kill()
-        print(*counts, upwell.get(counter.add.remote()), sum(node["Alive"] for node in upwell.nodes()))
+        counts.append(upwell.get(counter.add.remote()))
+        until(lambda: all(node["Alive"] for node in upwell.nodes()))
+        print(*counts, len(upwell.nodes()))
     """
     job = srun("--nodes 3 --cpus-per-task 1", "main.py", source=source)
-    assert (job.communicate(timeout=PATIENCE_S)[0].split(), job.returncode) == (["1", "2", "2"], 0)
+    assert (job.communicate(timeout=PATIENCE_S)[0].split(), job.returncode) == (["1", "2", "3"], 0)
 
 
 def test_preempted_machines_finish_their_tasks_and_hand_over_their_actors(srun, tmp_path, capfd):

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from upwell._slurm import LaunchError, allocation
-from upwell._slurm.node import UPWELL, running_node
+from upwell._slurm.node import UPWELL, Node, running_node
 from upwell._slurm.notice import Notice
 
 _COPIES = 3
@@ -44,13 +44,13 @@ def lead(home: Path, options: Options, machines: int, script: list[str]) -> int:
         clearing.callback(notice.withdraw)
         notice.post(address)
         endpoints = _await(
-            lambda: _ready_endpoints(address, machines, notice),
+            lambda: _ready_endpoints(address, machines),
             f"not all {machines} machines joined; they must share {home} and be able to reach {address}",
         )
         address = f"{','.join(endpoints[:_ADDRESS_ENDPOINTS])}/{fingerprint}"
         notice.post(address)
         print(f"upwell: job {os.environ['SLURM_JOB_ID']} has a cluster at {address}", file=sys.stderr, flush=True)
-        return _run(script, address, notice)
+        return _run(script, address, node)
 
 
 def follow(home: Path, options: Options) -> None:
@@ -59,8 +59,7 @@ def follow(home: Path, options: Options) -> None:
     address = _await(notice.address, f"the first machine left no address in {home}, which all must share")
     with running_node(options.scratch, f"--join={address}") as node:
         _on_stop(lambda _: None)
-        while node.is_running() and notice.stands():
-            time.sleep(_WATCH_POLL_S)
+        _serve(node, notice)
 
 
 def lend(home: Path, options: Options, job: int) -> None:
@@ -74,22 +73,25 @@ def lend(home: Path, options: Options, job: int) -> None:
             node.drain()
 
         _on_stop(drain_once)
-        while node.is_running() and notice.stands():
-            time.sleep(_WATCH_POLL_S)
+        _serve(node, notice)
 
 
-def _run(script: list[str], address: str, notice: Notice) -> int:
+def _serve(node: Node, notice: Notice) -> None:
+    while notice.stands() and node.keep_running(notice.address()):
+        time.sleep(_WATCH_POLL_S)
+
+
+def _run(script: list[str], address: str, node: Node) -> int:
     driver = subprocess.Popen([*UPWELL, "run", "--address", address, "--", *script])
     _on_stop(driver.send_signal)
     while driver.poll() is None:
-        notice.renew()
+        node.keep_running(address)
         with contextlib.suppress(subprocess.TimeoutExpired):
             driver.wait(_WATCH_POLL_S)
     return driver.returncode if driver.returncode >= 0 else 128 - driver.returncode
 
 
-def _ready_endpoints(address: str, machines: int, notice: Notice) -> list[str] | None:
-    notice.renew()
+def _ready_endpoints(address: str, machines: int) -> list[str] | None:
     asked = subprocess.run([*UPWELL, "status", "--json", "--address", address], capture_output=True)
     nodes = json.loads(asked.stdout)["nodes"] if asked.returncode == 0 else []
     endpoints = [node["endpoint"] for node in nodes if node["state"] == "ready"]
@@ -97,12 +99,12 @@ def _ready_endpoints(address: str, machines: int, notice: Notice) -> list[str] |
 
 
 def _await(condition: Callable[[], T | None], complaint: str) -> T:
-    deadline = time.monotonic() + _START_LIMIT_S
-    while (value := condition()) is None:
-        if time.monotonic() > deadline:
-            raise LaunchError(complaint)
+    """It counts its own tries, so that time for which the job is suspended does not count."""
+    for _ in range(int(_START_LIMIT_S / _START_POLL_S)):
+        if (value := condition()) is not None:
+            return value
         time.sleep(_START_POLL_S)
-    return value
+    raise LaunchError(complaint)
 
 
 def _on_stop(handle: Callable[[int], object]) -> None:

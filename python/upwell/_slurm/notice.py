@@ -1,26 +1,19 @@
 """How a job's machines find their cluster: a file with its address, in the home folder that they share.
 
-The file also says that the script is still running. Its writer renews it, and removes it at the end.
+The file also says that the script is still running. Its writer removes it at the end. Silence means nothing, since
+the job may only be suspended.
 """
 
 from __future__ import annotations
 
 import contextlib
 import os
-import time
 from pathlib import Path
-
-_RENEWAL_S = 10
-# Well over the minute for which NFS may show a file as it was.
-_ABANDONED_AFTER_S = 300
 
 
 class Notice:
     def __init__(self, path: Path) -> None:
         self.path = path
-        # When it last changed, by this machine's clock: the others' may differ.
-        self._changed_at = time.monotonic()
-        self._stamp_ns = 0
 
     @classmethod
     def of_this_step(cls, home: Path) -> Notice:
@@ -40,12 +33,6 @@ class Notice:
         draft.write_text(address)
         draft.replace(self.path)
 
-    def renew(self) -> None:
-        if time.monotonic() - self._changed_at > _RENEWAL_S:
-            self._changed_at = time.monotonic()
-            with contextlib.suppress(OSError):  # A file server's hiccup should not end the run.
-                os.utime(self.path)
-
     def withdraw(self) -> None:
         self.path.unlink(missing_ok=True)
 
@@ -58,12 +45,9 @@ class Notice:
 
     def stands(self) -> bool:
         try:
-            with self.path.open() as file:  # Opening it makes NFS ask its server.
-                stamp_ns = os.fstat(file.fileno()).st_mtime_ns
+            self.path.open().close()  # Opening it makes NFS ask its server.
         except FileNotFoundError:
-            return False
+            return not self.path.parent.exists()  # The home folder may only be unmounted.
         except OSError:
-            stamp_ns = self._stamp_ns
-        if stamp_ns != self._stamp_ns:
-            self._stamp_ns, self._changed_at = stamp_ns, time.monotonic()
-        return time.monotonic() - self._changed_at < _ABANDONED_AFTER_S
+            pass
+        return True

@@ -1,4 +1,4 @@
-# Bug O12: open.
+# Bug O12: fixed.
 """Under `upwell slurm` on two machines, one node's process dies, though its machine and its folder are fine. Nothing
 starts it again, so the script hangs and holds the allocation. "If a node dies, the script carries on." Slurm's
 variables stand in for srun."""

@@ -1,4 +1,4 @@
-# Bug O4: open.
+# Bug O4: fixed.
 """A Slurm job is suspended for six minutes and resumed, the first machine a second after the others. Those take the
 script for gone, and erase their nodes. The script should finish. To save waiting, the launchers' clocks are moved on
 while they are stopped."""

@@ -1,0 +1,11 @@
+# O4: a suspended Slurm job erased its own nodes
+
+A launcher took five minutes without a renewal of the job's notice for the script's end, and removed its node's folder. It counted
+time for which it was itself stopped.
+
+The renewals and the limit are gone. A launcher leaves when the notice is withdrawn, or when Slurm ends it. The wait for machines
+to join counts tries, and not time.
+
+Test: `tests/bugs/commands/slurm_suspend_erases_nodes.py`, with Slurm's variables and no real Slurm.
+
+Cost: if the first launcher is killed outright, machines that were lent, or that have `--no-kill`, stay until Slurm ends them.
