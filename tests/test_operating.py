@@ -89,7 +89,7 @@ def test_every_command_and_script_finds_the_same_cluster(home, own_cluster, tmp_
     try:
         assert nodes_found(tmp_path) == {2}
         assert usual.address in run_script(COUNT_NODES.format("")).stderr
-        assert [run_script(COUNT_NODES.format(own)).stdout for own in ["'local'", "num_cpus=1"]] == ["1\n"] * 2
+        assert [run_script(COUNT_NODES.format(own)).stdout for own in ["'local'", "num_cpus=1"]] == ["1\n", "2\n"]
         own_cluster.up(3, 1)
         with monkeypatch.context() as patch:
             patch.setenv("UPWELL_ADDRESS", own_cluster.address)

@@ -169,8 +169,9 @@ def init(
     Args:
         address: as printed by `upwell up`. The default is the one in UPWELL_ADDRESS, or else that of the cluster that
             was started on this machine without --dir. If there is none, "auto" fails, while None, like "local", starts
-            one node that ends with this process. So does None with any of the next five.
+            one node that ends with this process.
         num_cpus, num_gpus, resources, labels, object_store_memory: what that one node has. By default, the machine's.
+            They have no effect on a cluster that is running.
         namespace: where this program's actors have their names. By default, one of its own.
         runtime_env: `env_vars` for the workers, and a `working_dir` and `py_modules` that are sent to them.
         ignore_reinit_error: do nothing, rather than raise, if already connected.
@@ -209,7 +210,7 @@ def init(
                 return _driver or ScriptConnection(attached())
             raise RuntimeError("Maybe you called init twice by accident? Call shutdown(), or pass ignore_reinit_error.")
         local_mode = local_mode or bool(os.environ.get("UPWELL_LOCAL_MODE"))
-        found = None if local_mode else resolve(address, is_sized=size != Size())
+        found = None if local_mode else resolve(address)
         if found and address is None and not os.environ.get("UPWELL_ADDRESS"):
             print(f'upwell: using the cluster at {found}. init("local") starts a private one.', file=sys.stderr)
         driver = _connect(found, size, namespace, log_to_driver is not False)
@@ -296,12 +297,12 @@ def _check_keywords(others: dict[str, Any]) -> None:
         raise RuntimeError(f"Unknown or unsupported keyword argument(s) to init(): {', '.join(unknown)}")
 
 
-def resolve(address: str | None, *, is_sized: bool = False) -> str | None:
-    """None stands for an embedded cluster. A program that says what size its cluster is to be wants one of its own."""
+def resolve(address: str | None) -> str | None:
+    """None stands for an embedded cluster."""
     if address in (None, "auto"):
         address = os.environ.get("UPWELL_ADDRESS") or address
     if address is None:
-        return None if is_sized else running_here()
+        return running_here()
     if address == "auto" and not (address := started_here[-1] if started_here else running_here()):
         raise ConnectionError(
             'init(address="auto") found no UPWELL_ADDRESS, and no running cluster that was started on this machine '

@@ -1,4 +1,4 @@
-# Bug O14: open.
+# Bug O14: fixed.
 """After `upwell up`, `upwell run` is given a Ray program that says `init(num_cpus=2)`. It runs on a private node
 without a word, so its detached actor is gone when it ends. It should use the running cluster, as it does if that is
 named, or refuse as Ray does."""
