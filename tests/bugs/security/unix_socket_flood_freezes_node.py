@@ -1,4 +1,4 @@
-# Bug X4: open.
+# Bug X4: fixed.
 """Another user, who has no key, connects to a node's Unix socket in a loop. The node's loop does nothing but turn
 them away, so its tasks stop. They should go on at about their usual pace."""
 

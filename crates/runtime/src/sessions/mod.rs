@@ -42,6 +42,8 @@ const NOTICE_BACKLOG_LIMIT_ITEMS: usize = 64 << 10;
 /// that the waiting worker holds. So the session then ends, at no cost in retries, and the node decides afresh.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// Any user can connect, and so keep the queue from ever being empty.
+const ACCEPTS_PER_TURN: usize = 64;
 
 pub struct Sessions {
     listener: UnixListener,
@@ -91,7 +93,7 @@ impl Sessions {
 
     pub fn accept(&mut self, now: Time, blobs: &Blobs) {
         self.accept_at = None;
-        loop {
+        for _ in 0..ACCEPTS_PER_TURN {
             let admitted = match self.listener.accept() {
                 Ok((socket, _)) => socket.set_nonblocking(true).map_err(Into::into).and_then(|()| {
                     let pid = unix::admit(&socket, blobs.store.arena.as_fd())?;
@@ -107,6 +109,7 @@ impl Sessions {
                 self.complaints.log(format_args!("a local client was turned away: {error}"));
             }
         }
+        self.accept_at = Some(now);
     }
 
     fn add_local(&mut self, connection: Connection, pid: u32) -> io::Result<()> {
