@@ -8,23 +8,24 @@
 //! run/node-K.log     what it printed, and before that run/node-K.log.1
 //! ```
 
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
-use upwell_link::{Address, Key};
+use upwell_link::{Address, Key, private};
 use upwell_protocol::NodeId;
 
 use crate::args::{Durability, Timeouts};
 use crate::error::{At, Error};
-use crate::python::Python;
 use crate::machine::Share;
 use crate::process::{self, Process};
+use crate::python::Python;
 
 const SETTINGS_FILE: &str = "cluster.json";
 const KEY_FILE: &str = "cluster.key";
@@ -32,6 +33,7 @@ const RUN_FOLDER: &str = "run";
 /// Any one living node of an address is enough, so a large cluster's need not list them all.
 const MAX_ADDRESS_ENDPOINTS: usize = 8;
 const LOG_TAIL_LINES: usize = 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct Settings {
@@ -43,7 +45,7 @@ pub struct Settings {
     pub retention_s: u32,
     #[serde(default)]
     pub timeouts: Timeouts,
-    /// False until the first `up` has succeeded. Until then nobody has the address, so there is nothing to lose.
+    /// False until node 1 has founded it. No other node is started before.
     pub founded: bool,
 }
 
@@ -60,8 +62,8 @@ pub struct FolderLock {
 
 impl FolderLock {
     pub fn take(dir: &Path) -> Result<Self, Error> {
-        create_private_folder(dir)?;
-        check_owner(dir)?;
+        // It may yet turn out to hold other files, and is then left as it was.
+        private::check(dir).and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(dir)).at(dir)?;
         let folder = File::open(dir).at(dir)?;
         folder.lock().at(dir)?;
         Ok(FolderLock { _folder: folder })
@@ -74,7 +76,7 @@ impl Cluster {
             return Err(Error::FolderNotEmpty(dir.to_owned()));
         }
         // The folder may be older than the cluster.
-        fs::set_permissions(dir, Permissions::from_mode(0o700)).at(dir)?;
+        private::open_folder(dir).at(dir)?;
         let cluster = Cluster { dir: dir.to_owned(), settings, key: Key::generate() };
         cluster.key.save(&dir.join(KEY_FILE))?;
         cluster.save()?;
@@ -82,7 +84,7 @@ impl Cluster {
     }
 
     pub fn load(dir: &Path) -> Result<Option<Self>, Error> {
-        check_owner(dir)?;
+        private::check(dir).at(dir)?;
         let path = dir.join(SETTINGS_FILE);
         let Some(text) = unless_missing(fs::read(&path)).at(&path)? else { return Ok(None) };
         let settings = serde_json::from_slice(&text).at(&path)?;
@@ -121,11 +123,24 @@ impl Cluster {
     /// Ends every node, and takes back the one thing that `up` put outside the folder.
     pub fn stop(&self) -> Result<(), Error> {
         process::end(&self.nodes().filter_map(|node| node.process()).collect::<Vec<_>>())?;
+        // A copy of a cluster's folder has the same key, and the original may be running.
+        if self.nodes().any(|node| TcpStream::connect_timeout(&node.endpoint, CONNECT_TIMEOUT).is_ok()) {
+            return Ok(());
+        }
         let installed = self.key.fingerprint().path();
         unless_missing(fs::remove_file(&installed)).at(&installed).map(drop)
     }
 
-    /// Stops the cluster, and removes all that [`Cluster::create`] and its nodes wrote.
+    pub fn key_file(&self) -> PathBuf {
+        self.dir.join(KEY_FILE)
+    }
+
+    /// A node that was told to found a cluster which has data elsewhere would make a second one under the same key.
+    pub fn needs_founding(&self) -> bool {
+        !self.settings.founded && !self.nodes().skip(1).any(|node| node.has_data())
+    }
+
+    /// Removes all that [`Cluster::create`] and its nodes wrote. Only for one that this process has just made.
     pub fn discard(self) -> Result<(), Error> {
         self.stop()?;
         for folder in self.nodes().map(|node| node.dir()).chain([self.dir.join(RUN_FOLDER)]) {
@@ -133,6 +148,14 @@ impl Cluster {
         }
         [SETTINGS_FILE, KEY_FILE].iter().try_for_each(|name| fs::remove_file(self.dir.join(name)).at(&self.dir))
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Started {
+    #[serde(flatten)]
+    process: Process,
+    /// The device and inode of the folder that this was written in. A copy of it has started nothing.
+    folder: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -169,16 +192,22 @@ impl LocalNode<'_> {
 
     /// The process that was last started, which may be long gone.
     pub fn process(&self) -> Option<Process> {
-        serde_json::from_slice(&fs::read(self.run_file("json")).ok()?).ok()
+        let Started { process, folder } = serde_json::from_slice(&fs::read(self.run_file("json")).ok()?).ok()?;
+        (folder.is_none() || folder == self.folder_identity()).then_some(process)
+    }
+
+    fn folder_identity(&self) -> Option<(u64, u64)> {
+        fs::metadata(self.cluster.dir.join(RUN_FOLDER)).ok().map(|folder| (folder.dev(), folder.ino()))
     }
 
     pub fn start(&self, python: &Python) -> Result<Child, Error> {
-        create_private_folder(&self.dir())?;
-        create_private_folder(&self.cluster.dir.join(RUN_FOLDER))?;
+        let run = self.cluster.dir.join(RUN_FOLDER);
+        private::open_folder(&run).at(&run)?;
         let log = OpenOptions::new().create(true).append(true).open(self.log()).at(&self.log())?;
         let mut child = process::spawn_detached(&mut self.command(python), log).at(&python.executable)?;
         let (path, draft) = (self.run_file("json"), self.run_file("new"));
-        let note = || fs::write(&draft, serde_json::to_vec(&Process::find(child.id()))?);
+        let started = Process::find(child.id()).map(|process| Started { process, folder: self.folder_identity() });
+        let note = || fs::write(&draft, serde_json::to_vec(&started)?);
         if let Err(error) = note().and_then(|()| fs::rename(&draft, &path)).at(&path) {
             // `down` could never find it.
             let _ = child.kill().and_then(|()| child.wait());
@@ -188,11 +217,11 @@ impl LocalNode<'_> {
     }
 
     fn command(&self, python: &Python) -> Command {
-        let Settings { share, durability, copies, retention_s, timeouts, founded, .. } = &self.cluster.settings;
+        let Settings { share, durability, copies, retention_s, timeouts, .. } = &self.cluster.settings;
         let mut command = python.command("upwell");
         command.args(["node", "--dir"]).arg(self.dir());
         command.arg("--log").arg(self.log());
-        command.arg("--key-file").arg(self.cluster.dir.join(KEY_FILE)).args([
+        command.arg("--key-file").arg(self.cluster.key_file()).args([
             format!("--join={}", self.cluster.address()),
             format!("--id={}", self.id),
             format!("--listen={}", self.endpoint),
@@ -204,8 +233,7 @@ impl LocalNode<'_> {
         ]);
         command.args(timeouts.failure_timeout_s.map(|seconds| format!("--failure-timeout-s={seconds}")));
         command.args(timeouts.longest_timeout_s.map(|seconds| format!("--longest-timeout-s={seconds}")));
-        // Never on a restart: with an emptied folder, the node would found a second cluster under the same key.
-        if !founded && self.id == NodeId(1) {
+        if self.id == NodeId(1) && self.cluster.needs_founding() {
             let durability = durability.to_possible_value().expect("no durability is hidden");
             command.args(["--found", "--durability", durability.get_name()]);
             command.args([format!("--copies={copies}"), format!("--retention-s={retention_s}")]);
@@ -215,20 +243,6 @@ impl LocalNode<'_> {
 
     fn run_file(&self, extension: &str) -> PathBuf {
         self.cluster.dir.join(RUN_FOLDER).join(self.name()).with_extension(extension)
-    }
-}
-
-fn create_private_folder(dir: &Path) -> Result<(), Error> {
-    DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)
-}
-
-/// Whoever owns the folder can choose its key, and so run code as whoever starts or uses the cluster.
-fn check_owner(dir: &Path) -> Result<(), Error> {
-    match unless_missing(fs::metadata(dir)).at(dir)?.map(|folder| folder.uid()) {
-        Some(uid) if uid != rustix::process::geteuid().as_raw() => {
-            Err(Error::ForeignFolder { dir: dir.to_owned(), uid })
-        }
-        _ => Ok(()),
     }
 }
 

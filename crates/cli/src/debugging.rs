@@ -7,7 +7,7 @@ use std::{ffi::OsString, fs, thread, time::Duration};
 
 use clap::{Args, Subcommand};
 use rustix::process::{Pid, Signal, kill_process};
-use upwell_link::unix;
+use upwell_link::{private, unix};
 use upwell_protocol::debug::{Inquiry, MAX_PROFILE_S, RECORDING_PIECE_BYTES};
 use upwell_protocol::session::Notice;
 use upwell_protocol::watch::{JobReport, Query, State};
@@ -102,7 +102,7 @@ pub fn run(verb: &Verb, python: &Python) -> Result<(), Error> {
 fn replay(args: &Replay, python: &Python) -> Result<(), Error> {
     let recording = fetch(args)?;
     if let Some(path) = &args.save {
-        return fs::write(path, recording).at(path);
+        return private::write(path, &recording).at(path);
     }
     let playback = Playback::open(recording.into())?;
     eprintln!(
@@ -226,7 +226,7 @@ fn profile(Profile { id, target, seconds, native, output }: &Profile) -> Result<
     let (peer, pid, job) = worker_of(&mut line, id)?;
     say(format_args!("Sampling {}, on node {}, for {seconds} s...", job.label, peer.node));
     let graph = line.inquire(&peer, Inquiry::Profile { pid, seconds: *seconds, with_native: *native })?;
-    fs::write(output, graph).at(output)?;
+    private::check(output).and_then(|()| fs::write(output, graph)).at(output)?;
     say(format_args!("The flame graph is in {}. Open it in a browser.", output.display()));
     Ok(())
 }

@@ -9,8 +9,6 @@ pub enum Error {
     NoCluster(PathBuf),
     #[error("{0} holds other files; give a new cluster a new or empty folder")]
     FolderNotEmpty(PathBuf),
-    #[error("{dir} belongs to another user (uid {uid}); become that user, or use a folder of your own")]
-    ForeignFolder { dir: PathBuf, uid: u32 },
     #[error("the cluster in {dir} was created with another --{flag}; leave the flag out to restart it as it was")]
     Reconfigured { dir: PathBuf, flag: &'static str },
     #[error("every node's folder in {0} is empty, so nothing is left to restart; delete it to start a new cluster")]

@@ -64,6 +64,6 @@ fn address_of(target: &Target) -> Result<String, Error> {
     Ok(target.find()?.address().to_string())
 }
 
-fn key_of(target: &Target) -> Option<(&'static str, &PathBuf)> {
-    target.key_file.as_ref().map(|path| (KEY_FILE_VARIABLE, path))
+fn key_of(target: &Target) -> Option<(&'static str, PathBuf)> {
+    target.named_key_file().map(|path| (KEY_FILE_VARIABLE, path))
 }

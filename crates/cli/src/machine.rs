@@ -58,9 +58,7 @@ impl Share {
 
 /// The folder that holds this user's keys, and clusters and nodes that were given no folder of their own.
 pub fn home() -> PathBuf {
-    let mut folder = upwell_link::key_folder();
-    folder.pop();
-    folder
+    upwell_link::private::home()
 }
 
 pub fn host_name() -> String {

@@ -12,8 +12,8 @@ use upwell_watch::Site;
 
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
 use crate::error::Error;
-use crate::python::Python;
 use crate::machine::{self, Share};
+use crate::python::Python;
 use crate::{ports, rotation, say, target, watch};
 
 /// A worker writes its title over its last argument.
@@ -47,6 +47,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     contacts.retain(|contact| *contact != listen && Some(*contact) != advertise);
 
     let (key, dir) = key_and_dir(args, listen.port())?;
+    upwell_runtime::check_folder(&dir)?;
     check_welcome(&contacts, &key)?;
     let installed = (args.join.is_none() || args.dir.is_none()).then(|| key.install()).transpose()?;
     let charter = charter(&args.charter);
@@ -110,7 +111,11 @@ fn common_options(args: &Node, key: Key, python: &Python) -> Options {
         key,
         timeouts: args.timeouts.or_default(),
         store_bytes: share.store_bytes,
-        worker_command: python.unbuffered("upwell._worker").into_iter().chain([" ".repeat(TITLE_BYTES).into()]).collect(),
+        worker_command: python
+            .unbuffered("upwell._worker")
+            .into_iter()
+            .chain([" ".repeat(TITLE_BYTES).into()])
+            .collect(),
         die_with: args.die_with,
     }
 }
@@ -136,6 +141,7 @@ fn key_and_dir(args: &Node, port: u16) -> Result<(Key, PathBuf), Error> {
         // By default the key is lost with the disk, so that a founder that has forgotten its cluster cannot reach it.
         let path = args.key_file.clone().unwrap_or_else(|| dir("").join("cluster.key"));
         if !path.exists() {
+            upwell_runtime::check_folder(&dir(""))?;
             Key::generate().save(&path)?;
         }
         return Ok((Key::load(&path)?, dir("")));

@@ -9,8 +9,8 @@ use serde::Serialize;
 
 use crate::args::Durability;
 use crate::error::{At, Error};
-use crate::python::Python;
 use crate::machine;
+use crate::python::Python;
 
 #[derive(Args, Serialize)]
 pub struct Slurm {

@@ -79,6 +79,14 @@ impl Target {
         Ok(self.key_file.as_deref().map_or_else(|| address.key(), Key::load)?)
     }
 
+    /// A folder's own key does even if the user has none installed.
+    pub fn named_key_file(&self) -> Option<PathBuf> {
+        match self.dir.as_ref().and_then(|_| self.find().ok()) {
+            Some(Found::Folder(cluster)) => Some(cluster.key_file()),
+            _ => self.key_file.clone(),
+        }
+    }
+
     pub fn is_named(&self) -> bool {
         self.address.is_some() || self.dir.is_some()
     }

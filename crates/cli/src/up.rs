@@ -9,9 +9,9 @@ use upwell_protocol::NodeId;
 use crate::args::{DEFAULT_COPIES, DEFAULT_RETENTION_S, Up};
 use crate::cluster::{Cluster, FolderLock, LocalNode, Settings};
 use crate::error::{At, Error};
-use crate::python::Python;
 use crate::machine::Share;
 use crate::process::State;
+use crate::python::Python;
 use crate::readiness::{self, Unready};
 use crate::status::{Answers, Overview, ask_local_nodes};
 use crate::{ports, say};
@@ -27,11 +27,8 @@ pub fn up(args: &Up, python: &Python) -> Result<(), Error> {
     let dir = args.folder.path()?;
     let _lock = FolderLock::take(&dir)?;
     let (cluster, answers) = match Cluster::load(&dir)? {
-        Some(cluster) if cluster.settings.founded => restart(cluster, args, python)?,
-        interrupted => {
-            interrupted.map(Cluster::discard).transpose()?;
-            found(&dir, args, python)?
-        }
+        Some(cluster) => restart(cluster, args, python)?,
+        None => create(&dir, args, python)?,
     };
     Overview::of_local(&cluster, &answers).print(args.json);
     if !args.json {
@@ -42,7 +39,7 @@ pub fn up(args: &Up, python: &Python) -> Result<(), Error> {
     Ok(())
 }
 
-fn found(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
+fn create(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
     let nodes = args.nodes.unwrap_or(DEFAULT_NODES);
     let claims = ports::for_local_cluster(nodes.into())?;
     let settings = Settings {
@@ -55,14 +52,14 @@ fn found(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), E
         founded: false,
     };
     let mut cluster = Cluster::create(dir, settings)?;
-    let started = start_and_wait(&cluster, python).and_then(|answers| {
-        cluster.settings.founded = true;
-        cluster.save().map(|()| answers)
-    });
-    match started {
+    match found(&mut cluster, python).and_then(|()| start_and_wait(&cluster, python)) {
         Ok(answers) => Ok((cluster, answers)),
         Err(error) => {
-            if let Err(leftover) = cluster.discard() {
+            // A node that never opened its folder failed at once. After any later failure the cluster may be in use.
+            let is_stillborn = |node: LocalNode| matches!(error, Error::NodeExited { number, .. } if number == node.id.0 && (!cluster.settings.founded || !node.has_data()));
+            if cluster.nodes().any(is_stillborn)
+                && let Err(leftover) = cluster.discard()
+            {
                 eprintln!("upwell: while clearing up: {leftover}");
             }
             Err(error)
@@ -70,12 +67,27 @@ fn found(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), E
     }
 }
 
-fn restart(cluster: Cluster, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
+/// Starts the first node alone, so that wherever this is interrupted, the next `up` can tell how to go on.
+fn found(cluster: &mut Cluster, python: &Python) -> Result<(), Error> {
+    if cluster.needs_founding() {
+        let first = NodeId(1);
+        keep_started(cluster, &[first], python, |answers| {
+            let view = answers.get(&first).ok_or(Unready::Silent(first))?.view.as_ref();
+            view.and_then(|view| view.living(first)).map(drop).ok_or(Unready::NotJoined(first))
+        })?;
+    }
+    cluster.settings.founded = true;
+    cluster.save()
+}
+
+fn restart(mut cluster: Cluster, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
     cluster.check_format()?;
     if let Some(flag) = changed_flag(&cluster.settings, args) {
         return Err(Error::Reconfigured { dir: cluster.dir, flag });
     }
-    if cluster.nodes().all(|node| is_down(node) && !node.has_data()) {
+    if !cluster.settings.founded {
+        found(&mut cluster, python)?;
+    } else if cluster.nodes().all(|node| is_down(node) && !node.has_data()) {
         return Err(Error::NothingLeft(cluster.dir));
     }
     start_and_wait(&cluster, python).map(|answers| (cluster, answers))
@@ -108,11 +120,24 @@ fn is_down(node: LocalNode) -> bool {
 fn start_and_wait(cluster: &Cluster, python: &Python) -> Result<Answers, Error> {
     cluster.key.install()?;
     let ids: Vec<NodeId> = cluster.nodes().map(|node| node.id).collect();
+    keep_started(cluster, &ids, python, |answers| {
+        let accounts: Result<Vec<_>, _> = ids.iter().map(|id| answers.get(id).ok_or(Unready::Silent(*id))).collect();
+        accounts?.iter().try_for_each(|status| readiness::check(status, &ids))
+    })
+}
+
+/// Starts those of these nodes that are down, until `check` passes.
+fn keep_started(
+    cluster: &Cluster,
+    ids: &[NodeId],
+    python: &Python,
+    check: impl Fn(&Answers) -> Result<(), Unready>,
+) -> Result<Answers, Error> {
     let mut started: BTreeMap<NodeId, Child> = BTreeMap::new();
     let began = Instant::now();
     loop {
         // In every round, since a node that was killed just before this command may have looked alive at first.
-        for node in cluster.nodes() {
+        for node in cluster.nodes().filter(|node| ids.contains(&node.id)) {
             match started.entry(node.id) {
                 Entry::Vacant(entry) if is_down(node) => drop(entry.insert(node.start(python)?)),
                 Entry::Vacant(_) => {}
@@ -124,8 +149,7 @@ fn start_and_wait(cluster: &Cluster, python: &Python) -> Result<Answers, Error> 
             }
         }
         let answers = ask_local_nodes(cluster);
-        let accounts: Result<Vec<_>, _> = ids.iter().map(|id| answers.get(id).ok_or(Unready::Silent(*id))).collect();
-        match accounts.and_then(|accounts| accounts.iter().try_for_each(|status| readiness::check(status, &ids))) {
+        match check(&answers) {
             Ok(()) => return Ok(answers),
             Err(reason) if began.elapsed() > READY_TIMEOUT => {
                 return Err(Error::NotReady { waited_s: READY_TIMEOUT.as_secs(), reason });

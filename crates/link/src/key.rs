@@ -11,7 +11,7 @@ use ring::hmac;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::CertifiedKey;
 
-use crate::{Error, hex, random, unhex};
+use crate::{Error, hex, private, random, unhex};
 
 /// Names a key file to use in place of those in the [`key_folder`].
 pub const KEY_FILE_VARIABLE: &str = "UPWELL_KEY_FILE";
@@ -32,8 +32,7 @@ pub struct Fingerprint(pub(crate) [u8; 8]);
 
 /// Where this user's keys are: `$UPWELL_HOME/keys`, or else `~/.upwell/keys`.
 pub fn key_folder() -> PathBuf {
-    let default = || env::home_dir().unwrap_or_default().join(".upwell");
-    env::var_os("UPWELL_HOME").map_or_else(default, PathBuf::from).join("keys")
+    private::home().join("keys")
 }
 
 impl Key {
@@ -50,7 +49,8 @@ impl Key {
 
     pub fn load(path: &Path) -> Result<Self, Error> {
         let malformed = || io::Error::new(io::ErrorKind::InvalidData, "expected 64 hexadecimal digits");
-        fs::read_to_string(path)
+        private::open_file(path)
+            .and_then(io::read_to_string)
             .and_then(|text| unhex(text.trim()).ok_or_else(malformed))
             .map(Self::from_seed)
             .map_err(|source| Error::KeyFile { path: path.to_owned(), source })
@@ -60,6 +60,7 @@ impl Key {
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let write = || {
             let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+            private::check(path)?;
             DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
             let draft = path.with_extension(hex(&random::<8>()));
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;

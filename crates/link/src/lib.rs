@@ -4,6 +4,7 @@
 pub mod blob;
 pub mod cores;
 pub mod frame;
+pub mod private;
 pub mod tls;
 pub mod tray;
 pub mod unix;

@@ -62,6 +62,12 @@ mod _native {
     }
 
     #[pyfunction]
+    fn scratch_folder(shared: PathBuf, kind: &str) -> io::Result<OsString> {
+        let folder = upwell_link::private::scratch(&shared, kind);
+        upwell_link::private::open_folder(&folder).map(|_| folder.into())
+    }
+
+    #[pyfunction]
     fn running_here() -> Option<String> {
         upwell_cli::running_here()
     }

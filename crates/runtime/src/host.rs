@@ -34,7 +34,7 @@ impl Host {
         let owner = options.die_with.map(Process::open).transpose()?;
         let folder = options.dir.as_deref().map(Folder::open).transpose()?;
         let node = match (&folder, options.id) {
-            (Some(folder), id) => folder.claim(id)?,
+            (Some(folder), id) => folder.claim_for(options.key.fingerprint()).and_then(|()| folder.claim(id))?,
             (None, Some(id)) => id,
             (None, None) => NodeId(os::random()? as u32),
         };

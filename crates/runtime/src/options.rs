@@ -55,6 +55,12 @@ pub struct Listening {
 pub enum Error {
     #[error("another node is running in {0}; stop it, or give this one a folder of its own")]
     FolderInUse(PathBuf),
+    #[error("{dir} holds other files, such as {file}; give a new node a new or empty folder")]
+    OtherFiles { dir: PathBuf, file: PathBuf },
+    #[error(
+        "{dir} has the data of the cluster {found}, not of {wanted}; use that one's key, or give this node another folder"
+    )]
+    OtherCluster { dir: PathBuf, found: String, wanted: upwell_link::Fingerprint },
     #[error("{dir} belongs to node {found}, not to node {wanted}; give each node a folder of its own")]
     WrongFolder { dir: PathBuf, found: NodeId, wanted: NodeId },
     #[error(

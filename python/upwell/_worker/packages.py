@@ -16,6 +16,7 @@ import zipfile
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from upwell._native import scratch_folder
 from upwell._objects import value_of
 from upwell._process import process
 from upwell.exceptions import RuntimeEnvSetupError
@@ -56,11 +57,8 @@ def folder_of(package: Package, job: str, session: Session) -> str:
 
 
 def _shelf() -> Path:
-    shelf = Path(tempfile.gettempdir(), f"upwell-packages-{os.getuid()}")
-    shelf.mkdir(mode=0o700, exist_ok=True)
-    if shelf.lstat().st_uid != os.getuid():
-        raise PermissionError(f"{shelf} belongs to another user")
-    return shelf
+    """Not under TMPDIR, which may differ between machines, while an actor that moves keeps the paths that it has."""
+    return Path(scratch_folder("/tmp", "packages"))
 
 
 def _lock(folder: Path) -> bool:
@@ -85,12 +83,24 @@ def _unpack(data: bytes, folder: Path) -> None:
                 path = archive.extract(info, draft)
                 if info.external_attr >> 16 & 0o100:
                     os.chmod(path, 0o700)
+        _sync(draft)
         os.rename(draft, folder)
     except OSError:
         if not folder.exists():  # Or else another worker was quicker.
             raise
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+
+
+def _sync(tree: str) -> None:
+    """Or else, after a power cut, the folder could have its name and yet lack its contents."""
+    for folder, _, files in os.walk(tree):
+        for name in (*files, "."):
+            descriptor = os.open(os.path.join(folder, name), os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
 
 
 def _sweep(shelf: Path) -> None:

@@ -1,4 +1,4 @@
-# Bug S4: open.
+# Bug S4: fixed.
 """Another local user has made the folder that root then gives to `upwell node --dir`, and left a key in it. The node
 adopts both, so that user's key runs code as root. Right: the node refuses the folder, as `upwell up` does, or at
 least does not use that key."""

@@ -1,4 +1,4 @@
-# Bug S4: open.
+# Bug S4: fixed.
 """A new cluster is started on the same machines, and one still has the old cluster's folder. Its node never joins,
 and never says why. Right: it exits with an error, or joins."""
 

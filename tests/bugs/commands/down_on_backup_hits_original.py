@@ -1,4 +1,4 @@
-# Bug O13: open.
+# Bug O13: fixed.
 """A backup is taken of a frozen cluster. Later `upwell down --dir BACKUP` is typed, to be sure before the copy is
 deleted. It ends the running original's nodes, and removes its key. The original should go on."""
 

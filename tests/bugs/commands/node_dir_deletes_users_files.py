@@ -1,4 +1,4 @@
-# Bug O5: open.
+# Bug O5: fixed.
 """`upwell node --dir D` is given a folder that has the user's own files. It deletes some, and closes the folder to
 the user's group. It should leave them alone, or refuse the folder as `upwell up` does."""
 

@@ -1,4 +1,4 @@
-# Bug O2: open.
+# Bug O2: fixed.
 """The first `upwell up` is interrupted, but its nodes come up and a script uses them. The next `upwell up`, which
 should only restart what is down, erases the cluster. The detached actor should still have its total. (Or the first
 leaves no cluster to use.)"""

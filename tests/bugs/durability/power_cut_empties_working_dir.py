@@ -1,4 +1,4 @@
-# Bug U1: open.
+# Bug U1: fixed.
 """A program sends its code and data with `runtime_env={"working_dir": ...}`. Power fails everywhere a few seconds
 later, and the nodes come back. Its files are now empty on every node, so tasks count no rows, in silence. They
 should count the same rows as before."""

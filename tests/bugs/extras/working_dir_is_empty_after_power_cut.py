@@ -1,4 +1,4 @@
-# Bug G4: open.
+# Bug G4: fixed.
 """A machine loses power some seconds after it has unpacked a `working_dir`, and comes back. Tasks there then read
 its files as empty, with no error. They should read what was sent."""
 

@@ -1,4 +1,4 @@
-# Bug G12: open.
+# Bug G12: fixed.
 """An actor reads a file of its `working_dir`, a line in each call. Its node dies, and the others have another
 TMPDIR. The actor is dead for good, though the file is there. It should go on with the next line."""
 

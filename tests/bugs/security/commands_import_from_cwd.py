@@ -1,4 +1,4 @@
-# Bug X1: open.
+# Bug X1: fixed.
 """Another user leaves an `upwell.py` in /tmp. Typing `upwell up`, `submit` or `run` there runs it, as the one who
 typed. So does a script elsewhere that only calls `init()`. Neither `python /elsewhere/script.py` nor an installed
 command should import from there."""

@@ -1,4 +1,4 @@
-# Bug X7: open.
+# Bug X7: fixed.
 """`upwell dashboard` starts a browser with the token in its arguments. Another user reads it from /proc, and with it
 the cluster's output and tracebacks. Nothing on a command line should open the dashboard."""
 

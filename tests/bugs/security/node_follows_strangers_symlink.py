@@ -1,4 +1,4 @@
-# Bug X2: open.
+# Bug X2: fixed.
 """Another user makes the folder that `upwell node --dir` is about to use, with a link in it to one of the victim's
 files. The node overwrites that file, and keeps its data in a folder that the other user owns. It should refuse the
 folder."""

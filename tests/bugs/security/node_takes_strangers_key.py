@@ -1,4 +1,4 @@
-# Bug X2: open.
+# Bug X2: fixed.
 """Another user makes /tmp/upwell with a `cluster.key` of their choice before `upwell node --dir /tmp/upwell` founds
 a cluster there, or plants the file that `--key-file` is to create. Their key then opens the cluster. The node should
 refuse, as `up` does."""

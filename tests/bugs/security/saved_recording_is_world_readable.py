@@ -1,4 +1,4 @@
-# Bug X8: open.
+# Bug X8: fixed.
 """A recording holds a task's arguments, "secrets included, and only its owner can read it". But `upwell replay
 --save FILE` writes it for all to read. Another user should not get the password from it."""
 

@@ -1,4 +1,4 @@
-# Bug X3: open.
+# Bug X3: fixed.
 """Another user makes `upwell-packages-UID` in the temporary folder, with the victim's UID. From then on every task
 of the victim that has a `working_dir` fails on that machine. It should run."""
 

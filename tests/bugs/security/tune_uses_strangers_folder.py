@@ -1,4 +1,4 @@
-# Bug X3: open.
+# Bug X3: fixed.
 """Another user makes `upwell-ray-UID` in the temporary folder, with the victim's UID. The victim's Tune run keeps
 its working files there, so that user can read its settings, or replace its pickles. They should find nothing. Needs
 Ray's libraries."""

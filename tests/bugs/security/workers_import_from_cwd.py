@@ -1,4 +1,4 @@
-# Bug X1: open.
+# Bug X1: fixed.
 """A driver is started from /tmp, where its own `import` does not look. Its task tries an optional library, and a
 worker takes another user's /tmp/fastjson.py for it. The task should fall back, as the same function does in the
 driver."""

@@ -11,6 +11,7 @@ use std::process::{Command, Stdio};
 use std::{thread, time::Duration};
 
 use serde_json::json;
+use upwell_link::private;
 use upwell_protocol::watch::Query;
 use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
 
@@ -55,9 +56,18 @@ fn dashboard(args: &Dashboard) -> Result<(), Error> {
     say(format_args!("The dashboard is at {link}"));
     if !args.no_open {
         // Without a desktop, the link that was printed must do.
-        thread::spawn(move || Command::new("xdg-open").arg(link).stdout(Stdio::null()).stderr(Stdio::null()).status());
+        thread::spawn(move || open_in_browser(&link, address.port()));
     }
     Site::new(endpoints, key, None).serve(listener)
+}
+
+/// By way of a private page that leads there, since every user can read a command's arguments.
+fn open_in_browser(link: &str, port: u16) -> io::Result<()> {
+    let folder = private::scratch(&std::env::temp_dir(), "dashboard");
+    let page = folder.join(format!("{port}.html"));
+    private::open_folder(&folder)?;
+    private::write(&page, format!("<meta http-equiv=\"refresh\" content=\"0; url={link}\">\n").as_bytes())?;
+    Command::new("xdg-open").arg(page).stdout(Stdio::null()).stderr(Stdio::null()).status().map(drop)
 }
 
 fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {

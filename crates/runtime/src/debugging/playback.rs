@@ -57,10 +57,15 @@ impl Playback {
         listener: &UnixListener,
         show: impl Fn(Notice),
     ) -> Result<Option<String>, upwell_link::Error> {
-        let (mut socket, _) = listener.accept()?;
         let memory = memfd_create("upwell-playback", MemfdFlags::CLOEXEC).map_err(io::Error::from)?;
         ftruncate(&memory, MEMORY_BYTES).map_err(io::Error::from)?;
-        unix::admit(&socket, memory.as_fd())?;
+        let mut socket = loop {
+            let (socket, _) = listener.accept()?;
+            match unix::admit(&socket, memory.as_fd()) {
+                Err(upwell_link::Error::OtherUser { .. }) => {}
+                admitted => break admitted.map(|_| socket)?,
+            }
+        };
         let mut reader = FrameReader::default();
         reader.read_frame::<Hello>(&mut socket)?;
         let frames = start_writer(socket.try_clone()?);

@@ -2,13 +2,14 @@
 //!
 //! A file has the format's version, the recording, and then the bytes of each of its blobs.
 
-use std::fs::{self, DirBuilder, File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{cmp::Reverse, env, process, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use upwell_link::private;
 use upwell_node::Recording;
 use upwell_protocol::codec::{self, FORMAT_VERSION};
 use upwell_protocol::debug::RECORDING_PIECE_BYTES;
@@ -36,7 +37,7 @@ impl Recordings {
 
     /// Such a node ends with its script, so this user's share a folder that outlasts them.
     pub fn of_embedded_nodes() -> Self {
-        Recordings(env::temp_dir().join(format!("upwell-failures-{}", rustix::process::geteuid().as_raw())))
+        Recordings(private::scratch(&env::temp_dir(), "failures"))
     }
 
     /// A recording is code to be run, so another user's folder is neither read nor written.
@@ -51,12 +52,10 @@ impl Recordings {
         recording: &Recording,
         blobs: impl Iterator<Item = Option<Arc<Buffer>>>,
     ) -> io::Result<()> {
-        _ = DirBuilder::new().mode(0o700).create(&self.0);
+        private::open_folder(&self.0)?;
         let (header, disk) = (codec::encode(&(FORMAT_VERSION, recording)), rustix::fs::statvfs(&self.0)?);
         let size_bytes = header.len() as u64 + recording.blobs().iter().map(|blob| blob.size_bytes).sum::<u64>();
-        if !self.is_private() {
-            return Err(io::Error::other(format!("{} is open to other users", self.0.display())));
-        } else if disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES + size_bytes {
+        if disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES + size_bytes {
             return Err(io::Error::other("the disk is nearly full"));
         }
         let draft = self.0.join(format!("draft.{}", process::id()));

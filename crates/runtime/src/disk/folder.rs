@@ -1,10 +1,10 @@
-//! The layout of a node's folder: `id`, `log/`, `coordinator/` and `blobs/`.
+//! The layout of a node's folder: `id`, `fingerprint`, `log/`, `coordinator/` and `blobs/`.
 
-use std::fs::{self, File, Permissions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use upwell_link::{Fingerprint, Key, private};
 use upwell_protocol::{Files, NodeId, Volume, codec::FORMAT_VERSION};
 use upwell_store::copies::format_of;
 
@@ -12,6 +12,7 @@ use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
 
 const LOG_FOLDER: &str = "log";
+const PARTS: [&str; 3] = [LOG_FOLDER, "coordinator", "blobs"];
 
 /// No other node can open the folder while this lives.
 pub struct Folder {
@@ -21,9 +22,8 @@ pub struct Folder {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Self, Error> {
-        fs::create_dir_all(path).at(path)?;
-        fs::set_permissions(path, Permissions::from_mode(0o700)).at(path)?;
-        let lock = File::open(path).at(path)?;
+        check_folder(path)?;
+        let lock = private::open_folder(path).at(path)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.to_owned())),
@@ -62,6 +62,20 @@ impl Folder {
         Ok(id)
     }
 
+    /// Refuses a folder that has the data of another cluster, whose nodes this one would wait for in vain.
+    pub fn claim_for(&self, cluster: Fingerprint) -> Result<(), Error> {
+        let path = self.path.join("fingerprint");
+        // Twice, so that damage is not taken for another cluster.
+        let (ours, text) = (format!("{cluster} {cluster}"), fs::read_to_string(&path).unwrap_or_default());
+        match text.split_once(' ') {
+            _ if text == ours => Ok(()),
+            Some((found, again)) if found == again && !PARTS.iter().all(|part| is_empty(&self.path.join(part))) => {
+                Err(Error::OtherCluster { dir: self.path.clone(), found: found.to_owned(), wanted: cluster })
+            }
+            _ => replace(&path, ours.as_bytes()).and_then(|()| sync_folder(&self.path)).at(&path),
+        }
+    }
+
     pub fn volume(&self, volume: Volume) -> PathBuf {
         self.path.join(match volume {
             Volume::Log => LOG_FOLDER,
@@ -91,6 +105,37 @@ impl Drop for Folder {
     fn drop(&mut self) {
         let _ = self.lock.unlock();
     }
+}
+
+/// Refuses a folder that is another user's, or that is neither a node's nor as good as empty. It changes nothing.
+pub fn check_folder(dir: &Path) -> Result<(), Error> {
+    private::check(dir).at(dir)?;
+    // Either may have been lost or damaged.
+    let has_parts = PARTS.iter().filter(|part| dir.join(part).is_dir()).count();
+    let has_id = fs::read_to_string(dir.join("id")).is_ok_and(|text| text.trim().parse::<NodeId>().is_ok());
+    if has_parts == PARTS.len() || (has_id && has_parts > 0) {
+        return Ok(());
+    }
+    let is_expected = |path: &Path| match path.file_name().and_then(|name| name.to_str()).unwrap_or_default() {
+        "lost+found" | "running.json" => true,
+        "id" | "fingerprint" => has_id,
+        "failures" => has_id || is_empty(path),
+        name if PARTS.contains(&name) => is_empty(path),
+        // What the node prints may be sent here, and its key may have any name.
+        name => name.ends_with(".log") || (path.metadata().is_ok_and(is_small_file) && Key::load(path).is_ok()),
+    };
+    match fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()).find(|path| !is_expected(path)) {
+        Some(file) => private::check(&file).at(dir).and(Err(Error::OtherFiles { dir: dir.to_owned(), file })),
+        None => Ok(()),
+    }
+}
+
+fn is_small_file(found: fs::Metadata) -> bool {
+    found.is_file() && found.len() < 4096
+}
+
+fn is_empty(folder: &Path) -> bool {
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_none())
 }
 
 /// Refuses a node's folder that another version has written. It changes nothing, so the node may be running.

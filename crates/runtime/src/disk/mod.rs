@@ -10,7 +10,7 @@ mod writer;
 
 use std::{io, path::Path};
 
-pub use folder::{Folder, check_format, list, sync_folder};
+pub use folder::{Folder, check_folder, check_format, list, sync_folder};
 pub use volume::VolumeWriter;
 
 use crate::Error;

@@ -8,7 +8,7 @@ from typing import Any
 import upwell
 from upwell import _driver
 from upwell._as_ray import absent
-from upwell._native import Recorder
+from upwell._native import Recorder, scratch_folder
 from upwell._process import process
 from upwell._serialization import custom_reducers
 
@@ -40,8 +40,7 @@ class Node(absent.Partial):
     def get_session_dir_path(self) -> str:
         """Where a program's trials keep their files on each machine, until they are copied to its storage."""
         _refuse_replay()  # Tune and Train ask this as a run begins.
-        parent = os.path.join(os.environ.get("RAY_TMPDIR") or tempfile.gettempdir(), f"upwell-ray-{os.getuid()}")
-        os.makedirs(parent, mode=0o700, exist_ok=True)
+        parent = scratch_folder(os.environ.get("RAY_TMPDIR") or tempfile.gettempdir(), "ray")
         folder = os.path.join(parent, upwell.get_runtime_context().get_session_name())
         os.makedirs(os.path.join(folder, "logs"), exist_ok=True)
         return folder

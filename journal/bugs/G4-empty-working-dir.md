@@ -1,0 +1,5 @@
+# G4: after a power cut a `working_dir`'s files were empty
+
+The same bug as [U1](U1-empty-working-dir.md).
+
+Test: `tests/bugs/extras/working_dir_is_empty_after_power_cut.py`.

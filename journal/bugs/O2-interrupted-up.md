@@ -1,0 +1,11 @@
+# O2: `upwell up` erased a cluster whose first `up` was interrupted
+
+The nodes came up all the same, and were used. The next `up` took the cluster for one that nobody knew of, and removed it.
+
+Now `up` never removes what an earlier command made. It starts node 1 alone, notes that the cluster is founded, and only then
+starts the rest, so the next `up` can always go on. It clears up after itself only if a node of a cluster that it has just made
+fails as it starts.
+
+Test: `tests/bugs/commands/up_after_ctrl_c_erases_cluster.py`.
+
+Cost: the first `up` waits for one node's start more. It was not measured.
