@@ -106,12 +106,13 @@ def test_so_does_one_whose_open_call_differs(testbed, tmp_path):
     assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
 
 
-def test_a_poisonous_call_that_is_given_fresh_inputs_fails_without_its_actor(testbed):
-    fickle = Fickle.remote(Sink.remote())
+def test_a_poisonous_call_fails_without_its_actor_and_repeats_no_call(testbed):
+    fickle = Fickle.remote(sink := Sink.remote())
     with pytest.raises(ActorUnavailableError):
         upwell.get(fickle.poison.remote())
     assert upwell.get(fickle.all_places.remote()) == []
-    assert len(divergences(testbed)) == 1
+    assert len(upwell.get(sink.all.remote())) == 1
+    assert divergences(testbed) == []
 
 
 def test_an_open_call_that_had_called_nobody_may_go_another_way(testbed, tmp_path):

@@ -59,11 +59,8 @@ class Testbed:
     def kill_worker_of(self, name):
         """Kills every worker of that node, since nothing outside can tell them apart."""
         node = self._nodes[self.node_of(name)]
-        # Left running, it could move the work to an idle worker in time for that to be killed too.
-        node.suspend()
         _kill(workers := [worker for template in node.children() for worker in template.children()])
         until(lambda: not any(worker.is_running() for worker in workers))  # A zombie's threads may keep its socket.
-        node.resume()
 
     def warnings(self):
         """The text of each saved warning that the program has had. Call it after getting the results in question."""

@@ -127,6 +127,11 @@ pub enum Op {
         /// come, since code often leaves a file to tell its next attempt that the last one failed.
         is_provisional: bool,
     },
+    /// The step `within` is about to run, if [`Run::is_announced`], or a concurrent actor's call is. Without `within`, a
+    /// restore is. A worker may be dead before it is sent anything, and its death counts only against what has begun.
+    Begin,
+    /// The worker is ending its own process, by an exit or a fault of the thread that acts for `within`.
+    Dying,
     /// The step `within` is over.
     Finish(Finish),
     /// The step `within` has more for its stream.
@@ -254,6 +259,8 @@ impl Op {
             | Op::Inputs { .. }
             | Op::Withdraw
             | Op::Turns(_)
+            | Op::Begin
+            | Op::Dying
             | Op::Unsure
             | Op::Retire
             | Op::Outdated
@@ -479,6 +486,13 @@ pub struct Run {
     /// The step's finish may wait a moment to share a write with the next. A crash would then lose it, and hide which
     /// step was running, so this is never so for a job that has crashed or that may not be retried.
     pub unhurried: bool,
+}
+
+impl Run {
+    /// Whether its worker says when it begins. The rest are calls that can afford to be taken for begun.
+    pub fn is_announced(&self) -> bool {
+        !self.unhurried || self.spec.callee().is_none()
+    }
 }
 
 impl Run {

@@ -97,6 +97,15 @@ impl Performer {
         self.client().note_turn(entry, is_urgent).or_raise()
     }
 
+    fn announce(&self) -> PyResult<()> {
+        self.client().announce().or_raise()
+    }
+
+    #[staticmethod]
+    fn say_last_words() {
+        client::last_words::say();
+    }
+
     fn report_restored(&self) -> PyResult<()> {
         self.client().report_restored().or_raise()
     }

@@ -19,8 +19,6 @@ pub struct Pool {
     /// Those that have run nothing are first, and the most recently used is last.
     idle: VecDeque<SessionId>,
     starting: usize,
-    /// The last worker to come, unless any has gone since.
-    newcomer: Option<SessionId>,
 }
 
 /// A driver, and one of its program's environments.
@@ -36,29 +34,16 @@ struct Worker {
 
 impl Pool {
     pub fn new(cores: usize) -> Self {
-        Pool {
-            warm: cores.min(MAX_WARM_PROCESSES),
-            workers: BTreeMap::new(),
-            idle: VecDeque::new(),
-            starting: 0,
-            newcomer: None,
-        }
+        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers: BTreeMap::new(), idle: VecDeque::new(), starting: 0 }
     }
 
     pub fn add(&mut self, now: Time, session: SessionId) {
         self.starting = self.starting.saturating_sub(1);
         self.workers.insert(session, Worker { tenant: None, tasks: 0, blocked: 0, active_at: now });
         self.idle.push_front(session);
-        self.newcomer = Some(session);
-    }
-
-    /// Whether [`Pool::claim_for_actor`] would give a worker that cannot have died along with any that has gone.
-    pub fn has_newcomer(&self) -> bool {
-        self.newcomer.is_some_and(|it| self.idle.front() == Some(&it) && self.workers[&it].tenant.is_none())
     }
 
     pub fn remove(&mut self, session: SessionId) {
-        self.newcomer = None;
         self.workers.remove(&session);
         self.idle.retain(|idle| *idle != session);
     }
@@ -172,18 +157,6 @@ mod tests {
     fn a_burst_of_tasks_fills_the_pool_before_it_overflows_it() {
         let mut pool = Pool::new(2);
         assert_eq!([100, 0, 20].map(|waiting| pool.poll_starts(waiting)), [2 + MAX_EXTRA_PROCESSES, 0, 6]);
-    }
-
-    #[test]
-    fn no_worker_that_was_there_when_another_went_is_a_newcomer() {
-        let mut pool = Pool::new(4);
-        (0..4).for_each(|session| pool.add(Time(0), SessionId(session)));
-        pool.remove(SessionId(0));
-        assert!(!pool.has_newcomer());
-        pool.add(Time(0), SessionId(4));
-        assert!(pool.has_newcomer());
-        assert_eq!(pool.claim_for_actor(), Some(SessionId(4)));
-        assert!(!pool.has_newcomer());
     }
 
     #[test]

@@ -84,6 +84,8 @@ pub struct Work {
     pub(crate) program_ahead: Option<CallerId>,
     orders: VecDeque<Order>,
     bundle: Option<Bundle>,
+    /// The next order follows another in its bundle.
+    is_next_bundled: bool,
     steps: Map<TaskId, Step>,
     actor_step: Option<TaskId>,
     /// For an actor's threads that act for none of its steps.
@@ -126,6 +128,10 @@ impl Work {
     /// Drops the tasks that wait for their turn, if there are any, and returns the one that they were to follow.
     pub(crate) fn decline(&mut self) -> Option<TaskId> {
         self.bundle.take().map(|bundle| bundle.current)
+    }
+
+    pub(crate) fn is_next_bundled(&self) -> bool {
+        self.is_next_bundled
     }
 
     pub fn queued(&self) -> usize {
@@ -182,6 +188,7 @@ impl Work {
 
     pub(crate) fn take(&mut self, now: Time, thread: ThreadToken) -> Option<Order> {
         let order = self.orders.pop_front()?;
+        self.is_next_bundled = false;
         if !order.is_task() {
             self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());
             if let Some(actor) = order.spec().filter(|spec| spec.demand().is_some()) {
@@ -308,6 +315,7 @@ impl Work {
         self.cancelled.remove(&step);
         let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };
         self.begin_next(bundle.followers, bundle.ends_at);
+        self.is_next_bundled = true;
         true
     }
 }

@@ -10,7 +10,11 @@ const TURNS_PIECE_BYTES: usize = 256 << 10;
 impl<I: RecordedInputs> Session<I> {
     /// Takes [`crate::Work::next_order`]. A run becomes a step, unless it is not to begin, and then this gives `None`.
     pub fn take_order(&mut self, now: Time, thread: ThreadToken) -> Option<Order> {
+        let was_bundled = self.work.is_next_bundled();
         let order = self.work.take(now, thread)?;
+        if matches!(order, Order::Restore { .. }) {
+            self.announce(None);
+        }
         if !order.is_task() {
             self.inputs.become_actor(self.work.is_concurrent());
         }
@@ -18,13 +22,21 @@ impl<I: RecordedInputs> Session<I> {
             if self.work.is_unwanted(run) {
                 self.withdraw(run.spec.id);
                 return None;
-            } else if !run.unhurried {
-                // If this step ends the process, the node must know that those before it were over.
-                self.write(Urgency::Now);
+            }
+            let is_handed_on = self.work.is_concurrent() && run.spec.callee().is_some();
+            if run.is_announced() && !is_handed_on && !was_bundled {
+                self.announce(Some(run.spec.id));
             }
             self.nursery.handle_run(run);
         }
         Some(order)
+    }
+
+    /// Says that a step begins, or with `None` a restore. If it ends the process, the node also knows that those before
+    /// it were over. A concurrent actor's calls are announced by the threads that run them.
+    pub fn announce(&mut self, step: Option<TaskId>) {
+        self.queue(step, Op::Begin);
+        self.write(Urgency::Now);
     }
 
     /// Ends a step. Its results are `plain` if none is an error: an error is sealed even for a kept child, since it may

@@ -103,7 +103,7 @@ fn link(job: &JobReport, node: NodeId, view: &View) -> Link {
         text += &format!(" Its worker has the PID {pid}.");
     }
     if job.crashes > 0 {
-        text += &format!(" Its worker has died {} time(s) since it last made progress.", job.crashes);
+        text += &format!(" Its worker has died {} time(s).", job.crashes);
     }
     Link { id: job.id.to_string(), state: words::state(&job.state), text }
 }

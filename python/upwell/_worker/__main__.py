@@ -18,7 +18,7 @@ import time
 from typing import NoReturn
 
 from upwell import _native
-from upwell._worker import classes, inputs, randomness
+from upwell._worker import classes, exits, inputs, randomness
 from upwell._worker.checkpoints import origins
 from upwell._worker.serving import Worker
 from upwell._worker.surroundings import Surroundings
@@ -97,6 +97,7 @@ def preload() -> None:
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
         importlib.import_module("numpy.random")
+    exits.install()
     inputs.install()
     randomness.install()
     origins.pass_over_preloaded()

@@ -1,4 +1,4 @@
-# Bug C11: open.
+# Bug C11: fixed.
 """An actor starts a simulator with `subprocess.Popen`, and its handle is dropped. No fault. The node never answers
 again. Later tasks should run."""
 

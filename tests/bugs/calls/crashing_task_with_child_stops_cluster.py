@@ -1,4 +1,4 @@
-# Bug C11: open.
+# Bug C11: fixed.
 """A task starts a helper process and then crashes, so it is retried. Each node that it ran on freezes for good,
 until the cluster has no majority. The task should fail with WorkerCrashedError, and other work should go on."""
 

@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """A task claims each scene with a lock file, and renders it. Its worker dies well after a claim, and its node lives.
 The re-run finds its own lock and skips that scene, so nobody renders it. Right: all 10 scenes, as when the whole
 node dies."""

@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """An actor keeps a balance in a file. Its worker dies after a call has rewritten the file, and before it answers.
 The re-run reads its own write. Right: three deposits of 10 make 30, as when the whole node dies."""
 

@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """An actor's call makes a folder for a new version, and saves a file in it under a random name. Its worker dies
 before it answers. The re-run raises FileExistsError. Right: it answers, and the folder holds that one file, as when
 the whole node dies."""

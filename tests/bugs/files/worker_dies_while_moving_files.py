@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """An actor's call reads each file of an inbox and moves it to "done". Its worker dies half way. The re-run lists
 only what is left, so the files that were moved are never counted. Right: all 10 are counted, as when the whole node
 dies."""

@@ -1,4 +1,4 @@
-# Bug R10: open.
+# Bug R10: fixed.
 """A task with one retry reads a bad answer from a server, which crashes its worker. The server's next answer is
 good, but the retry is shown the bad one and crashes too. It should finish."""
 

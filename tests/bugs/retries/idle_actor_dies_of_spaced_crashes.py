@@ -1,4 +1,4 @@
-# Bug A1: open.
+# Bug A1: fixed.
 """The workers of two idle actors, one plain and one threaded, are killed five times, seconds apart. They are fully
 restored each time, but the fourth kill ends them for good. Right: they still have their state. No call of theirs had
 any part in the crashes."""

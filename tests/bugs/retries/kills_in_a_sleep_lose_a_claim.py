@@ -1,4 +1,4 @@
-# Bug F3: open.
+# Bug F3: fixed.
 """A task claims a scene with a lock file, and works on it for a while. Its worker is killed five times from outside
 during that work. Right: it renders the scene, and does not take its own lock for another's."""
 

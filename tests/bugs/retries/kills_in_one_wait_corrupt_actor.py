@@ -1,4 +1,4 @@
-# Bug A2: open.
+# Bug A2: fixed.
 """An actor's method draws a random amount, pays it to another actor and waits for a slow task. Its worker is killed
 three times during that wait. The method is given another draw, pays again, and forgets the first payment. Right: the
 two actors agree on one payment."""

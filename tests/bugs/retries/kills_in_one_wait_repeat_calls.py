@@ -1,4 +1,4 @@
-# Bug A2: open.
+# Bug A2: fixed.
 """A task places five orders with random IDs and then waits for a slow task. Its worker is killed three times during
 that wait. The engine throws its recorded random numbers away, and the orders are placed again. Right: five orders."""
 

@@ -1,4 +1,4 @@
-# Bug A4: open.
+# Bug A4: fixed.
 """An actor with max_restarts=1 loses its worker once, together with the node's idle workers. It is handed to one of
 those, which counts as a second crash, and it dies for good. Right: it is restarted once, with its state."""
 

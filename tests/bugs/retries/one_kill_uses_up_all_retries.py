@@ -1,4 +1,4 @@
-# Bug A4: open.
+# Bug A4: fixed.
 """All of a node's workers are killed at one stroke, as when their cgroup runs out of memory. Each running task is
 handed to one dead worker after another, and is charged for each, until it fails. Right: one kill costs one of its
 three retries."""

@@ -1,4 +1,4 @@
-# Bug A5: open.
+# Bug A5: fixed.
 """One call of a threaded actor always crashes its process. Twenty sound calls, most of which are only queued behind
 it, are charged for its crashes and fail with it. Right: as with a plain actor, the bad call fails alone."""
 

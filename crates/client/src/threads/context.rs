@@ -12,7 +12,7 @@ thread_local! {
 }
 
 /// One session's contexts. What a thread left unfinished in an earlier session does not show through.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Contexts(u64);
 
 impl Contexts {

@@ -69,6 +69,11 @@ impl Exchange {
         if self.birthplace.is_here() { Ok(self.state()) } else { Err(Ending::Forked.into()) }
     }
 
+    /// For a thread that may have been stopped in the middle of anything, even with this very lock.
+    pub fn try_lock_for(&self, patience: Duration) -> Option<Locked<'_>> {
+        self.birthplace.is_here().then(|| self.state.try_lock_for(patience)).flatten().map(Locked)
+    }
+
     /// For a thread that is known not to be in a forked child.
     pub fn state(&self) -> Locked<'_> {
         Locked(self.state.lock())

@@ -4,6 +4,7 @@ mod bearing;
 pub mod capturer;
 pub mod children;
 pub mod effort;
+pub mod last_words;
 mod long_steps;
 pub mod nudge;
 pub mod performer;
@@ -57,7 +58,7 @@ impl Inputs {
 impl Worker<'_> {
     /// A worker's session ends with its node.
     pub fn connect(socket: &str) -> Result<Session, Error> {
-        Session::new(dial::worker(socket)?)
+        Session::new(dial::worker(socket)?).inspect(last_words::listen)
     }
 
     /// `None` if the time runs out. A run becomes the calling thread's step. After finishing it, the thread must come

@@ -104,6 +104,12 @@ impl Performer<'_> {
         Ok(())
     }
 
+    /// The call of a concurrent actor for which the thread acts is about to run.
+    pub fn announce(self) -> Result<(), Error> {
+        self.0.author.exchange.open()?.session.announce(self.0.author.contexts.get().step);
+        Ok(())
+    }
+
     pub fn report_restored(self) -> Result<(), Error> {
         self.say(Op::Restored)
     }

@@ -166,7 +166,9 @@ impl Wire {
     }
 
     pub fn request(&mut self) -> Request {
-        std::iter::repeat_with(|| self.request_or_flush()).find(|request| !matches!(request.op, Op::Flush)).unwrap()
+        std::iter::repeat_with(|| self.request_or_flush())
+            .find(|request| !matches!(request.op, Op::Flush | Op::Begin))
+            .unwrap()
     }
 
     pub fn save_next(&mut self) -> Request {

@@ -64,7 +64,12 @@ impl Work {
                 self.begin(Run { spec: midway.spec.into(), ..run }, None, Err(midway.frame), life, cx)
             }
             _ if self.midway.is_some() => self.give_way(Op::Outdated),
-            Order::Run(run, values) => self.begin(run, parent, Ok(&values), life, cx),
+            Order::Run(run, values) => {
+                if self.caller.session.work().is_concurrent() && run.spec.callee().is_some() {
+                    self.caller.session.announce(Some(run.spec.id));
+                }
+                self.begin(run, parent, Ok(&values), life, cx)
+            }
             Order::Restore { spec, checkpoint, .. } => {
                 self.program_ahead = spec.program_ahead();
                 let saved = checkpoint.body.as_ref().ok().and_then(|bytes| Some(codec::decode_first(bytes).ok()?.0));

@@ -1,6 +1,6 @@
 //! A worker process: some tasks stacked on each other, or one actor. It decides which of them runs next.
 
-use upwell_protocol::session::Reply;
+use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::{SessionId, TaskId, Time};
 use upwell_session::{ChannelId, Order, Role, Signal, ThreadToken};
 
@@ -159,7 +159,11 @@ impl Worker {
                 cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, id)))
             }
             Pause::Minding(child) => work.obey(*child, Some(id), self.life, cx),
-            Pause::Crashed => self.crash(cx),
+            Pause::Crashed => {
+                caller.session.tell(Some(id), Op::Dying);
+                caller.carry_out(cx);
+                self.crash(cx)
+            }
             Pause::Done if work.actor.is_some() && !work.turns.is_due(id) => {}
             // A crash that a kept child may have caused uses up no retry.
             Pause::Done if step.parent.is_some() && cx.rng.percent(1) => self.crash(cx),

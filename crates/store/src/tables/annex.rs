@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Cancel, Digest, ObjectId};
 
 use super::background::Background;
+use super::crashes::Deaths;
 use super::savepoints::Savepoint;
 
 /// Each map goes by the index of a step.
@@ -13,8 +14,9 @@ use super::savepoints::Savepoint;
 pub struct Annex {
     pub(super) yielded: BTreeMap<u64, Yielded>,
     pub(super) cancelled: BTreeMap<u64, Cancel>,
-    /// How often the worker has died in each open call.
-    pub(super) crashes: BTreeMap<u64, u32>,
+    pub(super) deaths: BTreeMap<u64, Deaths>,
+    /// How often in a row the actor has ended its own process before it was back where it had been.
+    pub(super) failed_recoveries: u32,
     /// The results of the kills that each open step's forks have caused. The step holds them.
     pub(super) kills: BTreeMap<u64, Vec<ObjectId>>,
     pub(super) savepoints: BTreeMap<u64, Savepoint>,
@@ -45,7 +47,7 @@ impl Annex {
     pub(super) fn close(&mut self, step: u64) {
         self.yielded.remove(&step);
         self.cancelled.remove(&step);
-        self.crashes.remove(&step);
+        self.deaths.remove(&step);
         self.kills.remove(&step);
     }
 
@@ -56,6 +58,6 @@ impl Annex {
         }
         renumber(&mut self.yielded, open);
         renumber(&mut self.cancelled, open);
-        renumber(&mut self.crashes, open);
+        renumber(&mut self.deaths, open);
     }
 }

@@ -1,94 +1,130 @@
 //! What the end of its worker costs a job.
 //!
-//! A call that kills its worker fails alone, and its actor carries on without it. So when the engine tries such a call
-//! again without having been asked to, the restarts that this takes are not counted.
+//! A death counts only against code that was running, and only until that code gets further than it ever has. A call that
+//! kills its worker fails alone, and its actor carries on without it. So when the engine tries such a call again without
+//! having been asked to, the restarts that this takes are not counted.
 
+use serde::{Deserialize, Serialize};
 use upwell_protocol::{Extras, Failure, TaskId};
 
 use super::delivery::Delivery;
-use super::job::{Job, Progress, StepId};
+use super::job::{Job, StepId};
 use super::{cancel, errands, progress, restarts};
 
-/// Fresh inputs give up an exact replay, and two kills from outside may well find a step in the same long computation.
-const DEATHS_TO_BLAME_INPUTS: u32 = 3;
-const DEATHS_TO_BLAME_INPUTS_BEFORE_LAST_TRY: u32 = 2;
+/// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
+const EXACT_RERUNS: u8 = 3;
 
-/// Comes just before the [`crash`] that it tells more of.
-pub(super) fn stumble(job: &mut Job, index: u64) {
-    let is_last_chance = retries_left(job, index) <= 1;
-    let enough = if is_last_chance { DEATHS_TO_BLAME_INPUTS_BEFORE_LAST_TRY } else { DEATHS_TO_BLAME_INPUTS };
-    job.step_mut(index).note_crash(enough);
+/// How a worker died.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crash {
+    /// The code that was running ended its own process. Otherwise it was killed, and its inputs had no part in that.
+    pub is_own_doing: bool,
+    pub during: During,
 }
 
-fn retries_left(job: &Job, index: u64) -> u32 {
-    let own_crashes = job.annex.as_ref().and_then(|annex| annex.crashes.get(&index).copied());
-    let max_retries = retry_limit(job, index).unwrap_or(job.demand().max_retries);
-    let restarts = job.annex.as_ref().map_or(0, |annex| annex.restarts);
-    let restarts_left = limit(job, |extras| extras.max_restarts).map_or(u32::MAX, |max| max.saturating_sub(restarts));
-    max_retries.saturating_sub(own_crashes.unwrap_or(job.crashes)).min(restarts_left)
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum During {
+    /// The actor was whole, and none of its calls was running.
+    Rest,
+    /// The actor was loading its checkpoint, or repeating calls that it had finished.
+    Recovery,
+    /// Each open step that was running, with the number of outputs that this attempt at it had made.
+    Steps(Vec<(u64, u64)>),
 }
 
-impl Job {
-    pub fn has_crashed_repeatedly(&self) -> bool {
-        self.crashes >= 2
-    }
+/// The deaths of one open step's workers.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Deaths {
+    /// The most outputs that any attempt has made since the last savepoint.
+    furthest: u64,
+    /// The retries that it has used since it first got so far.
+    charged: u32,
+    exact_reruns: u8,
+    has_forgotten_tail: bool,
 }
 
-/// `during` is the index of the step that was running, if one was.
-pub(super) fn crash(d: &mut Delivery, id: TaskId, during: Option<u64>) {
+pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }: Crash) {
     let job = d.tables.jobs.named(id);
     job.count_restart();
     if job.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
-    if let Some(index) = during.filter(|index| job.is_open(*index)) {
-        job.step_mut(index).drop_provisional_inputs();
-    }
-    if has_limits(job, during) {
-        return crash_within_limits(d, id, during);
-    }
-    job.crashes += 1;
-    let (crashes, max_retries) = (job.crashes, job.demand().max_retries);
-    if crashes <= max_retries {
-        return;
-    }
-    let culprit = during.and_then(|index| job.step(index).map(|step| (index, step)));
-    let function = culprit.map_or(job.spec(), |(_, step)| &step.spec).label.clone();
-    let failure = Failure::WorkerCrashed { function: function.clone(), crashes };
-    match (&job.actor, culprit) {
-        // One poisonous call need not take its actor with it, unless the actor asked never to be restarted.
-        (Some(_), Some((index @ 1.., step))) if step.progress == Progress::Open && max_retries > 0 => {
-            job.crashes = 0;
-            cancel::skip(d, StepId { job: id, index }, Failure::CallCrashed { function, crashes });
+    let annex = job.annex.get_or_insert_default();
+    let is_in_a_row = job.crashes > 0 && matches!(during, During::Recovery);
+    annex.failed_recoveries *= u32::from(is_in_a_row);
+    annex.failed_recoveries += u32::from(is_own_doing && matches!(during, During::Recovery));
+    let failed_recoveries = annex.failed_recoveries;
+    job.crashes = job.crashes.saturating_add(1);
+
+    let mut steps = if let During::Steps(steps) = during { steps } else { Vec::new() };
+    steps.retain(|(index, _)| job.is_open(*index));
+    if job.actor.is_some() {
+        let max_restarts = limit(job, |extras| extras.max_restarts);
+        let is_hopeless = max_restarts.is_none() && failed_recoveries > job.demand().max_retries;
+        let is_own_retry = steps.iter().any(|(index, _)| is_retried_unasked(job, *index));
+        if is_hopeless || (!is_own_retry && !may_restart(job)) {
+            let culprit = steps.first().and_then(|(index, _)| job.step(*index));
+            let function = culprit.map_or(job.spec(), |step| &step.spec).label.clone();
+            let crashes = job.annex.as_ref().map_or(0, |annex| annex.restarts).max(failed_recoveries);
+            return bury(d, id, Failure::WorkerCrashed { function, crashes }.to_string());
         }
-        (Some(actor), _) => {
-            let death = actor.died(failure.to_string());
-            errands::bury(d, id, death, None);
-        }
-        (None, _) => progress::fail_job(d, id, failure),
+    }
+    // Of several that were running, none is known to have died of its inputs.
+    let may_blame_inputs = is_own_doing && steps.len() == 1;
+    for (index, outputs) in steps {
+        strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
     }
 }
 
-/// Whether this is an actor that may have limits of its own, or whose running call may.
-fn has_limits(job: &Job, during: Option<u64>) -> bool {
-    let step = during.and_then(|index| job.step(index));
-    job.actor.is_some() && (job.spec().extras.is_some() || step.is_some_and(|step| step.spec.extras.is_some()))
+/// Whether the attempt that has died was the engine's own idea, so that its restart has been paid for.
+fn is_retried_unasked(job: &Job, index: u64) -> bool {
+    let deaths = job.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
+    deaths.is_some_and(|deaths| deaths.exact_reruns > 0 || (index > 0 && retry_limit(job, index).is_none()))
 }
 
-fn crash_within_limits(d: &mut Delivery, id: TaskId, during: Option<u64>) {
-    let job = d.tables.jobs.named(id);
-    let suspects = running_calls(job, during);
-    // A crash outside any new call will come again on every start.
-    job.crashes += u32::from(suspects.is_empty());
-    let is_hopeless = limit(job, |extras| extras.max_restarts).is_none() && job.crashes > job.demand().max_retries;
-    let has_crashed = |index: &u64| job.annex.as_ref().is_some_and(|annex| annex.crashes.contains_key(index));
-    let is_own_retry = suspects.iter().any(|index| has_crashed(index) && retry_limit(job, *index).is_none());
-    if is_hopeless || (!is_own_retry && !may_restart(job)) {
-        let function = during.and_then(|index| job.step(index)).map_or(job.spec(), |step| &step.spec).label.clone();
-        let crashes = job.annex.as_ref().map_or(0, |annex| annex.restarts).max(job.crashes);
-        return bury(d, id, Failure::WorkerCrashed { function, crashes }.to_string());
+fn deaths_of(job: &mut Job, index: u64) -> &mut Deaths {
+    job.annex.get_or_insert_default().deaths.entry(index).or_default()
+}
+
+fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
+    let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
+    let deaths = deaths_of(job, id.index);
+    if outputs > deaths.furthest {
+        *deaths = Deaths { furthest: outputs, ..Deaths::default() };
     }
-    suspects.into_iter().for_each(|index| charge(d, StepId { job: id, index }, call_crashed));
+    if !(may_blame_inputs && is_spared_by_its_inputs(job, id.index, outputs)) {
+        charge(d, id, |function, crashes| match id.index {
+            0 => Failure::WorkerCrashed { function, crashes },
+            _ => call_crashed(function, crashes),
+        });
+    }
+}
+
+/// For a step that has ended its own process. Returns true if it is to be run again just as it was, at no cost.
+///
+/// Once that has failed often enough it forgets what it read after its last output, since code often leaves a file to
+/// tell its next attempt that the last one crashed. If there is nothing of the kind, or that has not helped, a task
+/// forgets the rest too. A call never does, since its actor would then disagree with the calls that it has made.
+fn is_spared_by_its_inputs(job: &mut Job, index: u64, outputs: u64) -> bool {
+    let (mut deaths, is_task) = (*deaths_of(job, index), job.actor.is_none());
+    let retries_left = max_retries(job, index).saturating_sub(deaths.charged);
+    let step = job.step_mut(index);
+    let (has_tail, has_rest) = (step.has_provisional_inputs(), is_task && !step.inputs.is_empty());
+    // One that died short of where it had been before was not following its inputs there, unless they were new.
+    if retries_left == 0 || !(has_tail || has_rest) || (outputs < deaths.furthest && !step.has_redrawn()) {
+        return false;
+    }
+    let is_spared = deaths.exact_reruns < EXACT_RERUNS;
+    deaths.exact_reruns = if is_spared { deaths.exact_reruns + 1 } else { 0 };
+    if !is_spared {
+        match has_rest && (!has_tail || (deaths.has_forgotten_tail && retries_left == 1)) {
+            true => step.redraw(),
+            false => step.drop_provisional_inputs(),
+        }
+        deaths.has_forgotten_tail |= has_tail;
+    }
+    *deaths_of(job, index) = deaths;
+    is_spared
 }
 
 /// The actor's worker is ended on purpose. That counts only against limits that were asked for.
@@ -101,22 +137,15 @@ pub(super) fn kill(d: &mut Delivery, id: TaskId) {
     if !may_restart(job) {
         return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
     }
-    let first_open = job.indices().find(|index| job.is_open(*index));
-    let mut running = running_calls(job, first_open);
-    running.retain(|index| retry_limit(job, *index).is_some());
+    let open = job.indices().filter(|index| job.is_open(*index));
+    let mut running: Vec<_> = open.take(if job.spec().is_concurrent() { usize::MAX } else { 1 }).collect();
+    running.retain(|index| job.has_state() && retry_limit(job, *index).is_some());
     running.into_iter().for_each(|index| charge(d, StepId { job: id, index }, call_crashed));
 }
 
 fn bury(d: &mut Delivery, id: TaskId, reason: String) {
     let death = d.tables.jobs.actor(id.actor()).expect("only actors restart").died(reason);
     errands::bury(d, id, death, None);
-}
-
-/// The open calls that may have begun, given the first step that the worker had not finished.
-fn running_calls(job: &Job, first: Option<u64>) -> Vec<u64> {
-    let Some(first) = first.filter(|first| *first > 0) else { return Vec::new() };
-    let end = if job.spec().is_concurrent() { job.indices().end } else { first + 1 };
-    (first..end).filter(|index| job.is_open(*index)).collect()
 }
 
 fn limit(job: &Job, of: impl FnOnce(&Extras) -> Option<u32>) -> Option<u32> {
@@ -126,6 +155,15 @@ fn limit(job: &Job, of: impl FnOnce(&Extras) -> Option<u32>) -> Option<u32> {
 fn retry_limit(job: &Job, index: u64) -> Option<u32> {
     let own = job.step(index).and_then(|step| step.spec.extras.as_ref()?.max_call_retries);
     own.or(limit(job, |extras| extras.max_call_retries))
+}
+
+/// A constructor is retried for as long as its actor may be restarted, if that has a limit.
+fn max_retries(job: &Job, index: u64) -> u32 {
+    let own = match index {
+        0 => limit(job, |extras| extras.max_restarts).filter(|_| job.actor.is_some()).map(|_| u32::MAX),
+        _ => retry_limit(job, index),
+    };
+    own.unwrap_or(job.demand().max_retries)
 }
 
 /// Uses a restart up.
@@ -140,15 +178,22 @@ fn call_crashed(function: String, crashes: u32) -> Failure {
     Failure::CallCrashed { function, crashes }
 }
 
-/// Uses up one of the call's retries, if it is open. `failure` is given its label and the number of its attempts.
+/// Uses up one of the step's retries, if it is open. `failure` is given its label and the number of its attempts.
 pub(super) fn charge(d: &mut Delivery, id: StepId, failure: impl FnOnce(String, u32) -> Failure) {
     let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
-    let max_retries = retry_limit(job, id.index).unwrap_or(job.demand().max_retries);
-    let function = job.step(id.index).expect("it is open").spec.label.clone();
-    let crashes = job.annex.get_or_insert_default().crashes.entry(id.index).or_default();
-    *crashes += 1;
-    if *crashes > max_retries {
-        let failure = failure(function, *crashes);
-        cancel::skip(d, id, failure);
+    let deaths = deaths_of(job, id.index);
+    deaths.charged = deaths.charged.saturating_add(1);
+    let attempts = deaths.charged;
+    if attempts <= max_retries(job, id.index) {
+        return;
+    }
+    let failure = failure(job.step(id.index).expect("it is open").spec.label.clone(), attempts);
+    match (&job.actor, id.index) {
+        (None, _) => progress::fail_job(d, id.job, failure),
+        (Some(_), 0) => bury(d, id.job, failure.to_string()),
+        (Some(_), _) => {
+            job.crashes = 0;
+            cancel::skip(d, id, failure)
+        }
     }
 }

@@ -36,7 +36,7 @@ pub struct Job {
     /// How often its owner had been taken over when it was made.
     pub(super) takeovers_at_birth: u32,
     pub last_move: Option<MoveReason>,
-    /// Worker crashes since the job last made progress.
+    /// How often its worker has died since it last finished a step.
     pub(super) crashes: u32,
     pub(super) is_suspect: bool,
     pub annex: Option<Box<Annex>>,
@@ -64,8 +64,6 @@ pub struct Step {
     pub inputs: Vec<u8>,
     /// Where those begin on which no output depends yet.
     provisional_from: Option<usize>,
-    /// How much it had recorded when its worker last died in it, and how many times in a row that has been so.
-    crashed_at: Option<(usize, u32)>,
     has_redrawn: bool,
     /// Of what it has submitted, each once, so that a replay that differs can be told what it did before.
     labels: Vec<String>,
@@ -391,7 +389,6 @@ impl Step {
             is_cut: false,
             inputs: Vec::new(),
             provisional_from: None,
-            crashed_at: None,
             has_redrawn: false,
             labels: Vec::new(),
             held: Vec::new(),
@@ -438,6 +435,10 @@ impl Step {
         self.inputs.extend(piece);
     }
 
+    pub(super) fn has_provisional_inputs(&self) -> bool {
+        self.provisional_from.is_some()
+    }
+
     pub(super) fn drop_provisional_inputs(&mut self) {
         self.inputs.truncate(self.provisional_from.take().unwrap_or(usize::MAX));
     }
@@ -446,20 +447,14 @@ impl Step {
     pub(super) fn cut(&mut self, covered: Prefix) -> impl Iterator<Item = Answer> {
         self.inputs.drain(..covered.inputs);
         self.provisional_from = self.provisional_from.map(|from| from.saturating_sub(covered.inputs));
-        (self.is_cut, self.crashed_at) = (true, None);
+        self.is_cut = true;
         let branches = self.branches.drain(..covered.branches).map(|(_, event)| event);
         self.history.drain(..covered.history).chain(branches).map(|event| event.answer)
     }
 
-    /// A step that dies `enough` times at one point may be dying of its inputs, so its next attempt draws them afresh.
-    pub(super) fn note_crash(&mut self, enough: u32) {
-        let recorded = self.history.len() + self.branches.len() + self.inputs.len();
-        let times = self.crashed_at.filter(|(at, _)| *at == recorded).map_or(1, |(_, times)| times + 1);
-        self.crashed_at = Some((recorded, times));
-        if times >= enough && !self.inputs.is_empty() {
-            (self.inputs, self.provisional_from) = (Vec::new(), None);
-            self.has_redrawn = true;
-        }
+    /// Its next attempt draws its inputs afresh.
+    pub(super) fn redraw(&mut self) {
+        (self.inputs, self.provisional_from, self.has_redrawn) = (Vec::new(), None, true);
     }
 
     /// What the event called, if it called anything.

@@ -50,6 +50,7 @@ pub use absences::Absences;
 pub use actor::Actor;
 pub use annex::Annex;
 pub use background::{Background, Extent};
+pub use crashes::{Crash, During};
 pub use exclusive::Queue;
 pub use forks::Unrepeated;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};

@@ -14,6 +14,7 @@ use upwell_protocol::{
 use super::absences::Absence;
 use super::actor::Call;
 use super::background::Extent;
+use super::crashes::Crash;
 use super::estates::{Ruling, Word};
 use super::forks::Unrepeated;
 use super::groups::{Decision, Note};
@@ -143,13 +144,11 @@ pub enum Record {
         job: TaskId,
         steps: Range<u64>,
     },
-    /// The job's worker died, while running the step with this index if it was running any.
+    /// The job's worker died.
     Crash {
         job: TaskId,
-        during: Option<u64>,
+        crash: Crash,
     },
-    /// The open step's worker died after it had replayed all of its history, so its inputs may be to blame.
-    Stumble(StepId),
     /// The task's worker died while running it or another, and there is no telling which.
     Suspect(TaskId),
     Fail {

@@ -59,6 +59,7 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
     let Tables { jobs, objects, .. } = &mut *tables;
     let job = jobs.named(id.job);
     let annex = job.annex.get_or_insert_default();
+    annex.deaths.remove(&id.index);
     let (earlier, kills) = (annex.savepoints.remove(&id.index), annex.kills_of(id.index).to_vec());
     let mut freed: Vec<_> = earlier.iter().flat_map(|earlier| earlier.state.holds()).collect();
 

@@ -77,8 +77,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             let freed = d.tables.jobs.named(job).disown(steps);
             d.tables.objects.release_all(freed);
         }
-        Record::Crash { job, during } => crashes::crash(d, job, during),
-        Record::Stumble(step) => crashes::stumble(tables.jobs.named(step.job), step.index),
+        Record::Crash { job, crash } => crashes::crash(d, job, crash),
         Record::Suspect(job) => tables.jobs.named(job).is_suspect = true,
         Record::Fail { job, failure } => {
             d.effects.extend(tables.jobs.named(job).actor.is_none().then_some(Effect::Stopped(job)));

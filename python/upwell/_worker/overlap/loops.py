@@ -101,6 +101,7 @@ class Loops(Overlap):
                     if self._leaving:
                         return self.leave(call.id)
                     loop.strand.label = f"its event loop, which had last begun {call.label},"
+                    self._performer.announce()
                     outcome = await performance.perform(find_method)
             except asyncio.CancelledError:
                 outcome = performance.cancelled()

@@ -49,6 +49,7 @@ class Threads(Overlap):
                 self.turns.begin_step(call.run, is_pooled=True)
             if self._leaving:
                 return self.leave(call.id)
+            self._performer.announce()
             self._end(call, complete(performance.perform(find_method)))
         except ActorExit:
             self.leave(call.id)

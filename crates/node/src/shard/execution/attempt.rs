@@ -23,6 +23,10 @@ pub(crate) struct Attempt {
     pub diverged: bool,
     /// How many of its reads are waiting for other work.
     pub blocked: u32,
+    /// Its worker has yet to say that it has begun.
+    pub is_pending: bool,
+    /// How many submissions, puts, waits and items it has made, new or repeated.
+    pub outputs: u64,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
     pub exclusive: Holder,
@@ -66,6 +70,8 @@ impl Attempt {
             replaying: step.is_some_and(Step::has_run),
             diverged: false,
             blocked: 0,
+            is_pending: false,
+            outputs: 0,
             followers: VecDeque::new(),
             exclusive: Holder::default(),
             parent: None,
@@ -165,16 +171,6 @@ impl Attempt {
     /// Whether all of the history has been replayed.
     pub fn is_past(&self, step: &Step) -> bool {
         self.position >= step.history.len() && self.unclaimed.is_empty()
-    }
-
-    /// One that died before it had caught up was killed by something else, since an earlier attempt got further. And
-    /// overlapping calls have shown each other their inputs, so none of them can take those back.
-    pub fn may_have_died_of_its_inputs(&self, ledger: &Ledger) -> bool {
-        let Some((job, step)) = ledger.tables().job(self.step.job).zip(ledger.tables().step(self.step)) else {
-            return false;
-        };
-        let has_caught_up = step.events().next().is_some() && self.is_past(step);
-        step.progress == Progress::Open && !step.inputs.is_empty() && has_caught_up && !job.spec().is_concurrent()
     }
 
     /// Tells the worker, once, that there is no more history to follow. It then draws its inputs afresh.

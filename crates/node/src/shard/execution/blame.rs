@@ -1,13 +1,83 @@
-//! Which of a worker's tasks its crash counts against.
+//! Which of a worker's steps its crash counts against.
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::TaskId;
-use upwell_store::tables::Record;
+use upwell_protocol::{Map, SessionId, Set, TaskId};
+use upwell_store::tables::{Crash, During, Job, Record};
 
+use super::actor::Host;
 use super::attempt::Attempt;
 use crate::context::Context;
 use crate::shard::log::Ledger;
+
+/// What workers have said that bears on their deaths.
+#[derive(Default)]
+pub(crate) struct Testimony {
+    /// They have been given a job, and have begun nothing of it.
+    silent: Set<SessionId>,
+    /// They are ending their own processes, each in this step if the thread that does so acts for one.
+    dying: Map<SessionId, Option<TaskId>>,
+}
+
+/// How a worker's death came about.
+#[derive(Clone, Copy)]
+pub(super) struct Death {
+    has_begun: bool,
+    is_own_doing: bool,
+    culprit: Option<TaskId>,
+}
+
+impl Testimony {
+    pub(super) fn hand_over(&mut self, worker: SessionId) {
+        self.silent.insert(worker);
+    }
+
+    pub fn handle_begin(&mut self, worker: SessionId) {
+        self.silent.remove(&worker);
+    }
+
+    pub fn handle_dying(&mut self, worker: SessionId, within: Option<TaskId>) {
+        self.dying.entry(worker).or_insert(within);
+    }
+
+    pub(super) fn take(&mut self, worker: SessionId) -> Death {
+        let (is_silent, last_words) = (self.silent.remove(&worker), self.dying.remove(&worker));
+        let is_own_doing = last_words.is_some();
+        Death { has_begun: !is_silent || is_own_doing, is_own_doing, culprit: last_words.flatten() }
+    }
+}
+
+impl Death {
+    /// Of a worker that was loading a task's savepoint.
+    pub fn in_restore(self) -> Option<Crash> {
+        self.has_begun.then(|| Crash { is_own_doing: false, during: During::Steps(vec![(0, 0)]) })
+    }
+
+    pub fn in_task(self, attempt: &Attempt) -> Option<Crash> {
+        let during = During::Steps(vec![(0, attempt.outputs)]);
+        (self.is_own_doing || !attempt.is_pending).then_some(Crash { is_own_doing: self.is_own_doing, during })
+    }
+
+    pub fn in_actor(self, job: &Job, host: &Host, attempts: &BTreeMap<TaskId, &Attempt>) -> Option<Crash> {
+        let culprit = self.culprit.and_then(|culprit| attempts.get(&culprit)).filter(|_| !host.is_restoring);
+        let may_be_running = |attempt: &&Attempt| match host.allows_overlap() {
+            true => !host.is_restoring && !attempt.is_pending,
+            false => host.running() == Some(attempt.step) && (self.is_own_doing || !attempt.is_pending),
+        };
+        let running: Vec<_> = match culprit.filter(|_| host.allows_overlap()) {
+            Some(culprit) => vec![*culprit],
+            None => attempts.values().copied().filter(may_be_running).collect(),
+        };
+        let open = running.iter().filter(|attempt| job.is_open(attempt.step.index));
+        let open: Vec<_> = open.map(|attempt| (attempt.step.index, attempt.outputs)).collect();
+        let during = match open.is_empty() {
+            false => During::Steps(open),
+            true if host.is_restoring || !running.is_empty() => During::Recovery,
+            true => During::Rest,
+        };
+        self.has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })
+    }
+}
 
 /// What a worker had in hand when it ended.
 pub(super) struct Blame {

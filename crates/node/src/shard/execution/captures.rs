@@ -57,6 +57,7 @@ pub(crate) fn advance(
     let task = ledger.tables().step(step).map(|step| step.spec.id);
     if let Some((attempt, covered)) = executor.attempt(worker, task).zip(covered) {
         attempt.forget(covered.history);
+        attempt.outputs = 0;
     }
     if let Some(host) = executor.host_on(worker) {
         host.vitals.note_capture(at);
@@ -80,6 +81,7 @@ pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut
     }
     let Some(worker) = executor.staffing.claim_for_capture() else { return false };
     executor.restoring.insert(worker, id);
+    executor.testimony.hand_over(worker);
     cx.reply(worker, Reply::Restore { spec: spec.into(), checkpoint, gpus: executor.staffing.local.gpus_of(id) });
     true
 }

@@ -5,11 +5,11 @@ use std::collections::{BTreeSet, VecDeque};
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
 use upwell_protocol::{CallerId, Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
-use upwell_store::tables::{Job, MoveReason, Progress, Record, StepId};
+use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Record, StepId};
 
 use super::actor::Host;
 use super::attempt::Attempt;
-use super::blame::Blame;
+use super::blame::{Blame, Testimony};
 use super::checkpoints::{Drafts, Effort, Pacer};
 use super::divergence::Replay;
 use super::exclusive::channel;
@@ -28,6 +28,9 @@ use crate::shard::upkeep::Keeper;
 
 /// Asking for this many values takes some milliseconds. All of a long history's would silence the node for seconds.
 const MAX_FETCHED_AHEAD: usize = 16 << 10;
+/// An actor is never given up for being killed, so from its third death in a row each restart waits this much longer.
+const BACKOFF_STEP: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(crate) struct Executor {
     pub pooling: Pooling,
@@ -41,6 +44,9 @@ pub(crate) struct Executor {
     pub drafts: Drafts,
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
+    pub testimony: Testimony,
+    /// Actors whose workers keep dying get no other before this.
+    backoffs: Map<TaskId, Time>,
     pub lateness: Lateness,
     /// Workers that may be running kept children, which the node does not see.
     nurseries: Set<SessionId>,
@@ -71,6 +77,8 @@ impl Executor {
             checkpoints: Pacer::default(),
             drafts: Drafts::default(),
             restoring: Map::default(),
+            testimony: Testimony::default(),
+            backoffs: Map::default(),
             lateness: Lateness::default(),
             nurseries: Set::default(),
             redone: Map::default(),
@@ -141,6 +149,7 @@ impl Executor {
             let look_at = self.attempts.get_mut(&job).and_then(|attempt| recovery::watch(cx, ledger, attempt));
             self.alarms.extend(look_at.map(|at| (at, job)));
         }
+        self.backoffs.retain(|_, until| *until > cx.now);
         lateness::report(cx, ledger, self);
         while let Some(actor) = self.checkpoints.poll(cx.now) {
             match self.hosts.get_mut(&actor).is_some_and(Host::grant_checkpoint) {
@@ -205,8 +214,7 @@ impl Executor {
         let (environment, gpus) = (job.demand().terms.environment, self.staffing.local.gpus_of(id));
         let tenant = (job.spec().driver, environment);
         if job.actor.is_some() {
-            // If the idle workers were killed along with its own, each of them would cost it another of its retries.
-            if job.has_crashed_repeatedly() && !self.staffing.has_newcomer() {
+            if self.backoffs.contains_key(&id) {
                 return false;
             }
             let claimed = match job.is_captured() {
@@ -220,6 +228,7 @@ impl Executor {
             host.arrange_turns(cx, job);
             self.hosts.insert(id, host);
             self.hosted_by.insert(session, id);
+            self.testimony.hand_over(session);
             self.pump(cx, ledger, keeper, id);
             return true;
         }
@@ -246,7 +255,7 @@ impl Executor {
         cx.reply(session, reply);
         let is_alone = followers.is_empty();
         self.begin_task(cx.now, ledger, id, session, followers);
-        self.attempts.entry(id).and_modify(|attempt| attempt.is_timed = is_alone);
+        self.attempts.entry(id).and_modify(|attempt| (attempt.is_timed, attempt.is_pending) = (is_alone, true));
         true
     }
 
@@ -336,6 +345,7 @@ impl Executor {
             let run = bundle::order(ledger, step, values, gpus);
             let mut attempt = Attempt::new(ledger, step, session, cx.now);
             attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
+            attempt.is_pending = run.is_announced() && !attempt.is_resumed;
             self.attempts.insert(run.spec.id, attempt);
             cx.reply(session, Reply::Run(run));
         }
@@ -468,23 +478,22 @@ impl Executor {
         self.staffing.withhold(session);
         self.redone.remove(&session);
         self.drafts.drop(ledger, keeper, session);
+        let death = self.testimony.take(session);
         if let Some(task) = self.restoring.remove(&session) {
-            if crashed && ledger.tables().job(task).is_some() {
-                ledger.commit(cx, Record::Crash { job: task, during: None });
+            if let Some(crash) = death.in_restore().filter(|_| crashed && ledger.tables().job(task).is_some()) {
+                ledger.commit(cx, Record::Crash { job: task, crash });
             }
             return self.staffing.await_worker(task);
         }
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
+        let host = self.actor_on(session).and_then(|actor| ledger.tables().job(actor).zip(self.hosts.get(&actor)));
+        let actors_crash = host.and_then(|(job, host)| death.in_actor(job, host, &on_worker)).filter(|_| crashed);
         let blame = Blame::new(ledger, on_worker, self.nurseries.remove(&session));
+        let mut ended = Vec::new();
         for task in blame.running() {
             self.take_back(cx.now, ledger, task);
-            let attempt = self.end_attempt(cx.now, ledger, task);
-            let is_running = |host: &Host| host.running() == Some(attempt.step);
-            let is_to_blame = self.hosts.get(&attempt.step.job).map_or(blame.falls_on(task), is_running);
-            if crashed && is_to_blame && attempt.may_have_died_of_its_inputs(ledger) {
-                ledger.commit(cx, Record::Stumble(attempt.step));
-            }
+            ended.push((task, self.end_attempt(cx.now, ledger, task)));
         }
         self.staffing.forget(session);
 
@@ -495,19 +504,31 @@ impl Executor {
             if let Some(blob) = host.drop_checkpoint() {
                 keeper.let_go(ledger, blob);
             }
-            if ledger.tables().job(actor).is_some_and(|job| crashed || job.has_state_to_lose()) {
-                record_crash(cx, ledger, actor, host.in_flight.front().map(|step| step.index));
+            let is_loss = ledger.tables().job(actor).is_some_and(Job::has_state_to_lose);
+            if let Some(crash) = actors_crash.or(is_loss.then_some(Crash { is_own_doing: false, during: During::Rest }))
+            {
+                record_crash(cx, ledger, actor, crash);
+                self.back_off(cx.now, ledger, actor);
             }
             return self.staffing.await_worker(actor);
         }
         if crashed {
             blame.record_suspects(cx, ledger);
         }
-        for task in blame.running() {
-            if crashed && blame.falls_on(task) && ledger.tables().job(task).is_some() {
-                record_crash(cx, ledger, task, Some(0));
+        for (task, attempt) in ended {
+            let is_to_blame = crashed && blame.falls_on(task) && ledger.tables().job(task).is_some();
+            if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
+                record_crash(cx, ledger, task, crash);
             }
             self.retry(cx, ledger, keeper, task);
+        }
+    }
+
+    fn back_off(&mut self, now: Time, ledger: &Ledger, actor: TaskId) {
+        if let Some(crashes @ 3..) = ledger.tables().job(actor).map(Job::crashes) {
+            let until = now + (BACKOFF_STEP * (crashes - 2)).min(MAX_BACKOFF);
+            self.backoffs.insert(actor, until);
+            self.alarms.insert((until, actor));
         }
     }
 }

@@ -77,10 +77,6 @@ impl Staffing {
         std::mem::take(&mut self.unstaffed)
     }
 
-    pub fn has_newcomer(&self) -> bool {
-        self.pool.has_newcomer()
-    }
-
     pub fn claim_for_actor(&mut self, gpus: &[u32], environment: u64) -> Option<SessionId> {
         // Libraries read their variables as they load.
         let takes_any = gpus.is_empty() && environment == 0;

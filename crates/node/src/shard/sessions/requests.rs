@@ -94,6 +94,7 @@ impl Desk<'_> {
         if !is_repeat {
             self.ledger.private.note_request(&op);
             if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
+                attempt.outputs += u64::from(op.is_output());
                 exclusive::note_request(cx, self.ledger, attempt, &op);
             }
             match (op, refusal) {
@@ -242,6 +243,11 @@ impl Desk<'_> {
                     self.ledger.commit(cx, Record::Turns { job, piece });
                 }
             }
+            Op::Begin => {
+                self.executor.testimony.handle_begin(id.session);
+                self.executor.attempt(id.session, reader.task).into_iter().for_each(|it| it.is_pending = false);
+            }
+            Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
             Op::Unsure => {
                 if let Some(host) = self.executor.host_on(id.session) {
                     host.is_unsure = true;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Notice;
 use upwell_protocol::{Blob, Map, NodeId, ObjectId, Set, Spec, TaskId, Value};
-use upwell_store::tables::{Job, Record, Step, StepId, Tables};
+use upwell_store::tables::{Crash, During, Job, Record, Step, StepId, Tables};
 
 pub use self::player::{Cue, Player};
 use crate::Output;
@@ -50,12 +50,13 @@ pub struct Past {
 }
 
 /// Logs the death of a job's worker, and keeps a recording if that is the end of the step that was running.
-pub(super) fn record_crash(cx: &mut Context, ledger: &mut Ledger, job: TaskId, during: Option<u64>) {
+pub(super) fn record_crash(cx: &mut Context, ledger: &mut Ledger, job: TaskId, crash: Crash) {
+    let during = if let During::Steps(steps) = &crash.during { steps.first().map(|step| step.0) } else { None };
     let is_open = |ledger: &Ledger, index: u64| ledger.tables().job(job).is_some_and(|job| job.is_open(index));
     let step = during.filter(|index| is_open(ledger, *index)).map(|index| StepId { job, index });
     let recording = step.and_then(|step| Recording::of(cx, ledger.tables(), step, None, "crash".into()));
     let driver = ledger.tables().job(job).map(|job| job.spec().driver);
-    ledger.commit(cx, Record::Crash { job, during });
+    ledger.commit(cx, Record::Crash { job, crash });
     if let Some((recording, driver)) = recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(ledger, it))) {
         if recording.past.is_ok() {
             let text =

@@ -1,0 +1,71 @@
+//! How a node tells a worker that ends its own process from one that is killed, and which call is to blame. The thread
+//! that exits or faults says so first. If that cannot be done, the death is taken for a kill.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{mem, ptr};
+
+use upwell_protocol::session::Op;
+
+use crate::Session;
+use crate::threads::context::Contexts;
+use crate::threads::exchange::Exchange;
+
+const FAULTS: [libc::c_int; 6] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT, libc::SIGTRAP];
+/// The dying thread may hold the session's lock itself.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+/// A process whose memory is damaged may hang in the attempt, and is then ended by an alarm.
+const FAULT_PATIENCE_S: u32 = 5;
+
+/// A process is a worker once in its life.
+static SPEAKER: OnceLock<(Arc<Exchange>, Contexts)> = OnceLock::new();
+static EARLIER_ACTIONS: OnceLock<[libc::sigaction; FAULTS.len()]> = OnceLock::new();
+
+pub(super) fn listen(session: &Session) {
+    if SPEAKER.set((session.author.exchange.clone(), session.author.contexts)).is_err() {
+        return;
+    }
+    // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
+    EARLIER_ACTIONS.get_or_init(|| unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        action.sa_sigaction = handle_fault as *const () as libc::sighandler_t;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | libc::SA_RESETHAND;
+        libc::atexit(handle_exit);
+        FAULTS.map(|signal| {
+            let mut earlier = mem::zeroed();
+            libc::sigaction(signal, &action, &mut earlier);
+            earlier
+        })
+    });
+}
+
+/// The calling thread is about to end its process. It does nothing in a driver, or in a worker's child.
+pub fn say() {
+    let Some((exchange, contexts)) = SPEAKER.get() else { return };
+    let Some(mut state) = exchange.try_lock_for(LOCK_PATIENCE).filter(|state| state.ending.is_none()) else { return };
+    let context = contexts.get();
+    state.session.tell(context.step.or(context.branch.map(|(parent, _)| parent)), Op::Dying);
+}
+
+extern "C" fn handle_exit() {
+    say();
+}
+
+extern "C" fn handle_fault(signal: libc::c_int, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
+    let place = FAULTS.iter().position(|fault| *fault == signal);
+    // SAFETY: the kernel gives valid details, which name a sender unless the code is positive. `say` is not
+    // async-signal-safe, but the process is ending in any case, and the alarm sees to it that it does.
+    unsafe {
+        if (*info).si_code > 0 || (*info).si_pid() == libc::getpid() {
+            libc::signal(libc::SIGALRM, libc::SIG_DFL);
+            libc::alarm(FAULT_PATIENCE_S);
+            say();
+            libc::alarm(0);
+        }
+        if let Some((actions, place)) = EARLIER_ACTIONS.get().zip(place) {
+            libc::sigaction(signal, &actions[place], ptr::null_mut());
+        }
+        libc::raise(signal);
+    }
+}

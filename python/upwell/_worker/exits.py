@@ -1,0 +1,50 @@
+"""Has a worker tell its node when its own code ends it, since a kill from outside must never change a replay's inputs.
+
+Faults, and exits by C, are seen to natively. These are the ways out that pass both by.
+"""
+
+from __future__ import annotations
+
+import functools
+import os
+import posix
+import signal
+from typing import NoReturn
+
+from upwell._native import Performer
+
+_HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
+_STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
+
+
+def install() -> None:
+    """Before any other stand-in, so that these see the PIDs that the kernel does."""
+    real_exit, real_kill, real_raise, getpid = os._exit, os.kill, signal.raise_signal, os.getpid
+
+    @functools.wraps(real_exit)
+    def exit_now(status: int) -> NoReturn:
+        Performer.say_last_words()
+        real_exit(status)
+
+    @functools.wraps(real_kill)
+    def kill(pid: int, number: int, /) -> None:
+        if pid == getpid() and _is_fatal(number):
+            Performer.say_last_words()
+        real_kill(pid, number)
+
+    @functools.wraps(real_raise)
+    def raise_signal(number: int, /) -> None:
+        if _is_fatal(number):
+            Performer.say_last_words()
+        real_raise(number)
+
+    # A function is pickled by the name of the module that defines it.
+    for module in os, posix:
+        vars(module).update(_exit=exit_now, kill=kill)
+    raise_signal.__module__ = signal.__name__
+    vars(signal).update(raise_signal=raise_signal)
+
+
+def _is_fatal(number: int) -> bool:
+    is_signal = number in signal.valid_signals() - _HARMLESS - _STOPS
+    return is_signal and (number == signal.SIGKILL or signal.getsignal(number) == signal.SIG_DFL)

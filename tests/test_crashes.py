@@ -1,0 +1,142 @@
+"""Whom the death of a worker counts against, and what it makes a step forget."""
+
+import asyncio
+import ctypes
+import os
+import secrets
+import signal
+import time
+
+import pytest
+
+import upwell
+from support import Counter, attempt, crash, echo, until
+from upwell import get, remote
+from upwell.exceptions import ActorDiedError, ActorUnavailableError, WorkerCrashedError
+
+pytestmark = pytest.mark.usefixtures("engine")
+
+ENDINGS = {
+    "abort": lambda: os.abort(),
+    "exit": lambda: os._exit(1),
+    "exit in C": lambda: ctypes.CDLL(None).exit(1),
+    "kill": crash,
+    "raise": lambda: signal.raise_signal(signal.SIGTERM),
+    "segfault": lambda: ctypes.string_at(0),
+}
+
+
+@upwell.unrecorded()
+def wait_to_be_killed(folder, lives):
+    """In each of its first lives."""
+    if len(list(folder.iterdir())) < lives:
+        (folder / os.readlink("/proc/self")).touch()
+        time.sleep(100)
+
+
+def kill_each(folder, lives):
+    killed = set()
+    while len(killed) < lives:
+        (pid,) = until(lambda: {path.name for path in folder.iterdir()} - killed)
+        os.kill(int(pid), signal.SIGKILL)
+        killed.add(pid)
+
+
+@pytest.mark.parametrize("ending", ENDINGS.values(), ids=ENDINGS)
+def test_a_task_that_leaves_a_marker_gets_past_its_crash_however_it_ends(tmp_path, ending):
+    @remote(max_retries=1)
+    def flaky(marker):
+        try:
+            marker.touch(exist_ok=False)
+        except FileExistsError:
+            return "past it"
+        get(echo.remote(0))
+        ending()
+
+    assert get(flaky.remote(tmp_path / "marker")) == "past it"
+
+
+def test_a_task_that_does_something_new_in_each_attempt_and_always_crashes_still_fails(tmp_path):
+    @remote(max_retries=2)
+    def doomed():
+        get(echo.remote(attempt(tmp_path / "tally")))
+        crash()
+
+    with pytest.raises(WorkerCrashedError):
+        get(doomed.remote())
+    assert len((tmp_path / "tally").read_text()) == 3
+
+
+def test_kills_never_change_what_a_task_has_drawn(tmp_path):
+    @remote(max_retries=6)
+    def pay(counter):
+        get(counter.add.remote(amount := secrets.randbelow(10**9)))
+        wait_to_be_killed(tmp_path, 6)
+        return amount
+
+    paid = pay.remote(counter := Counter.remote())
+    kill_each(tmp_path, 6)
+    assert get(paid) == get(counter.add.remote(0))
+
+
+def test_a_crash_that_is_mere_chance_costs_a_task_none_of_its_claims(tmp_path):
+    @remote
+    def render():
+        (tmp_path / "lock").touch(exist_ok=False)
+        return "rendered" if attempt(tmp_path / "tally") > 2 else ctypes.string_at(0)
+
+    assert get(render.remote()) == "rendered"
+
+
+@remote(checkpoint="every_call")
+class Restorable:
+    def __init__(self, on_restore):
+        self.on_restore = on_restore
+
+    def __upwell_save__(self):
+        return self.on_restore
+
+    def __upwell_restore__(self, on_restore):
+        self.on_restore = on_restore
+        on_restore()
+
+    def pid(self):
+        return os.getpid()
+
+
+def test_an_actor_is_not_given_up_for_being_killed_while_it_is_restored(tmp_path):
+    actor = Restorable.remote(lambda: wait_to_be_killed(tmp_path, 6))
+    os.kill(get(actor.pid.remote()), signal.SIGKILL)
+    kill_each(tmp_path, 6)
+    assert get(actor.pid.remote())
+
+
+def test_an_actor_whose_restore_always_crashes_ends_and_says_so():
+    actor = Restorable.remote(crash)
+    os.kill(get(actor.pid.remote()), signal.SIGKILL)
+    with pytest.raises(ActorDiedError, match="died 4 time"):
+        get(actor.pid.remote())
+
+
+@pytest.mark.parametrize("ending", ["segfault", "exit", "kill"])
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_bad_call_fails_alone_though_others_are_running(ending, is_async):
+    end = ENDINGS[ending]
+
+    class Threaded:
+        def serve(self, seconds, is_bad):
+            time.sleep(seconds)
+            return end() if is_bad else "served"
+
+    class Async:
+        async def serve(self, seconds, is_bad):
+            await asyncio.sleep(seconds)
+            return end() if is_bad else "served"
+
+    actor = remote(max_concurrency=4, max_task_retries=1)(Async if is_async else Threaded).remote()
+    with upwell.batch():
+        bad = actor.serve.remote(0.1, True)
+        sound = [actor.serve.remote(0.5, False) for _ in range(5)]
+    with pytest.raises(ActorUnavailableError):
+        get(bad)
+    assert get(sound) == ["served"] * 5
