@@ -137,7 +137,11 @@ fn large_arguments_travel_as_a_put_and_come_back_as_arguments() {
     let (node, session, mut wire) = start();
     let args = vec![3; 100_000];
     wire.reply(Reply::Run(Run { implied: true, ..task(1) }));
-    let (_, bytes) = together(|| serve(&session, |_| call(&session, &args)), || node.take_blob(&mut wire, 0));
+    let take_blob = || {
+        assert!(matches!(wire.request_or_flush().op, Op::Begin));
+        node.take_blob(&mut wire, 0)
+    };
+    let (_, bytes) = together(|| serve(&session, |_| call(&session, &args)), take_blob);
     let Op::Put { id, value, .. } = wire.request().op else { panic!("expected a put") };
     let Op::Submit { spec, .. } = wire.request().op else { panic!("expected a submission") };
     assert_eq!(spec.needs, [id.result(0)]);
