@@ -19,7 +19,7 @@ EXTENSION := python/upwell/_native*.so
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
 
-test: lint test-rust test-python test-bugs test-libraries test-deployment test-wheel site chaos
+test: lint test-rust test-python test-bugs test-libraries test-deployment test-wheel site ordinary chaos
 
 lint: .venv/dev-tools rust-tools
 	cargo fmt --all --check
@@ -72,8 +72,8 @@ CHAOS_SEED ?= 1
 chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
 
-# Thirty ordinary programs, each through the deaths of nodes and workers: see docs/audit.md. It needs root.
-ordinary: build .venv/dev-tools
+# Ordinary programs, each through the deaths of nodes and workers: see docs/audit.md. It needs root.
+ordinary: build .venv/dev-tools system-tools
 	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
 
 # See docs/fuzzing.md. Each target's corpus grows from one run to the next, in build/fuzz.

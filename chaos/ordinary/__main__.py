@@ -14,7 +14,10 @@ from chaos.ordinary.verdicts import judge
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
-LEAST_SHARE_RIGHT = 0.8
+EVIDENCE_CHARACTERS = 3000
+PASSING = {"right", "warned", "xfail"}
+OPEN_BUGS: dict[str, str] = {}
+"""The programs that a known issue can make go wrong, depending on where their kills fall. Any other fails the run."""
 # The shell stays as process 1, to reap the orphans of killed nodes. All that a program starts ends with it.
 SANDBOX = [
     *("timeout", "--signal=KILL", str(LIMIT_S), "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"),
@@ -32,7 +35,11 @@ def try_program(name: str, is_control: bool, logs: Path) -> str:
         status = subprocess.call(command, env=os.environ | ENVIRONMENT, stdout=output, stderr=output)
     shutil.rmtree(folder, ignore_errors=True)
     verdict, reason = judge(name, status, log.read_text(errors="replace"))
+    if name in OPEN_BUGS and verdict in ("loud", "SILENT") and not is_control:
+        verdict, reason = "xfail", f"{OPEN_BUGS[name]} is a known issue. {verdict}: {reason}"
     print(f"{verdict:7}{name:24}{reason:.300}".rstrip(), flush=True)
+    if verdict not in PASSING:
+        print(log.read_text(errors="replace")[-EVIDENCE_CHARACTERS:], flush=True)
     return verdict
 
 
@@ -50,7 +57,7 @@ def main() -> bool:
     with ThreadPoolExecutor(args.jobs) as pool:
         counts = Counter(pool.map(lambda name: try_program(name, args.control, args.logs), names))
     print(", ".join(f"{count} {verdict}" for verdict, count in counts.most_common()) + f". Output is in {args.logs}")
-    return not counts["SILENT"] and not counts["missed"] and counts["right"] >= LEAST_SHARE_RIGHT * len(names)
+    return counts.keys() <= PASSING
 
 
 if __name__ == "__main__":
