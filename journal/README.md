@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, what was tried, and what failed. An entry's figures are those of its day, and
 [docs/performance.md](../docs/performance.md) has the present ones. [ARCHITECTURE.md](../ARCHITECTURE.md) explains the terms.
-*The main job* is [a training run](../benchmarks/training/README.md), and P1 to P4 are [the four promises](../docs/guarantees.md).
+*The main job* is [a training run](../benchmarks/training/README.md), and P1 to P5 are [the five promises](../docs/guarantees.md).
 
 ## Begin with these
 

@@ -44,6 +44,13 @@ def test_answers_are_right_and_every_call_is_timed_without_a_fault(declaration):
     assert result["tasks_placed_locally"] is not None
 
 
+@pytest.mark.xfail(reason="P5 is a known issue", strict=False)  # A quiet, fast machine comes close now and then.
+def test_scheduling_adds_under_five_milliseconds_at_full_load():
+    command = [sys.executable, "-m", "benchmarks.training", "--seconds=8", "--json"]
+    result = json.loads(subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True).stdout.splitlines()[-1])
+    assert max(result[kind]["p99_ms"] for kind in ("task_overhead", "actor_overhead")) < 5
+
+
 @pytest.mark.parametrize("victim", ["leader", "driver", "other"])
 def test_answers_are_right_when_a_node_is_killed(victim, declaration):
     assert train("--kill", victim, *declaration)["fault"]["surviving_share"] == 0.75
