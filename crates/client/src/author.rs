@@ -49,8 +49,20 @@ impl Author {
         digest: impl FnOnce() -> Digest,
         blobs: &mut Vec<Staged>,
     ) -> Result<Value, Error> {
+        self.stage_within(INLINE_LIMIT_BYTES, host, payload, digest, blobs)
+    }
+
+    /// The same, for a payload that may be inline only up to this size.
+    pub fn stage_within(
+        &self,
+        inline_limit_bytes: usize,
+        host: &impl Host,
+        payload: &Outgoing,
+        digest: impl FnOnce() -> Digest,
+        blobs: &mut Vec<Staged>,
+    ) -> Result<Value, Error> {
         let (size_bytes, refs, is_error) = (payload.size_bytes(), payload.distinct_refs(), payload.tag == ERROR_TAG);
-        if size_bytes <= INLINE_LIMIT_BYTES {
+        if size_bytes <= inline_limit_bytes {
             return Ok(Value { body: Body::Inline(payload.to_bytes()), refs, is_error });
         }
         let (digest, mut state) = (digest(), self.exchange.open()?);

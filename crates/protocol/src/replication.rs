@@ -25,6 +25,9 @@ impl Position {
 }
 
 /// A batch of encoded records. The first entry of each epoch is empty.
+///
+/// A long batch is cut into several entries, at any byte, and only the last of them advances the `lsn`. Those whose epoch
+/// ends before that say nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub at: Position,

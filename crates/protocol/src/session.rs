@@ -556,4 +556,15 @@ impl Reply {
         };
         own.iter().chain(bundled.iter().flat_map(|run| &run.values))
     }
+
+    /// The bytes of the inline values of a reply that may have any number of them.
+    pub fn payloads_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let (own, bundled): (&mut [Value], &mut [Run]) = match self {
+            Reply::Values { values, .. } | Reply::Run(Run { values, .. }) => (values, &mut []),
+            Reply::Bundle(runs) => (&mut [], runs),
+            _ => (&mut [], &mut []),
+        };
+        let values = own.iter_mut().chain(bundled.iter_mut().flat_map(|run| &mut run.values));
+        values.filter_map(|value| if let crate::Body::Inline(bytes) = &mut value.body { Some(bytes) } else { None })
+    }
 }

@@ -90,4 +90,6 @@ pub enum NodeFrame {
     },
     Observation(Box<Observation>),
     Finding(Finding),
+    /// The next of the [payloads](Reply::payloads_mut) of a reply that is too long for one frame, and comes without any.
+    Payloads(Vec<Bytes>),
 }

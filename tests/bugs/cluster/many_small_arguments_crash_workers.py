@@ -1,4 +1,4 @@
-# Bug S12: open.
+# Bug S12: fixed.
 """`merge.remote(*parts)` is given 18,000 refs to values of 30 kB. No fault is needed: every worker that is handed
 the call dies. Right: it returns their total size, as it does when each is 40 kB."""
 

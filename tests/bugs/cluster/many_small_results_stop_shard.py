@@ -1,4 +1,4 @@
-# Bug S5: open.
+# Bug S5: fixed.
 """A task splits a data set into 10,000 results of 30 kB. No fault is needed: they are never saved, and nothing else
 on that node is either. Right: the results arrive, as they do when each is 40 kB."""
 

@@ -46,6 +46,8 @@ pub struct Connection {
     partial_blobs: Map<BlobId, Vec<u8>>,
     /// Blobs that await the reply that names them.
     blobs: VecDeque<(BlobId, Bytes)>,
+    /// Those of the next reply, if it is a long one.
+    payloads: Vec<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -110,6 +112,7 @@ impl Connection {
             reader,
             partial_blobs: Map::default(),
             blobs: VecDeque::new(),
+            payloads: Vec::new(),
         }
     }
 
@@ -171,7 +174,10 @@ impl Connection {
         while let Some(frame) = self.reader.next_frame()? {
             self.signs_of_life += u64::from(shows_progress(&frame));
             match frame {
-                NodeFrame::Reply(reply) => {
+                NodeFrame::Payloads(payloads) => self.payloads.extend(payloads),
+                NodeFrame::Reply(mut reply) => {
+                    let payloads = std::mem::take(&mut self.payloads);
+                    payloads.into_iter().zip(reply.payloads_mut()).for_each(|(payload, place)| *place = payload);
                     let deliveries = reply.values().map(|value| self.deliver(value)).collect::<Result<_, _>>()?;
                     let socket = self.channel.take_if(|_| matches!(reply, Reply::OfferChannel { .. } | Reply::Listen));
                     return Ok(Some(Heard::Reply(reply, deliveries, socket)));

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use upwell_protocol::session::{Finish, Op};
-use upwell_protocol::{Digest, Failure, Kind, Spec, codec};
+use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, codec};
 use upwell_session::Context;
 
 use self::pool::this_thread;
@@ -29,6 +29,10 @@ use crate::{Delivery, Error, Host, Order, Outgoing, Session};
 
 /// How long an actor that has ended waits for its node to take note.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A step's results are one request and one record. Once this much of them is inline, the others become blobs...
+const INLINE_RESULTS_BYTES: usize = 32 << 20;
+/// ...but for those that take hardly more room than a blob's name would.
+const ALWAYS_INLINE_BYTES: usize = 128;
 
 /// The worker's side of a [`Session`].
 #[derive(Clone, Copy)]
@@ -121,6 +125,7 @@ impl Worker<'_> {
 
         let mut hash = digest_of.filter(|_| !step.is_task).map(|it| author.digest(host, it)).unwrap_or_default().into();
         let (mut values, mut blobs) = (Vec::with_capacity(results.len()), Vec::new());
+        let mut room_bytes = INLINE_RESULTS_BYTES;
         for result in results {
             let digest_now = || match result {
                 Ok(payload) => author.digest(host, payload),
@@ -131,7 +136,11 @@ impl Worker<'_> {
             match result {
                 _ if step.finished => {}
                 Ok(payload) => {
-                    values.push(author.stage(host, payload, || digest.unwrap_or_else(digest_now), &mut blobs)?)
+                    let limit_bytes = room_bytes.clamp(ALWAYS_INLINE_BYTES, INLINE_LIMIT_BYTES);
+                    let digest = || digest.unwrap_or_else(digest_now);
+                    let value = author.stage_within(limit_bytes, host, payload, digest, &mut blobs)?;
+                    room_bytes = room_bytes.saturating_sub(value.inline_bytes());
+                    values.push(value);
                 }
                 Err(failure) => values.push(failure.clone().into()),
             }

@@ -219,7 +219,7 @@ impl Sessions {
         self.send(id, NodeFrame::Allocated { blob, offset }, blobs);
     }
 
-    pub fn reply(&mut self, now: Time, id: SessionId, reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
+    pub fn reply(&mut self, now: Time, id: SessionId, mut reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
         let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
         let far_behind = line.connection.backlog_bytes() > NOTICE_BACKLOG_LIMIT_BYTES
             || line.state.outbox.len() > NOTICE_BACKLOG_LIMIT_ITEMS;
@@ -239,6 +239,7 @@ impl Sessions {
         for blob in reply.values().filter_map(Value::blob) {
             line.state.outbox.push_blob(blob.id, blobs.expect(blob.id, inbox));
         }
+        line.state.outbox.push_payloads(&mut reply);
         self.send(id, NodeFrame::Reply(reply), blobs);
     }
 

@@ -1,16 +1,20 @@
 //! What one client is due, in order. A reply waits here while its blobs are read back from disk or sent in chunks.
 
 use std::collections::VecDeque;
-use std::{mem, sync::Arc};
+use std::{iter, mem, sync::Arc};
 
 use bytes::Bytes;
 use upwell_link::frame::CHUNK_BYTES;
+use upwell_protocol::session::Reply;
 use upwell_protocol::wire::{Chunk, NodeFrame};
 use upwell_protocol::{BlobId, SessionId};
 
 use super::holdings::Holdings;
 use crate::blobs::{Blobs, Buffer, Content};
 use crate::net::Connection;
+
+/// A reply whose inline values come to more than this goes in parts.
+const LONG_REPLY_BYTES: usize = 4 * CHUNK_BYTES;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -57,6 +61,20 @@ impl Outbox {
         self.items.push_back(Item::Frame(frame));
     }
 
+    /// Takes the payloads out of a long reply, to go ahead of it as fast as the client reads them.
+    pub fn push_payloads(&mut self, reply: &mut Reply) {
+        if reply.payloads_mut().map(|payload| payload.len()).sum::<usize>() <= LONG_REPLY_BYTES {
+            return;
+        }
+        let mut payloads = reply.payloads_mut().map(mem::take).peekable();
+        while payloads.peek().is_some() {
+            let mut size_bytes = 0;
+            let part =
+                iter::from_fn(|| payloads.next_if(|_| size_bytes < CHUNK_BYTES).inspect(|it| size_bytes += it.len()));
+            self.push_frame(NodeFrame::Payloads(part.collect()));
+        }
+    }
+
     pub fn push_blob(&mut self, blob: BlobId, content: Option<Arc<Content>>) {
         self.items.push_back(Item::Blob(blob, content));
     }
@@ -80,6 +98,9 @@ impl Outbox {
         while let Some(item) = self.items.front() {
             let (blob, content) = match item {
                 Item::Blob(blob, content) => (*blob, content),
+                Item::Frame(NodeFrame::Payloads(_)) if connection.backlog_bytes() >= CHUNK_BYTES => {
+                    return Progress::WaitingForSocket;
+                }
                 Item::Frame(frame) => {
                     connection.queue(frame);
                     self.items.pop_front();

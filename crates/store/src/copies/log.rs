@@ -104,9 +104,20 @@ impl Log {
     }
 
     pub fn contents(&self) -> Contents {
-        let batches = self.entries_after(0).map(|entry| entry.records.clone()).filter(|records| !records.is_empty());
+        let (mut batches, mut parts, mut previous) = (Vec::new(), Vec::new(), self.base.at);
+        for Entry { at, records, .. } in self.entries_after(0) {
+            if at.epoch != previous.epoch {
+                parts.clear();
+            }
+            parts.extend((!records.is_empty()).then(|| records.clone()));
+            if at.lsn != previous.lsn {
+                batches.extend(if parts.len() > 1 { Some(parts.concat().into()) } else { parts.pop() });
+                parts.clear();
+            }
+            previous = *at;
+        }
         let snapshot = (self.base.at != Position::ORIGIN).then(|| self.base.tables.clone());
-        Contents { snapshot, batches: batches.collect(), end: self.tip() }
+        Contents { snapshot, batches, end: self.tip() }
     }
 
     /// `None` before the base and after the tip.

@@ -94,9 +94,17 @@ impl Batch {
 
     fn close_entry(&mut self) {
         assert!(!self.is_held_open || self.lsn == self.closed_at.lsn, "an entry closes only with its attachments");
-        self.closed_at = Position { index: self.closed_at.index + 1, lsn: self.lsn, ..self.closed_at };
-        let (records, attachments) = (Bytes::copy_from_slice(&self.open), std::mem::take(&mut self.attachments));
-        self.closed.push(Entry { at: self.closed_at, records, attachments, saved_index: self.saved_index });
+        let mut records = Bytes::copy_from_slice(&self.open);
         self.open.clear();
+        while records.len() > 2 * self.entry_bytes {
+            self.add_entry(self.closed_at.lsn, records.split_to(self.entry_bytes));
+        }
+        self.add_entry(self.lsn, records);
+    }
+
+    fn add_entry(&mut self, lsn: Lsn, records: Bytes) {
+        self.closed_at = Position { index: self.closed_at.index + 1, lsn, ..self.closed_at };
+        let attachments = std::mem::take(&mut self.attachments);
+        self.closed.push(Entry { at: self.closed_at, records, attachments, saved_index: self.saved_index });
     }
 }

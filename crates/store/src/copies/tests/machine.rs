@@ -57,7 +57,7 @@ impl Led {
         led
     }
 
-    fn apply(&mut self, record: &Record) {
+    pub fn apply(&mut self, record: &Record) {
         let tables = &mut self.tables;
         tables.lsn.0 += 1;
         tables.digest = xxh3_64_with_seed(&codec::encode(record), tables.digest);

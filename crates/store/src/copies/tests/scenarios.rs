@@ -2,7 +2,7 @@
 
 use upwell_protocol::{Durability, Duration, Lsn, NodeId, ShardId};
 
-use super::machine::Record;
+use super::machine::{Machine, Record};
 use super::world::World;
 
 const SHARD: ShardId = ShardId(0);
@@ -332,4 +332,25 @@ fn a_copy_that_is_no_longer_listed_stays_until_the_shard_is_at_full_strength() {
     world.machines[3].disk_hung = false;
     world.settle();
     assert!(world.machines[1].disk.blobs.is_empty() && world.machines[1].copies.as_ref().unwrap().copies.is_empty());
+}
+
+#[test]
+fn a_long_record_goes_in_parts_and_counts_whole_or_not_at_all() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for sending_us in (0..6_000).step_by(200) {
+        let mut world = three_copies(4);
+        let Machine { copies, led, .. } = &mut world.machines[0];
+        let (copies, record) = (copies.as_mut().unwrap(), Record::Filler(0, vec![7; 20_000]));
+        led.get_mut(&SHARD).unwrap().apply(&record);
+        copies.append(SHARD, &record);
+        copies.flush(world.now, SHARD);
+        world.run_for_us(sending_us);
+        world.lose_power(0);
+        world.coordinator.declare_dead(NodeId(0));
+        world.settle();
+        outcomes.insert(saved(&world));
+        world.coordinator.hand_over();
+        world.settle();
+    }
+    assert_eq!(Vec::from_iter(outcomes), [Lsn(0), Lsn(1)]);
 }

@@ -336,6 +336,7 @@ impl World {
         match event {
             Event::Send { to, message } => {
                 self.messages += 1;
+                assert!(codec::encode(&message).len() < 10 * LIMITS.message_bytes, "no record makes a message long");
                 self.transmit(at, to.port().into(), Arrival::Message(me, message));
             }
             Event::Attest { attestation, .. } => self.hear(at, Some(attestation)),
