@@ -85,8 +85,8 @@ impl Leader {
                     self.has_news = true;
                 }
             }
-            Request::Change(ShardChange::Offer { shard, version, from, reach }) => {
-                self.has_news |= self.offers.record(view, shard, Offer { from, reach, version });
+            Request::Change(ShardChange::Offer { shard, version, from, reach, damaged }) => {
+                self.has_news |= self.offers.record(view, shard, Offer { from, reach, damaged, version });
             }
             Request::Change(ShardChange::Evict { shard, copy, .. })
                 if !self.may_evict(now, view, shard, copy, delays) => {}

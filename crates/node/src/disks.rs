@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{DiskSpace, Duration, Failure, Message, Need, NodeId, Peer, ShardId, Time, View};
+use upwell_store::copies::Copies;
 
 use crate::context::Outbox;
 
@@ -34,7 +35,9 @@ impl Disks {
 
     pub fn handle_report(&mut self, from: Peer, space: DiskSpace) {
         self.known.insert(from.node, (from, space));
-        self.least_room_bytes = self.known.values().map(|(_, space)| space.room_bytes(Need::Data)).min();
+        let spaces = self.known.values().map(|(_, space)| *space);
+        let rewrite_bytes = spaces.clone().map(|space| space.rewrite_bytes).fold(0, u64::saturating_add);
+        self.least_room_bytes = spaces.map(|space| DiskSpace { rewrite_bytes, ..space }.room_bytes(Need::Log)).min();
     }
 
     /// Whether any disk may lack room for this much. It is quick to ask.
@@ -50,18 +53,22 @@ impl Disks {
         let has_sound_copy = spaces.clone().any(|(_, space)| !space.is_full());
         let (peer, space) =
             spaces.clone().filter(|(_, space)| !(has_sound_copy && space.is_overrun())).find(|(_, space)| {
-                let sharers = spaces.clone().filter(|(_, other)| other.disk == space.disk).count();
-                space.room_bytes(need) < sharers as i128 * i128::from(size_bytes)
+                let sharers = spaces.clone().filter(|(_, other)| other.disk == space.disk);
+                let rewrite_bytes = sharers.clone().map(|(_, other)| other.rewrite_bytes).fold(0, u64::saturating_add);
+                DiskSpace { rewrite_bytes, ..*space }.room_bytes(need)
+                    < sharers.count() as i128 * i128::from(size_bytes)
             })?;
         Some(Failure::OutOfDisk { node: peer.node, size_bytes, free_mb: space.free_bytes / 1_000_000 })
     }
 
-    pub fn poll(&mut self, now: Time, view: &View, followed: impl Iterator<Item = ShardId>, out: &mut Outbox) {
+    pub fn poll(&mut self, now: Time, view: &View, copies: &Copies, out: &mut Outbox) {
         let Some(space) = self.report_at.filter(|at| *at <= now).and_then(|_| self.of(out.me.node)) else { return };
-        self.report_at = Some(now + if space.is_full() { FULL_REPORT_REFRESH } else { REPORT_REFRESH });
+        let space = DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space };
+        self.report_at =
+            Some(now + if space.room_bytes(Need::Log) <= 0 { FULL_REPORT_REFRESH } else { REPORT_REFRESH });
         self.known.retain(|node, (peer, _)| *peer == out.me || view.living(*node).is_some_and(|it| it.peer == *peer));
         self.handle_report(out.me, space);
-        let primaries: BTreeSet<_> = followed.filter_map(|shard| view.primary(shard)).collect();
+        let primaries: BTreeSet<_> = copies.shards().filter_map(|shard| view.primary(shard)).collect();
         for primary in primaries {
             if primary != out.me {
                 out.send(primary.address, Message::DiskSpace(space));

@@ -42,6 +42,8 @@ pub enum Input {
     Replayed(Replayed),
     /// At the start, and whenever it differs from what the node was last told. Until then, the disk has no limit.
     DiskSpace(DiskSpace),
+    /// Some file of the log no longer has what was written to it.
+    LogDamaged,
 
     /// This many bytes are now on this node, from a client or a copy. They stay until they are removed. If the blob was
     /// here already, it keeps the bytes that it had.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Mail, Message, NodeId, Peer, PlacementMessage,
-    Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
+    BlobId, BlobMessage, Command, Counts, DiskImage, DiskSpace, Durability, Duty, Mail, Message, NodeId, Peer,
+    PlacementMessage, Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::{Global, SilenceDetector};
 use upwell_store::copies::{self, Copies};
@@ -90,7 +90,12 @@ impl Node {
             }
             Input::Synced { volume: Volume::Log, ticket } => self.commons.copies.handle_synced(now, ticket),
             Input::Synced { volume: Volume::Coordinator, ticket } => self.coordinator.handle_synced(now, ticket),
-            Input::DiskSpace(space) => self.commons.disks.handle_measured(now, self.commons.outbox.me, space),
+            Input::DiskSpace(space) => {
+                let Commons { copies, disks, outbox, .. } = &mut self.commons;
+                copies.handle_space(now, space);
+                disks.handle_measured(now, outbox.me, DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space });
+            }
+            Input::LogDamaged => self.commons.copies.handle_log_damaged(now),
             Input::Replayed(replayed) => self.shards.handle_replayed(now, &mut self.commons, replayed),
 
             Input::BlobStored(blob, size_bytes) => {
@@ -334,7 +339,7 @@ impl Node {
         self.commons.blobs.suspects.poll(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
         relaying::probe(now, &mut self.commons);
         if let Commons { view: Some(view), disks, copies, outbox, .. } = &mut self.commons {
-            disks.poll(now, view, copies.shards(), outbox);
+            disks.poll(now, view, copies, outbox);
         }
         stirred || !self.commons.outbox.loopback.is_empty()
     }

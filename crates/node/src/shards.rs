@@ -172,7 +172,7 @@ impl Shards {
         }
         let replay = Replay::new(&cx, id, epoch, contents, Purpose::Promotion);
         self.promotions.insert(id, Promotion { epoch, saved: None, since: now });
-        if commons.copies.is_large(id) {
+        if commons.copies.bytes_if_large(id).is_some() {
             commons.outbox.push(Output::Replay(replay));
         } else {
             self.handle_replayed(now, commons, replay.run());

@@ -103,7 +103,7 @@ pub struct ShardConfig {
     /// new primary may start from whatever it has, or from nothing.
     /// Each comes with the life that had all that is saved.
     pub last_proven: BTreeMap<NodeId, Incarnation>,
-    /// All of `last_proven` came back with nothing usable, or an operator gave up on them. This is final: other shards
+    /// All of `last_proven` came back empty, or an operator gave up on them. This is final: other shards
     /// fail what depended on this one, so it never has a primary again.
     pub lost: bool,
     /// The message of the panic for which the shard is not being run. Its log is kept and copied as ever.
@@ -141,8 +141,9 @@ pub enum ShardChange {
     Prove { shard: ShardId, version: u64, learner: Peer },
     /// From the primary: `copy` is too slow or out of reach. Ignored unless `version` is current.
     Evict { shard: ShardId, version: u64, copy: Peer },
-    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable.
-    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)> },
+    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. If its copy is
+    /// damaged, `damaged` is how far the sound parts show the log to have been saved. No shorter one is then taken.
+    Offer { shard: ShardId, version: u64, from: Peer, reach: Option<(Epoch, Lsn)>, damaged: Option<(Epoch, Lsn)> },
     /// From an operator: the shard, which has no primary or is quarantined, is lost. Going on from a shorter log is no
     /// alternative, since other shards have counted its letters.
     Abandon { shard: ShardId, version: u64 },

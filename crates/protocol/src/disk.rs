@@ -68,12 +68,16 @@ pub struct DiskSpace {
     /// Of blobs that wait to be written.
     pub queued_bytes: u64,
     pub reserve_bytes: u64,
+    /// What it takes to write the node's logs again, which must be done before any room that they have is freed.
+    pub rewrite_bytes: u64,
 }
 
 /// How badly something needs room. Each may use room that those before it may not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// New values and arguments.
+    /// New values and arguments that go in the log.
+    Log,
+    /// Those that are blobs.
     Data,
     /// Checkpoints, which replace older data, and copies of what has been accepted already.
     Upkeep,
@@ -86,6 +90,7 @@ impl DiskSpace {
     pub fn room_bytes(&self, need: Need) -> i128 {
         let reserve_bytes = i128::from(self.reserve_bytes);
         let kept_bytes = match need {
+            Need::Log => reserve_bytes + reserve_bytes.max(self.rewrite_bytes.into()) + i128::from(self.queued_bytes),
             Need::Data => 2 * reserve_bytes + i128::from(self.queued_bytes),
             Need::Upkeep => reserve_bytes + i128::from(self.queued_bytes),
             // Queued blobs wait rather than use the reserve.

@@ -21,6 +21,8 @@ pub enum Cause {
     Alone,
     /// No copy is alive, and these nodes may have the furthest log.
     Awaits(Vec<NodeId>),
+    /// No copy is whole, though these nodes, which had them, are all back.
+    Damaged(Vec<NodeId>),
     /// It kept panicking, last with this message.
     Quarantined(String),
     Lost,
@@ -37,7 +39,7 @@ impl Outage {
             Some(_) => Cause::Alone,
             None if config.lost => Cause::Lost,
             None if !absent.is_empty() => Cause::Awaits(absent),
-            None => Cause::Awaits(config.last_proven.keys().copied().collect()),
+            None => Cause::Damaged(config.last_proven.keys().copied().collect()),
         };
         Some(Outage { shard, cause })
     }
@@ -74,6 +76,13 @@ impl fmt::Display for Outage {
                 f,
                 "has no copy in reach, so what depends on it waits for nodes {} to return. If they never will, \
                  `upwell declare-lost {home}` fails that work instead.",
+                list(nodes)
+            ),
+            Cause::Damaged(nodes) => write!(
+                f,
+                "has no whole copy yet, so what depends on it waits for nodes {} to put one together. If this lasts, \
+                 the same part is damaged on every disk: start one of them on a backup of its folder, or have \
+                 `upwell declare-lost {home}` fail that work instead.",
                 list(nodes)
             ),
             Cause::Quarantined(message) => write!(

@@ -95,6 +95,16 @@ pub struct Message {
 pub enum Body {
     ToFollower(ToFollower),
     ToPrimary(ToPrimary),
+    Mending(Mending),
+}
+
+/// Between the copies of a shard that has no primary, while one of them is damaged. It holds in any epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Mending {
+    /// The sender has every entry after `gap` up to `tip`, and the first so many bytes of each of these snapshots.
+    Want { gap: Position, tip: Position, snapshots: Vec<(Position, u64)> },
+    /// Each entry comes with its predecessor.
+    Have { entries: Vec<(Position, Entry)>, chunks: Vec<Chunk> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,6 +145,8 @@ pub enum ToPrimary {
         mirrored: Position,
         durable: Position,
         version: u64,
+        /// Rises with each sync of a copy that is being written whole, none of which is durable until all is.
+        steps: u64,
     },
     Chunks {
         at: Position,

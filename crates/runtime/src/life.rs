@@ -18,7 +18,7 @@ use upwell_protocol::{
 
 use crate::blobs::{Blobs, Manner, Partials};
 use crate::debugging::Debugging;
-use crate::disk::VolumeWriter;
+use crate::disk::{LogScrubber, VolumeWriter};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
@@ -83,6 +83,7 @@ pub struct Life<C> {
     partials: Arc<Partials>,
     /// The log's and the coordinator's, unless the node is embedded.
     volumes: Option<[VolumeWriter; 2]>,
+    _scrubber: Option<LogScrubber>,
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
@@ -118,11 +119,12 @@ impl<C: Core> Life<C> {
             blobs.verify_all()?;
         }
         let mut image = DiskImage { blobs: blobs.ids(), ..DiskImage::default() };
-        let mut volumes = None;
+        let (mut volumes, mut _scrubber) = (None, None);
         if let Some(folder) = folder {
             (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);
             let start = |volume| VolumeWriter::start(volume, folder.volume(volume), blobs.janitor(), mailbox.clone());
             volumes = Some([start(Volume::Log)?.with_own_writes(registry), start(Volume::Coordinator)?]);
+            _scrubber = Some(LogScrubber::start(folder.volume(Volume::Log), mailbox.clone())?);
         }
 
         let peer = Peer { node: listening.node, incarnation: Incarnation(os::random()?), address: listening.address };
@@ -155,6 +157,7 @@ impl<C: Core> Life<C> {
             spinner: Spinner::new(SPIN_WINDOW),
             blobs,
             volumes,
+            _scrubber,
             poll,
             mailbox,
             mail,

@@ -1,4 +1,4 @@
-# Bug S13: open.
+# Bug S13: fixed.
 """A program keeps 20,000 tiny results, and fills the disks with 20 kB values until it gets OutOfDiskError. It drops
 every one of those, as the error says, and still nothing fits. Right: there is room again."""
 

@@ -1,4 +1,4 @@
-# Bug S10: open.
+# Bug S10: fixed.
 """A machine with a slow disk restarts while its shard holds 60 MB. It is dropped each time before it has written its
 copy, which it then deletes, so it never runs work again. Right: it catches up, and runs the task that needs it."""
 

@@ -1,4 +1,4 @@
-# Bug S8: open.
+# Bug S8: fixed.
 """A program puts 100 kB values on disks that run out of inodes before bytes, as those made with `mkfs.ext4 -T
 largefile` do. Every node exits, and none can start again. Right: `put` goes on or raises OutOfDiskError, and what
 was saved stays readable."""

@@ -1,4 +1,4 @@
-# Bug S8: open.
+# Bug S8: fixed.
 """A healthy cluster holds 200 MB of 20 kB values, and each disk has 180 MB free, which `upwell status` does not call
 full. After a power cut each node fills its disk and exits, at every start. Right: the nodes come back, and the
 values are read."""

@@ -1,4 +1,4 @@
-# Bug S2: open.
+# Bug S2: fixed.
 """Over time one byte goes bad on each of three disks, each in a different value, so every value still has two good
 copies. Nothing notices until a power cut. Then every shard is lost for good. Right: all the values are read."""
 

@@ -1,4 +1,4 @@
-# Bug S8: open.
+# Bug S8: fixed.
 """A program puts 20 kB values until the cluster's three 700 MB disks are full. The nodes exit, and exit again at
 every restart, so all that was saved is out of reach. Right: `put` raises OutOfDiskError, and what was saved stays
 readable."""

@@ -10,6 +10,7 @@ use crate::topology;
 pub(crate) struct Offer {
     pub from: Peer,
     pub reach: Option<(Epoch, Lsn)>,
+    pub damaged: Option<(Epoch, Lsn)>,
     pub version: u64,
 }
 

@@ -158,6 +158,10 @@ impl Reviser<'_> {
         let all_offered = self.offers.of(shard).count() == config.last_proven.len();
         let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
         let furthest = usable.max_by_key(|offer| (offer.reach, offer.from.node == shard.home()));
+        // A damaged copy may yet be mended, so only an operator gives it up.
+        if self.offers.of(shard).any(|offer| offer.damaged > furthest.and_then(|furthest| furthest.reach)) {
+            return None;
+        }
         if all_offered {
             config.lost = furthest.is_none();
         }

@@ -32,6 +32,7 @@ pub struct Node {
     pub disk: Files,
     /// What this node offers for any shard that waits for it.
     pub reach: Option<(Epoch, Lsn)>,
+    pub damaged: Option<(Epoch, Lsn)>,
     pub frozen_until: Time,
     pub expulsions: u32,
     pub messages_sent: u64,
@@ -123,6 +124,7 @@ impl Cluster {
             process: None,
             disk: Files::new(),
             reach: Some((Epoch(1), Lsn(1))),
+            damaged: None,
             frozen_until: Time(0),
             expulsions: 0,
             messages_sent: 0,
@@ -241,7 +243,8 @@ impl Cluster {
             }
             Happening::Timer => drop(node.timer.take_if(|at| *at <= now)),
             Happening::CopiesTurn(life) if life == me.incarnation => {
-                let changes = process.view().map(|view| wishes(view, me, node.reach, self.proves_learners));
+                let changes =
+                    process.view().map(|view| wishes(view, me, [node.reach, node.damaged], self.proves_learners));
                 changes.into_iter().flatten().for_each(|change| process.propose(now, change));
                 self.schedule(now + COPIES_INTERVAL, index, Happening::CopiesTurn(life));
             }
@@ -310,14 +313,14 @@ pub fn address(index: usize) -> SocketAddr {
 }
 
 /// What the copies on node `me` would ask for, if learners caught up at once.
-fn wishes(view: &View, me: Peer, reach: Option<(Epoch, Lsn)>, proves: bool) -> Vec<ShardChange> {
+fn wishes(view: &View, me: Peer, [reach, damaged]: [Option<(Epoch, Lsn)>; 2], proves: bool) -> Vec<ShardChange> {
     let mut changes = Vec::new();
     for (&shard, config) in &view.shards {
         let version = config.version;
         if config.primary == Some(me) && proves {
             changes.extend(config.learners.iter().map(|&learner| ShardChange::Prove { shard, version, learner }));
         } else if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
-            changes.push(ShardChange::Offer { shard, version, from: me, reach });
+            changes.push(ShardChange::Offer { shard, version, from: me, reach, damaged });
         }
     }
     changes

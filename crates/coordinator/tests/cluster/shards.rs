@@ -75,6 +75,23 @@ fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
 }
 
 #[test]
+fn a_shard_waits_for_a_damaged_copy_rather_than_be_lost_or_go_on_from_an_old_one() {
+    for others in [None, Some((Epoch(1), Lsn(1)))] {
+        let mut cluster = cluster_with(CHARTER);
+        kill_and_bury(&mut cluster, &[5, 6, 7]);
+        (5..8).for_each(|index| cluster.nodes[index].reach = others);
+        cluster.restart(6);
+        cluster.restart(7);
+        (cluster.nodes[5].reach, cluster.nodes[5].damaged) = (None, Some((Epoch(1), Lsn(5))));
+        cluster.restart(5);
+        cluster.run_for(ms(5000));
+        assert_eq!((cluster.shard(5).primary, cluster.shard(5).lost), (None, false));
+        (cluster.nodes[5].reach, cluster.nodes[5].damaged) = (Some((Epoch(1), Lsn(6))), None);
+        cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(5)));
+    }
+}
+
+#[test]
 fn with_memory_durability_too_the_furthest_disk_leads_without_an_operator() {
     let mut cluster = cluster_with(Charter { durability: Durability::Memory, ..CHARTER });
     cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));

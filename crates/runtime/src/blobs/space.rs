@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const RESERVE_RATIO: u64 = 16;
 const MIN_RESERVE_BYTES: u64 = 64 << 20;
 const MAX_RESERVE_BYTES: u64 = 512 << 20;
+/// Each blob takes an inode. Once few are left they count as room, at the rate at which this many make the reserve.
+const RESERVE_INODES: u64 = 128;
+const FEW_INODES: u64 = 4 * RESERVE_INODES;
 /// Nodes that share a disk may all find room for a blob at once. Unless this many would fit, each takes it by steps.
 const MOST_RIVALS: i128 = 64;
 const STEPS_PER_RESERVE: u64 = 64;
@@ -38,8 +41,10 @@ impl Space {
         let status = statvfs(&self.folder).ok().filter(|status| status.f_blocks > 0)?;
         let [total_bytes, free_bytes] = [status.f_blocks, status.f_bavail].map(|it| it.saturating_mul(status.f_frsize));
         let reserve_bytes = (total_bytes / RESERVE_RATIO).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
-        let space =
-            DiskSpace { disk: self.disk, free_bytes, queued_bytes: self.queued_bytes.load(Relaxed), reserve_bytes };
+        let has_few_inodes = status.f_files > 0 && status.f_favail < FEW_INODES;
+        let inode_bytes = if has_few_inodes { status.f_favail * reserve_bytes / RESERVE_INODES } else { u64::MAX };
+        let (free_bytes, queued_bytes) = (free_bytes.min(inode_bytes), self.queued_bytes.load(Relaxed));
+        let space = DiskSpace { disk: self.disk, free_bytes, queued_bytes, reserve_bytes, rewrite_bytes: 0 };
         self.is_tight.store(space.room_bytes(Need::Data) < TIGHT_BYTES, Relaxed);
         Some(space)
     }

@@ -88,13 +88,13 @@ impl Folder {
     }
 
     /// The node will take what it finds to be lasting, but a killed process leaves unsynced writes. So each file is
-    /// synced as it is read.
+    /// synced first, and read from the disk: after a failed sync, the cache may have what the disk has not.
     pub fn load(&self, volume: Volume) -> Result<Files, Error> {
         let folder = self.volume(volume);
         let load = |name: String| {
             let path = folder.join(&name);
             File::open(&path).and_then(|file| file.sync_data()).at(&path)?;
-            Ok((name, fs::read(&path).at(&path)?.into()))
+            Ok((name, super::scrub::read(&path).at(&path)?))
         };
         list(&folder).at(&folder)?.into_iter().map(load).collect()
     }

@@ -5,12 +5,14 @@ pub mod direct;
 mod cached;
 mod folder;
 mod growing;
+mod scrub;
 mod volume;
 mod writer;
 
 use std::{io, path::Path};
 
 pub use folder::{Folder, check_folder, check_format, list, sync_folder};
+pub use scrub::LogScrubber;
 pub use volume::VolumeWriter;
 
 use crate::Error;

@@ -12,7 +12,8 @@ const AMPLE_BYTES: u64 = 100 * RESERVE_BYTES;
 const FULL_BYTES: u64 = 2 * RESERVE_BYTES;
 
 fn measure(sim: &mut Simulation, host: HostId, disk: usize, free_bytes: u64) {
-    let space = DiskSpace { disk: disk as u64, free_bytes, queued_bytes: 0, reserve_bytes: RESERVE_BYTES };
+    let space =
+        DiskSpace { disk: disk as u64, free_bytes, queued_bytes: 0, reserve_bytes: RESERVE_BYTES, rewrite_bytes: 0 };
     sim.strike(Fault::MeasureDisk(host, space));
 }
 

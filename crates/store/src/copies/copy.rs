@@ -2,12 +2,13 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use upwell_protocol::replication::{Body, Message, Position};
+use upwell_protocol::replication::{Body, Mending, Message, Position};
 use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time};
 
-use super::disk::{Scribe, Wal};
+use super::disk::{Found, Scribe, Wal};
 use super::holdings::{Holdings, Presence};
 use super::log::{Log, Progress, Snapshot};
+use super::remains::{Remains, Source};
 use super::{Event, Limits, follower::Follower, primary::Primary};
 
 enum Role {
@@ -21,6 +22,8 @@ pub struct ShardCopy {
     shard: ShardId,
     limits: Limits,
     log: Log,
+    /// What is sound of a damaged log. It is kept only while `log` is empty.
+    remains: Option<Remains>,
     holdings: Holdings,
     role: Role,
     pub scribe: Scribe,
@@ -29,21 +32,61 @@ pub struct ShardCopy {
 impl ShardCopy {
     pub fn empty(shard: ShardId, limits: Limits) -> Self {
         let (log, scribe) = (Log::new(Snapshot::EMPTY), Scribe::new(shard, limits));
-        Self { shard, limits, log, holdings: Holdings::default(), role: Role::Idle, scribe }
-    }
-
-    pub fn recovered(shard: ShardId, log: Log, limits: Limits) -> Self {
-        Self { log, scribe: Scribe::recovered(shard, limits), ..Self::empty(shard, limits) }
+        Self { shard, limits, log, remains: None, holdings: Holdings::default(), role: Role::Idle, scribe }
     }
 
     pub fn found_blob(&mut self, blob: BlobId) {
         self.holdings.found(blob);
     }
 
-    /// Call once all blobs are found. An entry whose attachment is not among them was torn, like one that is cut short.
-    pub fn finish_recovery(&mut self) {
+    /// Call once all blobs are found.
+    pub fn recover(&mut self, found: Found) {
+        match found {
+            Found::Intact(log, needs_from) => {
+                self.take_up(log);
+                self.scribe = Scribe::intact(self.shard, self.limits, &mut self.log, needs_from);
+            }
+            Found::Damaged(remains) => {
+                self.remains = Some(remains);
+                self.mend();
+            }
+        }
+    }
+
+    /// An entry whose attachment is not here was torn, like one that is cut short.
+    fn take_up(&mut self, log: Log) {
+        self.log = log;
         self.log.note_attachments(&self.holdings);
         self.log.keep_only_whole();
+    }
+
+    fn mend(&mut self) {
+        if let Some(log) = self.remains.as_ref().and_then(Remains::assemble) {
+            self.take_up(log);
+            (self.remains, self.scribe) = (None, Scribe::mended(self.shard, self.limits));
+        }
+    }
+
+    pub fn remains(&self) -> Option<&Remains> {
+        self.remains.as_ref()
+    }
+
+    /// Returns what to say back.
+    pub fn handle_mending(&mut self, message: Mending) -> Option<Mending> {
+        let max_bytes = self.limits.message_bytes;
+        match message {
+            Mending::Want { gap, tip, snapshots } => Some(match &self.remains {
+                Some(remains) => remains.answer(gap, tip, &snapshots, max_bytes),
+                None => self.log.answer(gap, tip, &snapshots, max_bytes),
+            }),
+            // A follower has told its primary that it has nothing.
+            Mending::Have { entries, chunks } => {
+                let remains = self.remains.as_mut().filter(|_| matches!(self.role, Role::Idle))?;
+                let has_grown = remains.add(entries, chunks);
+                self.mend();
+                self.remains.as_ref().filter(|_| has_grown).map(Remains::request)
+            }
+        }
     }
 
     pub fn is_keeping(&self, blob: BlobId) -> bool {
@@ -60,7 +103,7 @@ impl ShardCopy {
     }
 
     pub fn bytes(&self) -> usize {
-        self.log.base().tables.len() + self.log.bytes_after(0)
+        self.log.bytes()
     }
 
     pub fn wants_snapshot(&self) -> bool {
@@ -102,6 +145,7 @@ impl ShardCopy {
         } else {
             Role::Idle
         };
+        self.remains.take_if(|_| leads);
     }
 
     pub fn handle_message(&mut self, from: Peer, message: Message, events: &mut Vec<Event>) {
@@ -112,6 +156,7 @@ impl ShardCopy {
             }
             (Role::Follower(follower), Body::ToFollower(body)) if epoch == follower.epoch() => {
                 follower.handle_message(enrolment, body, &mut self.log, &mut self.holdings, events);
+                self.remains.take_if(|_| self.log.tip() != Position::ORIGIN);
             }
             _ => {}
         }
@@ -186,7 +231,7 @@ impl ShardCopy {
                 primary.take_sync_request()
             }
             Role::Follower(follower) => {
-                follower.poll(progress, self.scribe.keeps_up(), events);
+                follower.poll(progress, self.scribe.steps_towards_whole(), events);
                 follower.take_sync_request()
             }
             Role::Idle => false,

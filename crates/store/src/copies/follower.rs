@@ -16,6 +16,7 @@ pub struct Follower {
     /// How far the log is known to be the primary's. What lies beyond may be left from an earlier epoch.
     agreed: Option<u64>,
     told: Progress,
+    told_steps: u64,
     is_sync_wanted: bool,
     /// Entries have come since the last receipt.
     grown: bool,
@@ -61,6 +62,7 @@ impl Follower {
             version: config.version,
             agreed: None,
             told: Progress::NONE,
+            told_steps: 0,
             is_sync_wanted: false,
             grown: false,
             answer: Answer::default(),
@@ -119,13 +121,15 @@ impl Follower {
         take(&mut self.is_sync_wanted)
     }
 
-    /// While `disk_keeps_up`, entries are answered only once they reach a mark, so that each mark costs one receipt.
-    pub fn poll(&mut self, progress: Progress, disk_keeps_up: bool, events: &mut Vec<Event>) {
-        self.answer.due |= progress != self.told || (self.grown && !disk_keeps_up);
+    /// `steps` are those of a disk that has yet to have the whole copy. Once it has, entries are answered only as they
+    /// reach a mark, so that each mark costs one receipt.
+    pub fn poll(&mut self, progress: Progress, steps: Option<u64>, events: &mut Vec<Event>) {
+        self.answer.due |= progress != self.told || steps.is_some_and(|steps| self.grown || steps != self.told_steps);
         if let Some(receipt) = self.answer.take(self.agreed.unwrap_or(0)) {
-            (self.told, self.grown) = (progress, false);
+            let steps = steps.unwrap_or(self.told_steps);
+            (self.told, self.told_steps, self.grown) = (progress, steps, false);
             let (Progress { mirrored, durable }, version) = (progress, self.version);
-            self.channel.tell_primary(ToPrimary::Entries { receipt, mirrored, durable, version }, events);
+            self.channel.tell_primary(ToPrimary::Entries { receipt, mirrored, durable, version, steps }, events);
         }
         for (at, to) in self.readers.extract_if(.., |(at, _)| *at <= progress.durable) {
             events.push(Event::Attest { to, attestation: Attestation { shard: self.channel.shard, at } });

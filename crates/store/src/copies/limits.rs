@@ -33,6 +33,9 @@ pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
 /// Attestations that a follower may owe. Any more are not given, and their readers hear from the primary instead.
 pub const ATTESTATIONS_OWED: usize = 64;
 
+/// How many nodes are asked at a time for pieces of a damaged copy, beside those that are known to have had one.
+pub const STRANGERS_ASKED: usize = 8;
+
 /// What can be set. A simulation shrinks the sizes, so that short runs reach chunking, snapshots and the removal of
 /// segments.
 #[derive(Clone, Copy, Debug)]

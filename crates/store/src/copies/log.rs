@@ -140,6 +140,10 @@ impl Log {
         self.slots.range(self.slots_through(index)..).map(|slot| &slot.entry)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.base.tables.len() + self.bytes_after(0)
+    }
+
     /// The weight of the entries that follow `index`.
     pub fn bytes_after(&self, index: u64) -> usize {
         self.slots.get(self.slots_through(index)).map_or(0, |slot| self.end_offset() - slot.offset)

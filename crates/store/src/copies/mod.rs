@@ -15,6 +15,8 @@
 //! A blob is on every copy before a record that names it is saved. It may get there first, or travel with the record as
 //! an *attachment* of its entry: see `primary/attachments.rs`.
 //!
+//! A copy that is found damaged is left to the primary to replace. If there is none, it is mended: see `remains.rs`.
+//!
 //! With `memory` durability there is an earlier mark too. A record is *mirrored* once the same copies have handed it to
 //! their kernels. It is then lost only if all of them lose power before they sync, and even so what is saved stays.
 
@@ -26,6 +28,7 @@ mod holdings;
 mod limits;
 mod log;
 mod primary;
+mod remains;
 #[cfg(test)]
 mod tests;
 mod timer;
@@ -36,12 +39,13 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::{
-    BlobId, Durability, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
-    replication::{Message, Position, SaveCondition},
+    BlobId, DiskSpace, Durability, Epoch, Files, Lsn, Peer, Set, ShardChange, ShardId, Time, View, earliest,
+    replication::{Body, Mending, Message, Position, SaveCondition},
 };
 
-pub use self::disk::{Piece as LogPiece, format_of};
-use self::{copy::ShardCopy, disk::Wal, timer::Timer};
+use self::disk::{Found, Recovered, Wal};
+pub use self::disk::{Piece as LogPiece, format_of, has_damage};
+use self::{copy::ShardCopy, limits::STRANGERS_ASKED, timer::Timer};
 pub use self::{event::Event, limits::Limits, log::Contents};
 
 /// What [`Copies::append`] returns to a caller that has yet to see its [`Event::Demoted`].
@@ -54,9 +58,12 @@ pub struct Copies {
     view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
     wal: Wal,
+    /// The files that were found may have held any copy.
+    is_unreadable: bool,
     /// One for each shard that has no primary and is waiting to hear what this node has.
     offers: Vec<ShardChange>,
     offer_timer: Timer,
+    askings: usize,
     outbox: Vec<Event>,
     due: Option<Time>,
 }
@@ -67,21 +74,24 @@ impl Copies {
     }
 
     pub fn with_limits(me: Peer, files: Files, blobs_on_disk: &[BlobId], now: Time, limits: Limits) -> Self {
-        let (wal, logs) = Wal::open(files, limits);
-        let mut copies: BTreeMap<_, _> =
-            logs.into_iter().map(|(shard, log)| (shard, ShardCopy::recovered(shard, log, limits))).collect();
+        let (wal, Recovered { copies: found, is_unreadable }) = Wal::open(files, limits);
+        let mut copies = BTreeMap::new();
         for &blob in blobs_on_disk {
             copies.entry(blob.owner()).or_insert_with(|| ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
         }
-        copies.values_mut().for_each(ShardCopy::finish_recovery);
+        for (shard, found) in found {
+            copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, limits)).recover(found);
+        }
         Self {
             me,
             limits,
             view: None,
             copies,
             wal,
+            is_unreadable,
             offers: Vec::new(),
             offer_timer: Timer::default(),
+            askings: 0,
             outbox: Vec::new(),
             due: Some(now),
         }
@@ -101,8 +111,7 @@ impl Copies {
                 self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
             }
             if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
-                let reach = self.copies.get(&shard).and_then(ShardCopy::reach);
-                offers.push(ShardChange::Offer { shard, version: config.version, from: me, reach });
+                offers.push(self.offer(shard, config.version));
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, charter, config, &mut self.outbox);
@@ -110,10 +119,21 @@ impl Copies {
             if !listed && (at_full_strength || config.lost) {
                 copy.release_blobs(&mut self.outbox);
                 self.copies.remove(&shard);
+                self.wal.forget(shard);
             }
         }
-        // A damaged log that a shard is waiting for may be all that is left of it.
-        self.wal.spare_found_files(offers.iter().any(|offer| matches!(offer, ShardChange::Offer { reach: None, .. })));
+        self.set_offers(now, offers);
+    }
+
+    fn offer(&self, shard: ShardId, version: u64) -> ShardChange {
+        let copy = self.copies.get(&shard);
+        let reach = copy.and_then(ShardCopy::reach);
+        let saved = copy.and_then(ShardCopy::remains).map(|remains| remains.saved());
+        let saved = saved.or((self.is_unreadable && reach.is_none()).then_some(Position::ORIGIN));
+        ShardChange::Offer { shard, version, from: self.me, reach, damaged: saved.map(|at| (at.epoch, at.lsn)) }
+    }
+
+    fn set_offers(&mut self, now: Time, offers: Vec<ShardChange>) {
         if offers != self.offers {
             self.outbox.extend(offers.iter().cloned().map(Event::Propose));
             self.offers = offers;
@@ -124,10 +144,32 @@ impl Copies {
 
     /// A message that is ahead of this node's view is dropped: both ends speak up when the view arrives.
     pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        if let Some(copy) = self.copies.get_mut(&message.shard) {
-            copy.handle_message(from, message, &mut self.outbox);
-            self.due = Some(now);
+        let Some(copy) = self.copies.get_mut(&message.shard) else { return };
+        self.due = Some(now);
+        let Body::Mending(mending) = message.body else { return copy.handle_message(from, message, &mut self.outbox) };
+        let was_damaged = copy.remains().is_some();
+        self.outbox.extend(copy.handle_mending(mending).map(|answer| send_mending(from, message.shard, answer)));
+        if was_damaged && copy.remains().is_none() {
+            let offers =
+                self.offers.iter().map(ShardChange::subject).map(|(shard, version)| self.offer(shard, version));
+            self.set_offers(now, offers.collect());
         }
+    }
+
+    /// Some file of the log is damaged. The copies are whole in memory, so they are written again.
+    pub fn handle_log_damaged(&mut self, now: Time) {
+        self.wal.handle_damage();
+        self.due = Some(now);
+    }
+
+    pub fn handle_space(&mut self, now: Time, space: DiskSpace) {
+        self.wal.handle_space(space);
+        self.due = Some(now);
+    }
+
+    /// The room that it would take to rewrite every copy, or to finish doing so.
+    pub fn rewrite_bytes(&self) -> u64 {
+        self.copies.values().map(|copy| copy.bytes().saturating_sub(copy.scribe.rewritten_bytes()) as u64).sum()
     }
 
     /// A hint that recent messages to `address` may be lost.
@@ -226,9 +268,9 @@ impl Copies {
         self.copies.get(&shard).is_some_and(ShardCopy::wants_snapshot)
     }
 
-    /// Whether the shard's snapshot and log are together large enough to be worth making smaller.
-    pub fn is_large(&self, shard: ShardId) -> bool {
-        self.copies.get(&shard).is_some_and(|copy| copy.bytes() > self.limits.snapshot_after_bytes)
+    /// The size of the shard's snapshot and log, if they are together large enough to be worth making smaller.
+    pub fn bytes_if_large(&self, shard: ShardId) -> Option<usize> {
+        self.copies.get(&shard).map(ShardCopy::bytes).filter(|bytes| *bytes > self.limits.snapshot_after_bytes)
     }
 
     /// Those of which this node has a copy.
@@ -334,6 +376,7 @@ impl Copies {
         }
         if self.offer_timer.fires(now, !self.offers.is_empty()) {
             events.extend(self.offers.iter().cloned().map(Event::Propose));
+            self.ask_for_pieces(events);
         }
         if durability != Durability::None {
             self.poll_disk(now, durability, events);
@@ -346,15 +389,42 @@ impl Copies {
         self.due
     }
 
+    /// Any node may still have a copy that it was relieved of, so a few others are asked each time too, in turn.
+    fn ask_for_pieces(&mut self, events: &mut Vec<Event>) {
+        let Some(view) = &self.view else { return };
+        self.askings += 1;
+        for (shard, _) in self.offers.iter().map(ShardChange::subject) {
+            let Some(remains) = self.copies.get(&shard).and_then(ShardCopy::remains) else { continue };
+            let first = self.askings * STRANGERS_ASKED % view.members.len().max(1);
+            let strangers = view.members.keys().skip(first).chain(view.members.keys()).take(STRANGERS_ASKED);
+            let nodes = BTreeSet::from_iter(view.shards[&shard].last_proven.keys().chain(strangers));
+            let others = nodes.into_iter().filter(|node| **node != self.me.node).filter_map(|node| view.living(*node));
+            events.extend(others.map(|other| send_mending(other.peer, shard, remains.request())));
+        }
+    }
+
     fn poll_disk(&mut self, now: Time, durability: Durability, events: &mut Vec<Event>) {
         self.wal.write(now, durability, events);
+        // A damaged log may be all that is left of a shard.
+        let is_awaited = self.offers.iter().any(|offer| matches!(offer, ShardChange::Offer { reach: None, .. }));
+        self.wal.spare_found_files(is_awaited || self.copies.values().any(|copy| copy.remains().is_some()));
         self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
     }
 }
 
 /// The copies that a node would find in these files, if it started now.
 pub fn read_logs(files: Files) -> BTreeMap<ShardId, Contents> {
-    Wal::open(files, Limits::default()).1.into_iter().map(|(shard, log)| (shard, log.contents())).collect()
+    let contents = |found| match found {
+        Found::Intact(log, _) => Some(log.contents()),
+        Found::Damaged(remains) => remains.assemble().map(|log| log.contents()),
+    };
+    let found = Wal::open(files, Limits::default()).1.copies;
+    found.into_iter().filter_map(|(shard, found)| Some((shard, contents(found)?))).collect()
+}
+
+fn send_mending(to: Peer, shard: ShardId, mending: Mending) -> Event {
+    let message = Message { shard, epoch: Epoch::default(), enrolment: 0, body: Body::Mending(mending) };
+    Event::Send { to: to.address, message }
 }
 
 /// How many copies a shard has when it can gain no more. Until then, one that it has dropped may be wanted back.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
-use upwell_protocol::{Duration, Epoch, ShardId, Time, codec};
+use upwell_protocol::{Duration, Epoch, Need, ShardId, Time, codec};
 use upwell_store::tables::Tables;
 
 use crate::context::Context;
@@ -12,6 +12,8 @@ use crate::{Output, Replay};
 /// How often tables that are changing are looked at, to see whether they have shrunk well below their last snapshot.
 /// Left to the log's own growth, a shard that has gone quiet would keep that snapshot for ever.
 const TIDY_GAP: Duration = Duration::from_secs(5);
+/// A snapshot that is made for the sake of room is used only if it frees at least one part in this many.
+const LEAST_GAIN_RATIO: usize = 8;
 /// No entry is encoded in less.
 const LEAST_ENTRY_BYTES: usize = 16;
 
@@ -22,28 +24,47 @@ pub(crate) struct Snapshots {
     tidy_at: Option<Time>,
     /// One is being made from the log, on another thread.
     is_replaying: bool,
+    /// The size beyond which that one is not worth writing.
+    worth_bytes: usize,
+    /// A request has had to wait for room since the tables were last looked at.
+    is_room_wanted: bool,
 }
 
 impl Snapshots {
     pub fn new(epoch: Epoch, entries: usize, now: Time) -> Self {
-        Snapshots { epoch, entries, tidy_at: Some(now + TIDY_GAP), is_replaying: false }
+        Snapshots {
+            epoch,
+            entries,
+            tidy_at: Some(now + TIDY_GAP),
+            is_replaying: false,
+            worth_bytes: usize::MAX,
+            is_room_wanted: false,
+        }
     }
 
     pub fn handle_change(&mut self, now: Time) {
         self.tidy_at.get_or_insert(now + TIDY_GAP);
     }
 
+    /// Values that have been dropped keep their room in the log until the next snapshot.
+    pub fn want_room(&mut self, now: Time) {
+        self.is_room_wanted = true;
+        self.tidy_at = self.tidy_at.map(|_| now);
+    }
+
     pub fn handle_flushed(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
         if cx.copies.wants_snapshot(shard) {
-            self.take(cx, shard, tables);
+            self.take(cx, shard, tables, usize::MAX);
         }
     }
 
     pub fn handle_made(&mut self, cx: &mut Context, shard: ShardId, epoch: Epoch, at: Position, tables: Bytes) {
         if epoch == self.epoch {
             self.is_replaying = false;
-            self.handle_change(cx.now);
-            cx.copies.snapshot(cx.now, shard, Some(at), tables);
+            if tables.len() <= self.worth_bytes {
+                self.handle_change(cx.now);
+                cx.copies.snapshot(cx.now, shard, Some(at), tables);
+            }
         }
     }
 
@@ -56,9 +77,18 @@ impl Snapshots {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
-        let is_due = self.tidy_at.take_if(|at| *at <= cx.now).is_some();
-        if is_due && 2 * tables.entry_count() <= self.entries && cx.copies.is_large(shard) {
-            self.take(cx, shard, tables);
+        if self.tidy_at.take_if(|at| *at <= cx.now).is_none() {
+            return;
+        }
+        if self.is_replaying {
+            return self.handle_change(cx.now);
+        }
+        let is_room_wanted = std::mem::take(&mut self.is_room_wanted);
+        let Some(bytes) = cx.copies.bytes_if_large(shard) else { return };
+        if 2 * tables.entry_count() <= self.entries {
+            self.take(cx, shard, tables, usize::MAX);
+        } else if is_room_wanted || cx.disks.shortage(cx.view, shard, bytes as u64, Need::Log).is_some() {
+            self.take(cx, shard, tables, bytes - bytes / LEAST_GAIN_RATIO);
         }
     }
 
@@ -67,11 +97,11 @@ impl Snapshots {
     }
 
     /// Encoding the tables as they stand is several times cheaper than replaying the log, but holds up the node.
-    fn take(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
+    fn take(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables, worth_bytes: usize) {
         if self.is_replaying {
             return;
         }
-        self.entries = tables.entry_count();
+        (self.entries, self.worth_bytes) = (tables.entry_count(), worth_bytes);
         let max_bytes = cx.copies.limits().snapshot_after_bytes;
         let may_fit = self.entries * LEAST_ENTRY_BYTES <= max_bytes;
         if let Some(bytes) = may_fit.then(|| codec::encode_within(tables, max_bytes)).flatten() {

@@ -53,6 +53,9 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
         caller.short_since = None;
         return Ruling::Serve;
     }
+    if caller.short_since.is_none() {
+        desk.ledger.snapshots.want_room(cx.now);
+    }
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
     if !is_routine && cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE {
@@ -125,6 +128,7 @@ fn shortage_for(cx: &Context, desk: &Desk, value: &Value, need: Need) -> Option<
         Some(blob) if let Some(is_copied) = desk.keeper.progress(blob) => {
             lack(0, Need::Upkeep).filter(|_| !is_copied).and_then(|_| lack(bytes_of(value), Need::Upkeep))
         }
+        None if need == Need::Data => lack(bytes_of(value), Need::Log),
         _ => lack(bytes_of(value), need),
     }
 }
@@ -143,7 +147,8 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
                 _ => false,
             };
             let size_bytes = spec.args.len() as u64;
-            cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need_of(size_bytes)).filter(|_| may_refuse)
+            let need = if size_bytes > TRIFLE_BYTES { Need::Log } else { Need::Control };
+            cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need).filter(|_| may_refuse)
         }
         Op::Put { value, kind, .. } if *kind != PutKind::Code || value.blob().is_some() => {
             shortage_for(cx, desk, value, need_of(bytes_of(value)))

@@ -3,17 +3,21 @@
 //! The log is a series of segments, each a series of frames, each a series of [`Piece`]s. A copy's new entries are
 //! written as they come. Now and then the copy is also *rewritten*: its snapshot and entries are written out again, a
 //! little with each sync, and an anchor then declares that it needs nothing older. That one mechanism stores a new
-//! snapshot, moves an idle shard out of old segments, and makes what was found at start-up durable.
+//! snapshot, moves an idle shard out of old segments, and leaves damage behind. It waits until there is room for it.
 
 mod frame;
 mod recovery;
 mod scribe;
 mod wal;
 
-use serde::{Deserialize, Serialize};
-use upwell_protocol::ShardId;
-use upwell_protocol::replication::{Chunk, Entry, Position};
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use upwell_protocol::replication::{Chunk, Entry, Position};
+use upwell_protocol::{Files, ShardId};
+
+pub use self::recovery::{Found, Recovered, has_damage};
 pub use self::{scribe::Scribe, wal::Wal};
 
 /// A place in the write-ahead log. Addresses only rise, so they serve as the tickets of syncs.
@@ -40,14 +44,31 @@ impl Address {
 /// A rewrite is named by the address at which it began.
 #[derive(Serialize, Deserialize)]
 pub enum Piece {
-    Entry { shard: ShardId, after: Position, entry: Entry },
-    Chunk { shard: ShardId, rewrite: Address, chunk: Chunk },
-    Anchor { shard: ShardId, rewrite: Address },
+    Entry {
+        shard: ShardId,
+        after: Position,
+        entry: Entry,
+    },
+    Chunk {
+        shard: ShardId,
+        rewrite: Address,
+        chunk: Chunk,
+    },
+    Anchor {
+        shard: ShardId,
+        rewrite: Address,
+    },
+    /// Ends every frame: how far each copy reaches with it. So what damage has cost each is known from any later frame.
+    Tips(Vec<(ShardId, Position)>),
 }
 
 /// The version of the format in which this file was begun, if it is a segment that begins with a sound frame.
 pub fn format_of(name: &str, bytes: &[u8]) -> Option<u32> {
     frame::read(bytes, Address::start_of(segment_number(name)?)).map(|frame| frame.version)
+}
+
+fn segments(files: Files) -> BTreeMap<u32, Bytes> {
+    files.into_iter().filter_map(|(name, bytes)| Some((segment_number(&name)?, bytes))).collect()
 }
 
 fn segment_name(segment: u32) -> String {

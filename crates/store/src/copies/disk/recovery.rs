@@ -1,35 +1,83 @@
 //! Reads the copies back at start-up.
 //!
 //! Where a sound frame is wanting there is a *hole*. If a later frame of the same life says that the place was synced,
-//! the hole is damage: it may have held any shard's last entries, so every copy anchored before it is given up rather
-//! than passed off as a shorter log. Otherwise it is a torn write, and that life acknowledged nothing from there on.
+//! the hole is damage: it may have held any shard's last entries. But the last frame says how far each copy reached, so
+//! none is passed off as a shorter log. Otherwise it is a torn write, and that life acknowledged nothing from there on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use upwell_protocol::replication::{Chunk, Entry, Position};
-use upwell_protocol::{ShardId, codec};
+use upwell_protocol::{Files, ShardId, codec};
 
 use super::frame::{self, Frame, HEADER_BYTES};
 use super::{Address, Piece};
 use crate::copies::log::{Log, Snapshot};
+use crate::copies::remains::Remains;
 
-pub fn recover(segments: &BTreeMap<u32, Bytes>) -> BTreeMap<ShardId, Log> {
+#[derive(Default)]
+pub struct Recovered {
+    pub copies: BTreeMap<ShardId, Found>,
+    /// There are files, but they do not even say which copies they held.
+    pub is_unreadable: bool,
+}
+
+pub enum Found {
+    /// It needs nothing before this address, and no damage follows that.
+    Intact(Log, Address),
+    /// Damage lies among its pieces, though it may have struck none of them.
+    Damaged(Remains),
+}
+
+pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<ShardId, Position>) {
     let (frames, holes) = scan(segments);
-    let synced_by_life: BTreeMap<u32, Address> =
-        frames.iter().map(|(_, frame)| (frame.header.life, frame.header.synced)).collect();
-    let (damage, tears): (Vec<Address>, Vec<Address>) = holes
-        .into_iter()
-        .partition(|&hole| synced_by_life.range(..=hole.segment).next_back().is_some_and(|(_, &synced)| synced > hole));
+    let synced_by_life = synced_by_life(&frames);
+    let (damage, tears): (Vec<_>, Vec<_>) =
+        holes.into_iter().partition(|&hole| hole < synced_in(&synced_by_life, hole));
     let mut last_damage = damage.last().copied();
-    let mut shards = BTreeMap::new();
+    let (mut shards, mut tips) = (BTreeMap::new(), None);
     for (at, frame) in frames {
         let torn_off = tears.iter().any(|tear| (Address::start_of(frame.header.life)..at).contains(tear));
-        if !torn_off && (frame.version != codec::FORMAT_VERSION || sort(at, frame.payload, &mut shards).is_none()) {
-            last_damage = last_damage.max(Some(at));
+        let mut sort = || sort(at, frame.payload, &mut shards, &mut tips);
+        if !torn_off && (frame.version != codec::FORMAT_VERSION || sort().is_none()) {
+            (last_damage, tips) = (last_damage.max(Some(at)), None);
         }
     }
-    shards.into_iter().filter_map(|(shard, pieces)| Some((shard, pieces.assemble(last_damage)?))).collect()
+    let is_unreadable = tips.is_none() && !segments.is_empty();
+    let mut tips = BTreeMap::from_iter(tips.unwrap_or_default());
+    tips.keys().for_each(|shard| _ = shards.entry(*shard).or_default());
+    let mut copies = BTreeMap::new();
+    for (shard, pieces) in shards {
+        let tip = tips.get(&shard).copied();
+        let start = pieces.anchored.filter(|&start| last_damage < Some(start));
+        if let Some(start) = start
+            && let Some(log) = pieces.assemble(start).filter(|log| Some(log.tip()) >= tip)
+        {
+            tips.insert(shard, log.tip());
+            // A removal beyond what its life says is synced would look like a tear.
+            copies.insert(shard, Found::Intact(log, start.min(synced_in(&synced_by_life, start))));
+        } else if let Some(tip) = tip {
+            copies.insert(shard, Found::Damaged(pieces.into_remains(tip)));
+        }
+    }
+    (Recovered { copies, is_unreadable }, tips)
+}
+
+/// Whether these consecutive files of a log lack anything that they say was synced.
+pub fn has_damage(files: Files) -> bool {
+    let segments = super::segments(files);
+    let (frames, holes) = scan(&segments);
+    let synced_by_life = synced_by_life(&frames);
+    holes.into_iter().any(|hole| hole < synced_in(&synced_by_life, hole))
+}
+
+fn synced_by_life(frames: &[(Address, Frame)]) -> BTreeMap<u32, Address> {
+    frames.iter().map(|(_, frame)| (frame.header.life, frame.header.synced)).collect()
+}
+
+/// How far the life that wrote at this address says that it was synced.
+fn synced_in(synced_by_life: &BTreeMap<u32, Address>, at: Address) -> Address {
+    synced_by_life.range(..=at.segment).next_back().map_or(Address::default(), |(_, synced)| *synced)
 }
 
 /// Every sound frame, and the start of every hole, both in order.
@@ -60,7 +108,12 @@ fn scan(segments: &BTreeMap<u32, Bytes>) -> (Vec<(Address, Frame<'_>)>, Vec<Addr
 }
 
 /// `None` if the frame says what no writer would, which is damage whatever its checksum.
-fn sort(at: Address, mut payload: &[u8], shards: &mut BTreeMap<ShardId, Pieces>) -> Option<()> {
+fn sort(
+    at: Address,
+    mut payload: &[u8],
+    shards: &mut BTreeMap<ShardId, Pieces>,
+    tips: &mut Option<Vec<(ShardId, Position)>>,
+) -> Option<()> {
     while !payload.is_empty() {
         let piece;
         (piece, payload) = codec::decode_first(payload).ok()?;
@@ -69,6 +122,7 @@ fn sort(at: Address, mut payload: &[u8], shards: &mut BTreeMap<ShardId, Pieces>)
             Piece::Entry { shard, after, entry } => shards.entry(shard).or_default().entries.push((at, after, entry)),
             Piece::Chunk { shard, rewrite, chunk } => shards.entry(shard).or_default().chunks.push((rewrite, chunk)),
             Piece::Anchor { shard, rewrite } => shards.entry(shard).or_default().anchor(rewrite),
+            Piece::Tips(latest) => *tips = Some(latest),
         }
     }
     Some(())
@@ -90,11 +144,10 @@ impl Pieces {
     }
 
     /// The furthest log that the pieces make. Entries name their predecessors, so their order on disk does not matter.
-    fn assemble(self, last_damage: Option<Address>) -> Option<Log> {
-        let start = self.anchored.filter(|&start| last_damage < Some(start))?;
-        let base = join(self.chunks.into_iter().filter(|(rewrite, _)| *rewrite == start).map(|(_, chunk)| chunk))?;
-        let mut entries: BTreeMap<Position, (Position, Entry)> =
-            self.entries.into_iter().map(|(_, after, entry)| (entry.at, (after, entry))).collect();
+    fn assemble(&self, start: Address) -> Option<Log> {
+        let base = join(self.chunks.iter().filter(|(rewrite, _)| *rewrite == start).map(|(_, chunk)| chunk))?;
+        let mut entries: BTreeMap<Position, (Position, &Entry)> =
+            self.entries.iter().map(|(_, after, entry)| (entry.at, (*after, entry))).collect();
         let mut reachable = BTreeSet::from([base.at]);
         entries.retain(|&at, (after, _)| reachable.contains(after) && reachable.insert(at));
 
@@ -105,13 +158,20 @@ impl Pieces {
             at = after;
         }
         let mut log = Log::new(base);
-        chain.into_iter().rev().for_each(|entry| log.put(entry));
+        chain.into_iter().rev().for_each(|entry| log.put(entry.clone()));
         Some(log)
+    }
+
+    fn into_remains(self, tip: Position) -> Remains {
+        let mut remains = Remains::new(tip);
+        let entries = self.entries.into_iter().map(|(_, after, entry)| (after, entry)).collect();
+        remains.add(entries, self.chunks.into_iter().map(|(_, chunk)| chunk).collect());
+        remains
     }
 }
 
 /// `None` if some are gone, as happens to a deleted copy when its first segments are removed.
-fn join(chunks: impl Iterator<Item = Chunk>) -> Option<Snapshot> {
+fn join<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> Option<Snapshot> {
     let mut tables = Vec::new();
     for chunk in chunks {
         tables.extend_from_slice(&chunk.bytes);

@@ -19,6 +19,8 @@ pub struct Scribe {
     joined: bool,
     rewrite: Option<Rewrite>,
     wants_rewrite: bool,
+    /// How many parts of rewrites have been written. Each waits for the sync of the one before.
+    steps: u64,
     /// Frames that await their sync, each with the tip that it completes.
     tips: VecDeque<(Address, Position)>,
     durable: Position,
@@ -35,6 +37,8 @@ struct Rewrite {
     after: Position,
     entries: VecDeque<Entry>,
     last_frame: Option<Address>,
+    written_bytes: usize,
+    total_bytes: usize,
     /// New entries written since the last step. The next step matches them, so that it keeps pace with any load.
     credit_bytes: usize,
 }
@@ -48,6 +52,7 @@ impl Scribe {
             joined: false,
             rewrite: None,
             wants_rewrite: false,
+            steps: 0,
             tips: VecDeque::new(),
             durable: Position::ORIGIN,
             anchor: None,
@@ -55,8 +60,15 @@ impl Scribe {
         }
     }
 
-    /// What was read at start-up may never have been synced, so it is not durable until it has been rewritten.
-    pub fn recovered(shard: ShardId, limits: Limits) -> Self {
+    /// For a log that is whole on the disk from this address on. It is left as it is, so a start needs no room.
+    pub fn intact(shard: ShardId, limits: Limits, log: &mut Log, needs_from: Address) -> Self {
+        log.take_first_unwritten();
+        let (base, durable) = (log.base().at, log.tip());
+        Self { base, joined: true, durable, needs_from: Some(needs_from), ..Self::new(shard, limits) }
+    }
+
+    /// For a log that has been put together from pieces. It is not durable until it has been rewritten.
+    pub fn mended(shard: ShardId, limits: Limits) -> Self {
         Self { needs_from: Some(Address::default()), ..Self::new(shard, limits) }
     }
 
@@ -69,9 +81,14 @@ impl Scribe {
         self.tips.back().map_or(self.durable, |(_, tip)| *tip)
     }
 
-    /// Whether a new entry is durable after one sync.
-    pub fn keeps_up(&self) -> bool {
-        self.joined
+    /// `None` if a new entry is durable after one sync. Until then, this rises with the rewrite that it waits for.
+    pub fn steps_towards_whole(&self) -> Option<u64> {
+        (!self.joined).then_some(self.steps)
+    }
+
+    /// Of the rewrite that is under way.
+    pub fn rewritten_bytes(&self) -> usize {
+        self.rewrite.as_ref().map_or(0, |rewrite| rewrite.written_bytes)
     }
 
     pub fn needs_from(&self) -> Option<Address> {
@@ -103,17 +120,28 @@ impl Scribe {
             Some(after) => self.write_entries(after, log, wal),
             None => (self.joined, self.rewrite, self.wants_rewrite) = (false, None, true),
         }
-        if self.rewrite.is_none() && (self.wants_rewrite || self.base != log.base().at) {
+        let has_new_base = self.base != log.base().at;
+        let is_short = |rewrite: &Rewrite| !wal.has_room(rewrite.total_bytes.saturating_sub(rewrite.written_bytes));
+        let is_paused = self.rewrite.as_ref().is_some_and(is_short);
+        // A later snapshot may fit where the one that is being written does not.
+        let is_due =
+            if self.rewrite.is_none() { self.wants_rewrite || has_new_base } else { is_paused && has_new_base };
+        if is_due && wal.has_room(log.bytes()) {
             self.begin_rewrite(log, wal.end());
         }
-        if let Some(rewrite) = &mut self.rewrite
+        if let Some(rewrite) = self.rewrite.as_mut().filter(|rewrite| is_short(rewrite)) {
+            rewrite.credit_bytes = 0;
+        } else if let Some(rewrite) = &mut self.rewrite
             && rewrite.last_frame.is_none_or(|frame| wal.is_durable(frame))
-            && rewrite.step(self.shard, self.step_bytes, wal)
         {
-            self.anchor = Some((wal.end(), rewrite.start));
-            (self.rewrite, self.joined, grown) = (None, true, true);
+            self.steps += 1;
+            if rewrite.step(self.shard, self.step_bytes, wal) {
+                self.anchor = Some((wal.end(), rewrite.start));
+                (self.rewrite, self.joined, grown) = (None, true, true);
+            }
         }
         if self.joined && grown {
+            wal.note_tip(self.shard, log.tip());
             self.tips.push_back((wal.end(), log.tip()));
         }
     }
@@ -137,6 +165,8 @@ impl Scribe {
             after: log.base().at,
             entries: log.entries_after(0).cloned().collect(),
             last_frame: None,
+            written_bytes: 0,
+            total_bytes: log.bytes(),
             credit_bytes: 0,
         });
     }
@@ -152,6 +182,7 @@ impl Rewrite {
             let chunk = snapshot.chunk(*offset, budget);
             budget -= chunk.bytes.len();
             *offset += chunk.bytes.len();
+            self.written_bytes += chunk.bytes.len();
             wal.stage(&Piece::Chunk { shard, rewrite: self.start, chunk });
         }
         self.snapshot.take_if(|(snapshot, offset)| *offset == snapshot.tables.len());
@@ -159,6 +190,7 @@ impl Rewrite {
             && let Some(entry) = self.entries.pop_front()
         {
             budget = budget.saturating_sub(weight(&entry));
+            self.written_bytes += weight(&entry);
             let after = std::mem::replace(&mut self.after, entry.at);
             wal.stage(&Piece::Entry { shard, after, entry });
         }

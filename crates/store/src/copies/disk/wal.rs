@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{DiskOp, Durability, Duration, Files, ShardId, Time, codec, earliest};
+use upwell_protocol::replication::Position;
+use upwell_protocol::{DiskOp, DiskSpace, Durability, Duration, Files, Need, ShardId, Time, codec, earliest};
 
 use super::frame::{self, HEADER_BYTES, Header};
-use super::{Address, Piece, recovery, segment_name, segment_number};
+use super::{Address, Piece, Recovered, recovery, segment_name, segments};
 use crate::copies::limits::{BACKGROUND_SYNC_DELAY, SEAL_DELAY};
-use crate::copies::{Event, Limits, log::Log};
+use crate::copies::{Event, Limits};
 
 /// The log may span this many times what is live in it, and [`SLACK_SEGMENTS`] more, before old copies are rewritten.
 const SPAN_TO_LIVE_RATIO: usize = 3;
+/// The same in quarters, on a disk that is nearly full.
+const TIGHT_SPAN_QUARTERS: usize = 5;
 const SLACK_SEGMENTS: usize = 2;
 
 pub struct Wal {
@@ -25,6 +28,12 @@ pub struct Wal {
     /// Where the open frame will go.
     end: Address,
     open: Vec<u8>,
+    /// Frames that are yet to be written, each with its file.
+    closed: Vec<(String, Bytes)>,
+    tips: BTreeMap<ShardId, Position>,
+    /// Damage has been found before here.
+    sound_from: Address,
+    space: Option<DiskSpace>,
     /// Set while there are frames that no sync has been asked for.
     sync_at: Option<Time>,
     is_hurried: bool,
@@ -38,10 +47,10 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Also returns each copy that the files hold and that can be trusted.
-    pub fn open(files: Files, limits: Limits) -> (Self, BTreeMap<ShardId, Log>) {
-        let segments: BTreeMap<u32, Bytes> =
-            files.into_iter().filter_map(|(name, bytes)| Some((segment_number(&name)?, bytes))).collect();
+    /// Also returns what the files hold. They must have been synced.
+    pub fn open(files: Files, limits: Limits) -> (Self, Recovered) {
+        let segments = segments(files);
+        let (recovered, tips) = recovery::recover(&segments);
         let life = segments.keys().next_back().map_or(1, |last| last + 1);
         let start = Address::start_of(life);
         let wal = Self {
@@ -52,6 +61,10 @@ impl Wal {
             oldest: life,
             end: start,
             open: vec![0; HEADER_BYTES],
+            closed: Vec::new(),
+            tips,
+            sound_from: Address::default(),
+            space: None,
             sync_at: None,
             is_hurried: false,
             synced: start,
@@ -60,7 +73,7 @@ impl Wal {
             sealed: true,
             seal_at: None,
         };
-        (wal, recovery::recover(&segments))
+        (wal, recovered)
     }
 
     pub fn spare_found_files(&mut self, spare: bool) {
@@ -77,7 +90,35 @@ impl Wal {
     }
 
     pub(super) fn stage(&mut self, piece: &Piece) {
+        if self.open.len() > HEADER_BYTES + self.limits.window_bytes {
+            self.close_frame(false);
+        }
         codec::encode_into(piece, &mut self.open);
+    }
+
+    /// All that has been staged makes the copy reach this far.
+    pub(super) fn note_tip(&mut self, shard: ShardId, tip: Position) {
+        self.tips.insert(shard, tip);
+    }
+
+    pub fn forget(&mut self, shard: ShardId) {
+        self.tips.remove(&shard);
+    }
+
+    pub fn handle_space(&mut self, space: DiskSpace) {
+        self.space = Some(space);
+    }
+
+    /// Whether a rewrite of this size may go on. It may use half of the reserve, since it frees more than it takes.
+    pub(super) fn has_room(&self, size_bytes: usize) -> bool {
+        let room_bytes = |space: DiskSpace| space.room_bytes(Need::Control).max((space.free_bytes / 2).into());
+        self.space.is_none_or(|space| size_bytes as i128 <= room_bytes(space))
+    }
+
+    /// Has every copy move on to new files, after which the present ones are removed.
+    pub fn handle_damage(&mut self) {
+        self.close_frame(true);
+        (self.sound_from, self.sealed) = (self.end, false);
     }
 
     /// Has the next [`Self::write`] ask for a sync, whatever the durability.
@@ -100,7 +141,9 @@ impl Wal {
     pub fn write(&mut self, now: Time, durability: Durability, events: &mut Vec<Event>) {
         let is_hurried = std::mem::take(&mut self.is_hurried);
         if self.open.len() > HEADER_BYTES || self.seal_at.is_some_and(|at| at <= now) {
-            let (file, bytes) = self.close_frame();
+            self.close_frame(false);
+        }
+        for (file, bytes) in self.closed.drain(..) {
             let (op, delay) = match durability {
                 Durability::Memory => (DiskOp::Write { file, bytes }, BACKGROUND_SYNC_DELAY),
                 Durability::Disk | Durability::None => (DiskOp::Append { file, bytes }, Duration::ZERO),
@@ -113,12 +156,12 @@ impl Wal {
         }
     }
 
-    /// Returns the frame, and the file that it is for.
-    fn close_frame(&mut self) -> (String, Bytes) {
+    fn close_frame(&mut self, must_end_segment: bool) {
         let empty = self.open.len() == HEADER_BYTES;
+        codec::encode_into(&Piece::Tips(self.tips.iter().map(|(shard, tip)| (*shard, *tip)).collect()), &mut self.open);
         let Address { segment, offset } = self.end;
         let size = offset as usize + self.open.len();
-        let ends_segment = size >= self.limits.segment_bytes;
+        let ends_segment = must_end_segment || size >= self.limits.segment_bytes;
         frame::finish(&mut self.open, self.end, Header { life: self.life, synced: self.synced, ends_segment });
         let bytes = Bytes::copy_from_slice(&self.open);
         self.open.truncate(HEADER_BYTES);
@@ -126,21 +169,24 @@ impl Wal {
         self.end = if ends_segment { Address::start_of(segment + 1) } else { Address { segment, offset: size as u32 } };
         self.claims.push_back((self.end, self.synced));
         (self.seal_at, self.sealed) = (None, empty);
-        (segment_name(segment), bytes)
+        self.closed.push((segment_name(segment), bytes));
     }
 
     /// A copy that needs anything before this address should be rewritten.
     pub fn horizon(&self, live_bytes: usize) -> Address {
-        let span = SLACK_SEGMENTS + SPAN_TO_LIVE_RATIO * live_bytes / self.limits.segment_bytes;
-        Address::start_of(self.end.segment.saturating_sub(span as u32))
+        let usual_bytes = SPAN_TO_LIVE_RATIO * live_bytes;
+        let is_tight = self.space.is_some_and(|space| space.room_bytes(Need::Data) < usual_bytes as i128);
+        let span_bytes = if is_tight { TIGHT_SPAN_QUARTERS * live_bytes / 4 } else { usual_bytes };
+        let span = SLACK_SEGMENTS + span_bytes / self.limits.segment_bytes;
+        Address::start_of(self.end.segment.saturating_sub(span as u32)).max(self.sound_from)
     }
 
     pub fn remove_before(&mut self, needed: Option<Address>, events: &mut Vec<Event>) {
         let first_kept = needed.unwrap_or(self.attested).min(self.attested).segment;
         let remove = |segment| Event::Disk(DiskOp::Remove { file: segment_name(segment) });
         let earlier_events = events.len();
-        if first_kept >= self.life && !self.spare_found {
-            events.extend(self.found.drain(..).map(remove));
+        if !self.spare_found {
+            events.extend(self.found.extract_if(.., |segment| *segment < first_kept).map(remove));
         }
         events.extend((self.oldest..first_kept).map(remove));
         self.oldest = self.oldest.max(first_kept);

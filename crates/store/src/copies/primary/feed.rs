@@ -18,6 +18,7 @@ pub struct Feed {
     asked_to_sync: u64,
     /// The latest configuration under which the follower is known to have kept its copy.
     pub version: u64,
+    steps: u64,
     /// The index of the follower's snapshot.
     base: u64,
     /// A transfer runs to its end even if there is a newer snapshot, or it might never end.
@@ -31,6 +32,7 @@ impl Feed {
             progress: Progress::NONE,
             asked_to_sync: 0,
             version: 0,
+            steps: 0,
             base,
             transfer: None,
         }
@@ -53,6 +55,14 @@ impl Feed {
         }
         self.progress = self.progress.most(progress);
         self.version = self.version.max(version);
+    }
+
+    /// However long a disk takes over a whole copy, the follower is not evicted while that goes on.
+    pub fn handle_steps(&mut self, steps: u64) {
+        if steps > self.steps {
+            self.steps = steps;
+            self.entries.timer.reset();
+        }
     }
 
     pub fn handle_chunks_receipt(&mut self, at: Position, receipt: Receipt) {

@@ -108,7 +108,8 @@ impl Link {
         };
         match message {
             ToPrimary::Hello { .. } => {}
-            ToPrimary::Entries { receipt, mirrored, durable, version } => {
+            ToPrimary::Entries { receipt, mirrored, durable, version, steps } => {
+                feed.handle_steps(steps);
                 feed.handle_entries_receipt(receipt, Progress { mirrored, durable }, version, log);
             }
             ToPrimary::Chunks { at, receipt } => feed.handle_chunks_receipt(at, receipt),

@@ -80,6 +80,8 @@ pub struct Machine {
     pub fetching: BTreeMap<BlobId, Option<SocketAddr>>,
     pub paused_until: Time,
     pub disk_hung: bool,
+    /// What each sync takes, beyond the usual.
+    pub sync_us: u64,
     pub cut_off: bool,
     /// Blobs that it has are slow to leave it, though all else is not.
     pub slow_to_send: bool,
@@ -98,6 +100,7 @@ impl Machine {
             fetching,
             paused_until,
             disk_hung,
+            sync_us: 0,
             cut_off,
             slow_to_send,
             must_restart: false,

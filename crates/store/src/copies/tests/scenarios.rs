@@ -1,9 +1,10 @@
 //! One behaviour each.
 
-use upwell_protocol::{Durability, Duration, Lsn, NodeId, ShardId};
+use upwell_protocol::{DiskSpace, Durability, Duration, Lsn, NodeId, ShardId, codec};
 
 use super::machine::{Machine, Record};
-use super::world::World;
+use super::world::{LIMITS, World};
+use crate::copies::{has_damage, read_logs};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -353,4 +354,86 @@ fn a_long_record_goes_in_parts_and_counts_whole_or_not_at_all() {
         world.settle();
     }
     assert_eq!(Vec::from_iter(outcomes), [Lsn(0), Lsn(1)]);
+}
+
+#[test]
+fn damage_on_every_disk_loses_nothing_of_which_any_has_a_sound_copy() {
+    let mut mendings = 0;
+    for seed in 0..100 {
+        let mut world = World::new(seed, 3, 2, 3, Durability::Disk);
+        write_and_settle(&mut world, 20 + seed as usize);
+        let before = saved(&world);
+        (0..3).for_each(|at| world.lose_power(at));
+        for at in 0..3 {
+            world.machines[at].disk.flip_a_bit(&mut world.dice);
+        }
+        mendings += u32::from(world.machines.iter().all(|it| !read_logs(it.disk.image()).contains_key(&SHARD)));
+        (0..3).for_each(|at| world.restart(at));
+        world.settle();
+        assert_eq!(saved(&world), before);
+    }
+    assert!(mendings > 0);
+}
+
+#[test]
+fn damage_that_is_found_in_time_is_written_over_from_memory() {
+    let mut findings = 0;
+    for seed in 0..50 {
+        let mut world = World::new(seed, 1, 1, 1, Durability::Disk);
+        write_and_settle(&mut world, 30);
+        world.machines[0].disk.flip_a_bit(&mut world.dice);
+        if has_damage(world.machines[0].disk.image()) {
+            findings += 1;
+            world.machines[0].copies.as_mut().unwrap().handle_log_damaged(world.now);
+            world.settle();
+            assert!(!has_damage(world.machines[0].disk.image()));
+        }
+        world.restart(0);
+        world.settle();
+    }
+    assert!(findings > 40);
+}
+
+#[test]
+fn a_start_writes_next_to_nothing() {
+    let mut world = World::new(0, 1, 1, 1, Durability::Disk);
+    write_and_settle(&mut world, 30);
+    let found = world.machines[0].disk.files.clone();
+    world.restart(0);
+    world.settle();
+    let written = world.machines[0].disk.files.iter().filter(|(name, _)| !found.contains_key(*name));
+    assert!(written.map(|(_, bytes)| bytes.len()).sum::<usize>() < LIMITS.message_bytes);
+}
+
+#[test]
+fn a_rewrite_waits_for_room_and_saves_go_on_meanwhile() {
+    let mut world = World::new(0, 1, 1, 1, Durability::Disk);
+    let measure = |world: &mut World, free_bytes| {
+        let space = DiskSpace { disk: 0, free_bytes, queued_bytes: 0, reserve_bytes: 1 << 20, rewrite_bytes: 0 };
+        world.machines[0].copies.as_mut().unwrap().handle_space(world.now, space);
+    };
+    measure(&mut world, 100);
+    write_and_settle(&mut world, 300);
+    let segments = world.machines[0].disk.segments_in_use();
+    measure(&mut world, 1 << 30);
+    world.settle();
+    assert!(2 * world.machines[0].disk.segments_in_use() < segments);
+    world.restart(0);
+    world.settle();
+}
+
+#[test]
+fn a_learner_may_take_any_time_over_its_copy_as_long_as_its_disk_goes_on() {
+    let mut world = three_copies(4);
+    world.machines[0].append(world.now, SHARD, &Record::Filler(0, vec![7; 2_000]));
+    let Machine { copies, led, .. } = &mut world.machines[0];
+    copies.as_mut().unwrap().snapshot(world.now, SHARD, None, codec::encode(&led[&SHARD].tables).into());
+    world.settle();
+    world.lose_power(1);
+    world.coordinator.declare_dead(NodeId(1));
+    world.machines[3].sync_us = 300_000;
+    let began = world.now;
+    world.run_until(|world| world.coordinator.is_at_full_strength());
+    assert!(world.now - began > Duration::from_secs(10));
+    assert_eq!(world.coordinator.evictions, []);
 }

@@ -346,7 +346,7 @@ impl World {
                 self.disk_ops += 1;
                 machine.disk.unsynced.push_back(op.clone());
                 if let DiskOp::Sync { ticket } = op {
-                    self.schedule(delay, at, Arrival::Synced(me.incarnation, ticket));
+                    self.schedule(delay + self.machines[at].sync_us, at, Arrival::Synced(me.incarnation, ticket));
                 }
             }
             Event::Promoted { shard, epoch, contents: Contents { snapshot, batches, end } } => {

@@ -1,0 +1,26 @@
+# S2: one bad byte on each of three disks lost every shard
+
+**How it showed.** A byte went bad on each disk, in three different values. After a power cut every shard was `lost`.
+
+**Cause.** A hole might have held any shard's last entries, so it gave up every copy on its node. Each then offered nothing, and
+the coordinator declared the loss. Only a start read the log, so the damage had built up unseen.
+
+**Fix.**
+- Every frame ends with how far each copy reaches. A copy whose entries lead back from there to a snapshot is whole, whatever holes
+  lie between them.
+- One that is not whole keeps its sound pieces. While its shard has no primary it asks the other nodes for the rest, so three
+  copies that are each damaged in another place make a whole one (`copies/remains.rs`).
+- Its offer says that it is damaged, and how far it knows the log to have been saved. The coordinator neither declares the loss nor
+  takes a shorter log. Only `upwell declare-lost` gives it up.
+- A node reads its log's files every ten minutes. If it finds damage it writes its copies again from memory.
+
+**Tests.** `cluster/scattered_bad_bytes_lose_every_shard.py`; `damage_on_every_disk_loses_nothing_of_which_any_has_a_sound_copy` and
+`damage_that_is_found_in_time_is_written_over_from_memory` in the store; `a_shard_waits_for_a_damaged_copy…` in the coordinator.
+
+**Cost.** A few bytes in each frame for each copy on the node (not measured). The log's format, offers and replication messages have
+changed. A shard that is damaged beyond repair now waits for an operator.
+
+**A first attempt** asked only the nodes in `last_proven`. Nodes that start one by one shorten that list, and the store's test stalled
+on a piece that only the first had.
+
+**Left.** Damage to the very last frames of a log looks like a torn write, and damage takes a whole frame, not one record.

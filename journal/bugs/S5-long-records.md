@@ -1,0 +1,17 @@
+# S5: a task with 10,000 results of 30 kB stopped its shard for good
+
+**How it showed.** No result came, and nothing else on that node was saved again.
+
+**Cause.** All the results were inline in one record, and an entry ended only between records. So one message had 300 MB, more than a
+connection may queue. It was dropped and sent again for ever.
+
+**Fix.** The log cuts a long batch into entries at any byte, and only the last advances the record count. Parts whose epoch ends before
+that say nothing. So no record, of whatever kind, makes a long message or a long frame on disk. A step's results are also inline only
+up to 32 MB in all, since its node takes the request in one turn. The others become blobs, unless they have at most 128 bytes.
+
+**Tests.** `cluster/many_small_results_stop_shard.py`; `a_long_record_goes_in_parts_and_counts_whole_or_not_at_all`. Every test of the
+store now asserts that messages are short.
+
+**Cost.** Results beyond 32 MB take a file each (not measured). The meaning of entries has changed.
+
+**Left.** A request is still one frame of at most 512 MB, which some tens of millions of refs inside one value would exceed.
