@@ -35,12 +35,11 @@ class Run:
             self.read(f"call{step}", self.apply("driver", step, "a"))
         seeded = digest("walk", "")
         first = self.apply("walk", 0, seeded)
-        abandoned = self.apply("walk", 1, "abandoned")
-        replies = [first, self.apply("walk", 1, "kept")]
-        for step, action, reply in [(0, seeded, first), (1, "abandoned", abandoned), (0, seeded, first)]:
+        replies = [first, self.apply("walk", 1, "earlier")]
+        for step, action, reply in [(0, seeded, first), (1, "earlier", replies[1]), (0, seeded, first)]:
             self.shown.append({"is": "shown", "rollout": "walk", "step": step, "action": action, "reply": list(reply)})
         self.submit("walk", "rollout", ledger="shared", size=0, steps=2, seeded_steps=1, races=False)
-        self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "kept"], "replies": replies})
+        self.read("walk", value_of("walk", "0000") | {"actions": [seeded, "later"], "replies": replies})
         self.submit("history", "history", ledger="shared")
         self.read("history", self.entries)
         self.op({"f": "open", "actor": "shared"}, id="1")
@@ -125,7 +124,7 @@ DOCTORED = {
     "a task was given the wrong arguments": lambda run: run.answer("sum")["value"]["inputs"].reverse(),
     "an error that the code did not cause": lambda run: run.fail("put", "ObjectLostError"),
     "another call's reply": lambda run: run.answer("call0").update(run.answer("call1")),
-    "an attempt was shown another call's reply": lambda run: run.shown[1].update(action="kept"),
+    "an attempt was shown another call's reply": lambda run: run.shown[1].update(step=0),
     "two attempts were shown different replies": lambda run: run.shown[0]["reply"].__setitem__(1, "0000"),
     "two calls in one place": lambda run: run.answer("call1")["value"].__setitem__(0, 0),
     "the state forgot what a reply showed": lambda run: run.entries.__setitem__(0, "driver 0 a 8"),
@@ -133,8 +132,8 @@ DOCTORED = {
     "an acknowledged call was lost": lambda run: run.entries.pop(2),
     "calls out of order": lambda run: run.entries.insert(0, run.entries.pop(1)),
     "calls that nobody made": lambda run: run.apply("stranger", 0, "a"),
-    "a rollout stepped twice or out of order": lambda run: run.apply("walk", 0, "again"),
-    "a rollout's result is not its last branch": lambda run: run.apply("walk", 1, "zombie"),
+    "a rollout stepped twice or out of order": lambda run: run.apply("walk", 1, "again"),
+    "a rollout's result is not what it applied": lambda run: run.apply("walk", 2, "zombie"),
     "a history was never read": lambda run: run.answer("history").update({"is": "unknown"}),
     "one name for two actors": lambda run: run.op({"f": "open", "actor": "shared"}, id="2"),
     "the wrong answer about an actor or a name": lambda run: run.op({"f": "claim-taken-name", "actor": "shared"}),
@@ -156,7 +155,7 @@ DOCTORED = {
     "an actor died without naming the call that differed": lambda run: run.op({"f": "fickle"}, death="of nothing"),
     "a call with no retries ran twice, or was answered unrun": lambda run: run.op({"f": "trial"}, told="1", kept="11"),
     "a warning about code that should recover exactly": lambda run: run.warnings.update({"diverged:feed": ""}),
-    "a rollout forked in silence": lambda run: run.warnings.clear(),
+    "a rollout differed in silence": lambda run: run.warnings.clear(),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),
@@ -224,7 +223,7 @@ def test_sightings_of_what_ran_ahead_must_agree_within_a_life(tmp_path):
 
 def test_a_reply_that_only_a_dead_attempt_saw_must_be_in_the_history(tmp_path):
     run = Run()
-    run.shown[1]["reply"][1] = "0000"
+    run.shown[1]["reply"][0] = len(run.entries)
     assert run.broken_rules(tmp_path) == {"the state forgot what a reply showed"}
 
 

@@ -87,8 +87,9 @@ def test_a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice(victim
 
 def test_an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice(victim, tmp_path):
     steps, applied = kill_rollout_half_way(victim, tmp_path, lambda _: unreplayable())
-    assert len(set(applied)) == len(applied) == STEPS // 2 + STEPS
-    assert all(action == echoed == applied[count - 1] for action, (count, echoed) in steps)
+    assert len(set(applied)) == len(applied) == STEPS
+    assert [reply for _, reply in steps] == list(enumerate(applied, 1))
+    assert [action for action, _ in steps][STEPS // 2 :] == applied[STEPS // 2 :]
 
 
 @pytest.mark.parametrize("size_bytes", [8, LARGE_BYTES])

@@ -52,25 +52,31 @@ def check(history: History) -> Iterator[Violation]:
 def _replies_answer_the_questions(op: Op, value) -> Iterator[Violation]:
     spec = op.asked
     if spec["kind"] == "call":
-        questions, replies = [f"{spec['caller']} {spec['step']} {spec['action']}"], [value]
+        questions, replies = [f"{spec['caller']} {spec['step']} {spec['action']} "], [value]
     else:
         actions, replies = list(value["actions"]), value["replies"]
         if not spec["races"]:
             chains = ["", *(chain for _, chain, _ in replies)][: spec["seeded_steps"]]
             actions[: spec["seeded_steps"]] = [digest(spec["name"], chain) for chain in chains]
-        questions = [f"{spec['name']} {step} {action}" for step, action in enumerate(actions)]
-    if [entry.rsplit(" ", 1)[0] for _, _, entry in replies] != questions or len(replies) != spec.get("steps", 1):
+        questions = [_question(op, step, action) for step, action in enumerate(actions)]
+    is_answered = (entry.startswith(question) for (_, _, entry), question in zip(replies, questions, strict=False))
+    if not all(is_answered) or not len(replies) == len(questions) == spec.get("steps", 1):
         yield Violation("P3", "another call's reply", f"{spec} got {value}")
 
 
+def _question(rollout: Op, step: int, action: str) -> str:
+    """How the step's entry begins. An unseeded action may be that of an earlier attempt."""
+    return f"{rollout.asked['name']} {step} " + (f"{action} " if step < rollout.asked["seeded_steps"] else "")
+
+
 def _attempts_were_shown_the_same(op: Op, shown: list[dict]) -> Iterator[Violation]:
-    """Until its first unseeded step, every attempt makes the same calls, and so reads the same results."""
+    """A step is applied once, so every attempt reads the same result for it."""
     first = {}
     for note in shown:
         step = note["step"]
-        if note["reply"][2].rsplit(" ", 1)[0] != f"{op.asked['name']} {step} {note['action']}":
+        if not note["reply"][2].startswith(_question(op, step, note["action"])):
             yield Violation("P3", "an attempt was shown another call's reply", f"{op.asked}: {note}")
-        elif step < op.asked["seeded_steps"] and first.setdefault(step, note)["reply"] != note["reply"]:
+        elif first.setdefault(step, note)["reply"] != note["reply"]:
             yield Violation("P2", "two attempts were shown different replies", f"{op.asked}: {first[step]}, and {note}")
             return
 
@@ -125,18 +131,14 @@ def _calls_applied_once_in_order(ledger: str, sent: list[Op], applied: Applied) 
 
 
 def _rollout_stepped_once(op: Op, applied: Applied, history: History) -> Iterator[Violation]:
-    """Seeded steps happen once. Each new attempt may fork at the first unseeded step, behind the old branch's calls."""
-    fork, branch, due = op.asked["seeded_steps"], [], 0
-    for step, action in applied:
-        if step not in (due, fork) or step > due:
-            yield Violation("P3", "a rollout stepped twice or out of order", f"{op.asked} led to {applied}")
-            return
-        branch[step:], due = [action], step + 1
-    if len(set(applied)) < len(applied):
-        yield Violation("P3", "a call applied twice", f"{op.asked} led to {applied}")
+    """Each step happens once, however the attempts differ. An unseeded one has the action of the first to save it."""
+    if [step for step, _ in applied] != list(range(len(applied))):
+        yield Violation("P3", "a rollout stepped twice or out of order", f"{op.asked} led to {applied}")
+        return
     for value in history.values(op.asked["name"])[:1]:
-        if value["actions"] != branch:
-            yield Violation("P3", "a rollout's result is not its last branch", f"{op.asked}: {value}, and {applied}")
+        seeded = op.asked["seeded_steps"]
+        if len(value["actions"]) != len(applied) or value["actions"][:seeded] != [it for _, it in applied[:seeded]]:
+            yield Violation("P3", "a rollout's result is not what it applied", f"{op.asked}: {value}, and {applied}")
 
 
 def _names_hold(history: History) -> Iterator[Violation]:

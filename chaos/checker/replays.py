@@ -1,11 +1,11 @@
 """An ordinary program comes back exactly, and is warned of nothing. What cannot come back exactly says so."""
 
-from collections import Counter
 from collections.abc import Iterator
 
 from chaos.checker.history import History, Op, Violation
 
 # The keys of the warnings that the workload earns. The first three draw noise that the engine cannot see.
+# A warning excuses no call that is applied twice: `actors` judges that alone.
 EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "checkpoint:ThreadedLedger", "restarted:Trial"}
 
 
@@ -14,7 +14,7 @@ def check(history: History) -> Iterator[Violation]:
     for op in history.ops:
         if op.asked["f"] in judges and op.outcome == "ok":
             yield from judges[op.asked["f"]](op)
-    forkers = {history.submissions[name].client for name in forked_rollouts(history) if name in history.submissions}
+    misled = {history.submissions[name].client for name in rollouts_that_differed(history)}
     for client, notes in history.notes.items():
         for warnings in (note["warnings"] for note in notes if note["is"] == "warned"):
             for key, text in warnings.items():
@@ -22,16 +22,16 @@ def check(history: History) -> Iterator[Violation]:
                     yield Violation(
                         "replay", "a warning about code that should recover exactly", f"{client}, {key}: {text}"
                     )
-            if client in forkers and "diverged:rollout" not in warnings:
-                yield Violation("replay", "a rollout forked in silence", client)
+            if client in misled and "diverged:rollout" not in warnings:
+                yield Violation("replay", "a rollout differed in silence", client)
 
 
-def forked_rollouts(history: History) -> Iterator[str]:
+def rollouts_that_differed(history: History) -> Iterator[str]:
+    """Those whose result has other actions than the ledger was given by an earlier attempt."""
     for name, op in history.submissions.items():
-        if op.asked["kind"] == "history":
-            for entries in history.values(name)[:1]:
-                steps = Counter(tuple(entry.split()[:2]) for entry in entries)
-                yield from (caller for (caller, _), count in steps.items() if count > 1)
+        for value in history.values(name)[:1] if op.asked["kind"] == "rollout" else ():
+            if value["actions"] != [entry.split()[2] for _, _, entry in value["replies"]]:
+                yield name
 
 
 def _is_exact(op: Op) -> Iterator[Violation]:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from chaos.checker import check
 from chaos.checker.history import History
-from chaos.checker.replays import forked_rollouts
+from chaos.checker.replays import rollouts_that_differed
 
 SHOWN_PER_RULE = 3
 SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart"}
@@ -48,7 +48,7 @@ def _figures(history: History) -> dict[str, Counter]:
         "Reads": Counter("by ID" if read.asked.get("by_id") else "by ref" for read in reads),
         "Errors read": Counter(read.answer["error"] for read in reads if read.outcome == "fail"),
         "Rollouts that were run again": Counter(_rerun_rollouts(history)),
-        "Rollouts that forked": Counter(unseeded=len(set(forked_rollouts(history)))),
+        "Rollouts that differed": Counter(unseeded=len(set(rollouts_that_differed(history)))),
     }
 
 

@@ -240,11 +240,11 @@ def run_fickle(count):
 
 @task
 def experiment(name, marker):
-    """Every run of it is different, and wants the same name."""
-    run = noise()
-    (kept,) = upwell.get(Fickle.options(name=name).remote(run).all.remote())
+    """Every run of it is different, and must be given the actor that the first one made."""
+    made = Fickle.options(name=name).remote(noise())
+    told = upwell.get(made.all.remote())
     die_once(marker)
-    return {"told": [run], "kept": [kept]}
+    return {"told": told, "kept": upwell.get(upwell.get_actor(name).all.remote())}
 
 
 @upwell.remote(recovery="restart", max_restarts=-1, scheduling_strategy="SPREAD")

@@ -25,11 +25,11 @@ BUGS = {
         "if sealed != digest =>",
         "if false =>",
     ),
-    "fork-in-silence": ("node/src/shard/execution/divergence.rs", "if calls > 0 {", "if false {"),
-    "claim-a-name-before-the-abandoned-run-frees-it": (
-        "node/src/shard/sessions/requests.rs",
-        "&kills, 0).is_err()",
-        "&[], 0).is_err()",
+    "guess-in-silence": ("node/src/shard/execution/divergence.rs", "= (&alike, question", "= (&None::<()>, question"),
+    "repeat-a-call-that-has-other-values": (
+        "node/src/shard/execution/matcher.rs",
+        "!index.unordered.contains(&site)",
+        "index.unordered.contains(&site)",
     ),
     "run-an-unsaved-call-with-no-history": (
         "node/src/shard/execution/actor.rs",
@@ -129,11 +129,11 @@ BUGS = {
         "if self.blobs.attachments.mark(blob, true) && false {",
     ),
     "trust-a-rebuilt-blob": ("node/src/shard/upkeep/keeper.rs", " if digest == blob.digest =>", " =>"),
-    "forget-the-history": ("node/src/shard/execution/attempt.rs", "|event| event.question == question", "|_| false"),
+    "forget-the-history": ("node/src/shard/execution/matcher.rs", "end: history.len(),", "end: 0,"),
     "answer-another-question": (
-        "node/src/shard/execution/attempt.rs",
-        "|event| event.question == question",
-        "|_| true",
+        "node/src/shard/execution/matcher.rs",
+        "(event.branch, event.question) == (branch, question)",
+        "event.branch == branch",
     ),
     "let-calls-overtake": ("store/src/tables/actor.rs", "if turn > *due {", "if false {"),
     "drop-the-barrier": ("store/src/tables/submissions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
@@ -152,7 +152,7 @@ BUGS = {
     "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
     "forget-revealed-children": (
         "store/src/tables/job.rs",
-        "_ = self.children.insert(position, event)",
+        "_ = self.children.insert(position, event(Branch::MAIN))",
         "drop(position)",
     ),
     "run-a-begun-child-again": ("node/src/shard/mod.rs", "if executor.adopted.remove(&job) =>", "if false =>"),

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 from typing import Any
 
-from upwell import _labels, _locations
+from upwell import _labels
 from upwell._process import attached
-from upwell._recording import replayed, site_of
+from upwell._recording import locate, replayed, site_of
 
 _NODES = site_of("nodes")
 
@@ -44,10 +44,10 @@ def this_node() -> dict[str, Any]:
 
 def get_node_ip_address() -> str:
     """The address by which the cluster knows the caller's node."""
-    return _locations.tell(_node_address)
+    return locate("address", site_of("address"), node_address)
 
 
-def _node_address() -> str:
+def node_address() -> str:
     return str(this_node()["NodeManagerAddress"])
 
 

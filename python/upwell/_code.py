@@ -55,6 +55,11 @@ class Code:
                 self._fingerprint = os.urandom(16)  # A driver is never replayed.
         return self._fingerprint
 
+    def fingerprint_in(self, attachment: Attachment) -> bytes:
+        """With the rest of what the code can see wherever it runs."""
+        program = attachment.program
+        return self.fingerprint() + f"{program.environment.key} {program.namespace}".encode()
+
     def meaning(self) -> Any:
         """What tells this code from any other in a worker, whatever else that worker has run."""
         module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")

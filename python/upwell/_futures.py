@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import threading
+import time
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
@@ -25,7 +26,9 @@ T = TypeVar("T")
 
 _IDLE_LIFE_S = 1.0
 _REPLAY_CHECK_S = 0.05
-"""How often futures that are held back look whether the replay has forked."""
+"""How often futures that are held back look whether the replay is over."""
+_UNBEGUN_PATIENCE_S = 10.0
+"""A replay that differs may never ask for the future that came next. Until then the others are held back."""
 _FUTURE = site_of("future")
 
 
@@ -65,7 +68,9 @@ class _Resolver:
         # An actor whose calls overlap records the order of its turns instead.
         if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
             future.upwell_rank = branch.id  # type: ignore[attr-defined]
-            settle = functools.partial(_Sequence.of(branch).arrive, branch.id, settle)
+            sequence = _Sequence.of(branch)
+            sequence.begun.add(branch.id)
+            settle = functools.partial(sequence.arrive, branch.id, settle)
         with self._changed:
             self._open[self._caller.begin_get(ref)] = settle
             self._changed.notify()
@@ -124,6 +129,9 @@ class _Sequence:
         self._lock = threading.RLock()
         self._awaited: int | None = None
         self._is_watched = False
+        self._missed_since: float | None = None
+        self.begun: set[int] = set()
+        """The ranks that are yet to be completed."""
 
     @classmethod
     def of(cls, branch: Branch) -> _Sequence:
@@ -136,6 +144,7 @@ class _Sequence:
 
     def _release(self) -> None:
         while self._arrived and (rank := self._next()) is not None:
+            self.begun.discard(rank)
             self._arrived.pop(rank)()
         if self._arrived and not self._is_watched:
             self._is_watched = True
@@ -153,12 +162,21 @@ class _Sequence:
         try:
             if self._awaited is None and (past := recall(_FUTURE)):
                 (self._awaited,) = past
-            if self._awaited not in self._arrived and self._awaited is not None and Recorder.is_replaying():
+            if self._awaited not in self._arrived and self._may_yet_arrive():
                 return None
             awaited, self._awaited = self._awaited, None
+            self._missed_since = None if awaited in self._arrived else self._missed_since
             return awaited if awaited in self._arrived else record(_FUTURE, next(iter(self._arrived)))
         finally:
             Recorder.enter(outer)
+
+    def _may_yet_arrive(self) -> bool:
+        if self._awaited is None or not Recorder.is_replaying():
+            return False
+        if self._awaited in self.begun:
+            return True
+        self._missed_since = self._missed_since or time.monotonic()
+        return time.monotonic() - self._missed_since < _UNBEGUN_PATIENCE_S
 
 
 _resolvers: dict[Session, _Resolver] = {}

@@ -192,7 +192,6 @@ class Recipe:
         max_retries: int,
         on_divergence: str | None,
         deterministic: bool,
-        is_shared: bool,
         name: tuple[str, bytes] | None,
         detached: bool,
     ) -> Recipe:
@@ -372,12 +371,6 @@ class Recorder:
         """The answer that was recorded, or else this one."""
 
     @staticmethod
-    def has_slept(site: int) -> bool: ...
-    @staticmethod
-    def note_sleep(seconds: float) -> None:
-        """A replay would skip this much of the step, so it brings no checkpoint nearer."""
-
-    @staticmethod
     def wall_ns(site: int) -> int: ...
     @staticmethod
     def monotonic_ns(site: int | None) -> int:
@@ -422,12 +415,11 @@ class Recorder:
 
 @final
 class ClockReader:
-    """`classify` gives a calling frame's site, or None for the real time, and whether it only compares the time."""
+    """`classify` gives a calling frame's site, or None for the real time."""
 
-    def __new__(
-        cls, is_monotonic: bool, is_in_ns: bool, classify: Callable[[Any], tuple[int | None, bool]]
-    ) -> ClockReader: ...
+    def __new__(cls, clock: int, is_in_ns: bool, classify: Callable[[Any], int | None]) -> ClockReader: ...
     def __call__(self) -> Any: ...
+    def at(self, site: int) -> Any: ...
 
 @final
 class GeneratorGuard:
@@ -509,6 +501,9 @@ class Holdings:
     @property
     def ranges(self) -> list[tuple[int, int]]: ...
     def refs(self) -> list[ObjectRef[Any]]: ...
+
+def number_plain_objects() -> None:
+    """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""
 
 def continue_cpu_clocks(process_ns: int, thread_ns: int) -> None:
     """Has `time.process_time` and the main thread's `time.thread_time` go on from these."""

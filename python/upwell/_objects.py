@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
-from upwell import _locations
 from upwell._errors import exception_of, is_error
 from upwell._generators import ObjectRefGenerator
 from upwell._native import ObjectRef, unpickle, unpickle_all
@@ -25,7 +24,7 @@ def put(value: T, *, _owner: object = None) -> ObjectRef[T]:
         raise TypeError("Calling put() on an ObjectRef is not allowed. To store the ref itself, wrap it in a list.")
     session = attached().session
     try:
-        payload = dumps(_locations.masked(value) if _locations.told or _locations.reruns else value)
+        payload = dumps(value)
     except Exception as error:
         raise unpicklable(f"the {type(value).__name__} passed to put()", error) from error
     return session.put(payload)

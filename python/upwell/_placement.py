@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 from upwell import _environments, _labels
 from upwell._code import name_of
 from upwell._labels import Constraint
-from upwell._process import Attachment, Membership
+from upwell._process import Attachment, Membership, attached
+from upwell._recording import is_own
 from upwell.util.placement_group import PlacementGroup
 from upwell.util.scheduling_strategies import (
     NodeAffinitySchedulingStrategy,
@@ -89,7 +90,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     wishes = Wishes(
         spread=strategy == "SPREAD",
         # An ID as long as Ray's is of no node here, and nor are its first digits likely to be.
-        node=affinity.node_id[:_NODE_ID_DIGITS] if affinity else None,
+        node=_present(affinity.node_id)[:_NODE_ID_DIGITS] if affinity else None,
         soft=bool(affinity and affinity.soft),
         impatient=bool(affinity and (affinity._spill_on_unavailable or affinity._fail_on_unavailable)),
         group=group.id.hex() if group else None,
@@ -195,3 +196,8 @@ def check_priority(name: str, value: Any) -> None:
         raise TypeError(f"The type of keyword '{name}' must be int, but received type {type(value)}.")
     if value not in _PRIORITIES:
         raise ValueError(f"The keyword '{name}' must be from {_PRIORITIES[0]} to {_PRIORITIES[-1]}, not {value}.")
+
+
+def _present(node_id: str) -> str:
+    """Code that asks for its own node means the one that it is on, though a replay told it of another."""
+    return attached().session.node_id if is_own("node_id", node_id) else node_id

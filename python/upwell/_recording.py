@@ -16,6 +16,9 @@ from upwell._native import Recorder
 P = ParamSpec("P")
 T = TypeVar("T")
 
+told: dict[tuple[str, Any], Any] = {}
+"""Where this task or actor has been told that it runs, now or before it was recovered, by kind and by value."""
+
 
 def unrecorded() -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
@@ -64,3 +67,17 @@ def replayed(site: int, read: Callable[[], T]) -> T:
         return read()
     past = recall(site)
     return past[0] if past else record(site, read())
+
+
+def locate(kind: str, site: int, ask: Callable[[], T]) -> T:
+    """As `replayed`, for a PID or the like."""
+    if not Recorder.is_recording():
+        return ask()
+    location = replayed(site, ask)
+    known: T = told.setdefault((kind, location), location)
+    return known
+
+
+def is_own(kind: str, location: str) -> bool:
+    """Whether this very string came from `locate`, and so means "here". An equal one means what it says."""
+    return told.get((kind, location)) is location

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell import _locations
 from upwell._native import ObjectRef, pickle_simple, unpickle
 from upwell._process import attached, process
 from upwell._serialization import dumps, loads, unpicklable
@@ -24,8 +23,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
     that the refs' values fill.
     """
     needs: list[ObjectRef[Any]] = []
-    may_mask = _locations.told or _locations.reruns
-    if not kwargs and not may_mask and (simple := pickle_simple(args)):
+    if not kwargs and (simple := pickle_simple(args)):
         return simple, needs
     for value in args:
         if type(value) is ObjectRef:
@@ -39,7 +37,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
             values[place] = None
         call = [values, list(kwargs), places]
     try:
-        return dumps(_locations.masked(call) if may_mask else call), needs
+        return dumps(call), needs
     except Exception as error:
         raise unpicklable(f"an argument of {label}", error) from error
 

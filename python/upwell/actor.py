@@ -92,13 +92,12 @@ class ActorClass(Remote, Generic[_Instance]):
         recipe = process.engine.Recipe.actor(
             self.__name__,
             self._code.ref(placed.attachment),
-            self._code.fingerprint(),
+            self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
             _extras.crashes_in_a_row(options),
             options.get("on_divergence", attachment.program.on_divergence),
             deterministic,
-            options.get("get_if_exists", False),
             (_names.key(_names.ACTOR, name, options.get("namespace")), listing) if name else None,
             is_detached,
         )

@@ -74,7 +74,7 @@ class RemoteFunction(Remote):
         recipe = process.engine.Recipe.task(
             options.get("name") or self.__name__,
             self._code.ref(placed.attachment),
-            self._code.fingerprint(),
+            self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
             options.get("max_retries", _options.DEFAULT_RETRIES),

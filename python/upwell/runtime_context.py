@@ -6,12 +6,12 @@ import importlib
 import sys
 from typing import TYPE_CHECKING, Any
 
-from upwell import _cluster, _driver, _locations
+from upwell import _cluster, _driver
 from upwell._code import name_of
 from upwell._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
 from upwell._native import Recorder, Run, adopt
 from upwell._process import attached, process, thread
-from upwell._recording import site_of
+from upwell._recording import locate, replayed, site_of
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
 
@@ -23,14 +23,14 @@ _IS_CANCELLED = site_of("is_canceled")
 
 
 class RuntimeContext:
-    """Answers for whichever thread asks. Where it runs may differ on a replay, so declared code must not use that."""
+    """Answers for whichever thread asks. A replay is told where the first run was. Declared code must not use that."""
 
     def get_node_id(self) -> str:
         """As in `nodes()`."""
-        return _locations.tell(_node_id)
+        return locate("node_id", site_of("node ID"), _node_id)
 
     def get_worker_id(self) -> str:
-        return _locations.tell(_worker_id)
+        return replayed(site_of("worker ID"), _worker_id)
 
     def get_job_id(self) -> str:
         """The same for a driver and all the work that follows from it."""

@@ -99,10 +99,9 @@ def test_an_actor_whose_replay_differs_fails_naming_the_call_and_the_cure(testbe
     assert len(divergences(testbed)) == 1
 
 
-def test_so_does_one_whose_open_call_differs(testbed, tmp_path):
+def test_an_open_call_that_differs_goes_on_and_repeats_no_call(testbed, tmp_path):
     sink = Sink.remote()
-    with pytest.raises(ActorDiedError, match=r"Fickle\.die_after_a_call was run again.*call number 1, to add"):
-        upwell.get(Fickle.remote(sink).die_after_a_call.remote(tmp_path / "ran"))
+    upwell.get(Fickle.remote(sink).die_after_a_call.remote(tmp_path / "ran"))
     assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
 
 
@@ -166,17 +165,44 @@ def feed(sink, path, after_crash=3):
 
 
 @pytest.mark.parametrize(
-    ("after_crash", "difference", "applied"), [(3, "its call number 2, to add, was different", 5), (1, "left out 2", 3)]
+    ("after_crash", "difference"), [(3, "its call number 2, to add, was different"), (1, "left out 2")]
 )
-def test_a_task_goes_on_and_its_driver_is_told_how_much_may_be_repeated(
-    testbed, tmp_path, capfd, after_crash, difference, applied
-):
+def test_a_task_that_differs_repeats_no_call_and_its_driver_is_told(testbed, tmp_path, capfd, after_crash, difference):
     sink = Sink.remote()
     assert upwell.get(feed.remote(sink, tmp_path / "ran", after_crash)) == "done"
     shown = capfd.readouterr().err
     (warning,) = divergences(testbed)
-    assert warning in shown and difference in warning and "2 call(s) that it had made may be repeated" in warning
-    assert len(upwell.get(sink.all.remote())) == applied
+    assert warning in shown and difference in warning
+    assert len(upwell.get(sink.all.remote())) == 3
+
+
+def test_calls_in_another_order_each_get_their_own_reply(testbed, tmp_path):
+    @upwell.remote
+    def pay(sink, path):
+        is_first = is_first_run(path)
+        receipts = {item: upwell.get(sink.add.remote(item)) for item in ("abc" if is_first else "cdaeb")}
+        return crash() if is_first else receipts
+
+    sink = Sink.remote()
+    assert upwell.get(pay.remote(sink, tmp_path / "ran")) == {"a": 1, "b": 2, "c": 3, "d": 4, "e": 5}
+    assert upwell.get(sink.all.remote()) == list("abcde")
+    assert divergences(testbed) == []
+
+
+@pytest.mark.parametrize("kind", ["plain", "slots", "error"])
+def test_a_set_of_objects_is_walked_in_the_same_order(testbed, tmp_path, kind):
+    @upwell.remote
+    def walk(sink, path):
+        bases, members = {"plain": ((), {}), "slots": ((), {"__slots__": ["x"]}), "error": ((Exception,), {})}[kind]
+        cls, is_first = type("Item", bases, members), is_first_run(path)
+        padding = [cls() for _ in range(7 if is_first else 1000)][::3]  # So that their addresses differ.
+        items = [cls() for _ in range(100)]
+        order = [items.index(item) for item in set(items)]
+        upwell.get(sink.add.remote(order))
+        return crash() if is_first and padding else order
+
+    sink = Sink.remote()
+    assert [upwell.get(walk.remote(sink, tmp_path / "ran"))] == upwell.get(sink.all.remote())
 
 
 def test_an_option_makes_that_an_error_before_anything_is_repeated(testbed, tmp_path):
@@ -187,19 +213,19 @@ def test_an_option_makes_that_an_error_before_anything_is_repeated(testbed, tmp_
     assert len(divergences(testbed)) == 1
 
 
-def test_a_piece_of_a_pools_work_that_differs_forks_alone(testbed, tmp_path):
+def test_a_piece_of_a_pools_work_that_differs_repeats_no_call(testbed, tmp_path):
     @upwell.remote
     def feed_from_pool(sink, path):
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             list(pool.map(lambda item: upwell.get(sink.add.remote(item or unreplayable())), [1, None, 2]))
         return crash() if is_first_run(path) else "done"
 
-    for on_divergence, applied in ("warn", 4), ("fail", 3):
+    for on_divergence in "warn", "fail":
         sink = Sink.remote()
         upwell.wait([feed_from_pool.options(on_divergence=on_divergence).remote(sink, tmp_path / on_divergence)])
-        assert len(upwell.get(sink.all.remote())) == applied
+        assert len(upwell.get(sink.all.remote())) == 3
     (warning,) = divergences(testbed)
-    assert "one of its threads made a different call to add" in warning and "So 1 call(s)" in warning
+    assert "its call number 2, to add, was different" in warning
 
 
 @upwell.remote(num_cpus=0)
@@ -212,7 +238,7 @@ class Learner:
 
 
 @pytest.mark.parametrize("kill", ["kill_node_of", "kill_worker_of"])
-def test_a_rerun_can_have_the_names_and_resources_that_the_abandoned_run_had(idle_testbed, tmp_path, kill):
+def test_a_rerun_that_differs_is_given_the_actors_and_the_group_that_the_first_run_made(idle_testbed, tmp_path, kill):
     @upwell.remote
     def experiment(path):
         run = unreplayable()
@@ -224,13 +250,13 @@ def test_a_rerun_can_have_the_names_and_resources_that_the_abandoned_run_had(idl
         upwell.get(group.ready())
         if is_first_run(path):
             until(lambda: False)
-        return [each == run for each in runs]
+        return len(set(runs)), run in runs, upwell.get(upwell.get_actor("learner").which_run.remote()) in runs
 
     idle_testbed.start(4, flags=["--resources", '{"seat": 1}'])
     result = experiment.remote(tmp_path / "ran")
     until((tmp_path / "ran").exists)
     getattr(idle_testbed, kill)("experiment")
-    assert upwell.get(result) == [False, True, True, True]
+    assert upwell.get(result) == (1, False, True)
     assert len(divergences(idle_testbed)) == 1
 
 
@@ -248,4 +274,4 @@ print("done")
     job = testbed.cluster.command("submit", script).strip()
     waited = subprocess.run(testbed.cluster.command_line("wait", job), capture_output=True, text=True, check=True)
     assert waited.stdout == "done\n"
-    assert waited.stderr.count("upwell: warning: ") == 1 and "to abs, was different" in waited.stderr
+    assert waited.stderr.count("upwell: warning: ") == 1 and "the first of them to abs" in waited.stderr

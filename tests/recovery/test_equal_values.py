@@ -86,7 +86,7 @@ SEEDED = {"random_state": 0, "n_estimators": 2, "bootstrap": False}
 
 # Each is made from a number, in one of two ways that should make no difference.
 VALUES = {
-    "dict": lambda number, way: dict([("a", number), ("b", 0)][::way]),
+    "dict": lambda number, way: dict([("a", 0), ("b", 0)][:: 1 if number == 1 else -1]),
     "subclass of set": lambda number, way: Tags([0, 8, 16 * number][::way]),
     "weak set": lambda number, way: weakref.WeakSet([int, str, bytes, float, list][: 3 + number][::way]),
     "graph hashed by address": lambda number, way: ring([*range(20), -number], way),

@@ -123,20 +123,19 @@ def test_an_actor_that_read_them_in_silence_comes_back_the_same(testbed):
     assert before == after
 
 
-def test_a_replay_does_not_sleep_again_and_its_clock_goes_on(testbed):
-    marker = pathlib.Path(testbed.cluster.directory, "marker")
-
+def test_a_replay_sleeps_again_and_its_clock_goes_on(testbed):
     def program(sink):
         with upwell.unrecorded():
-            is_first = not marker.exists()
-            marker.touch()
+            really_began = time.time()
         began = time.monotonic()
-        time.sleep(0.2 if is_first else 3600)
+        time.sleep(0.2)
+        with upwell.unrecorded():
+            really_slept = time.time() - really_began
         upwell.get(sink.add.remote(time.monotonic() - began))
-        return time.monotonic() - began
+        return really_slept, time.monotonic() - began
 
-    later, (slept,) = run_through_a_death(testbed, 1, program)
-    assert 0.2 <= slept <= later
+    (really_slept, later), (slept,) = run_through_a_death(testbed, 1, program)
+    assert 0.2 <= slept <= later and really_slept >= 0.2
 
 
 def test_tasks_that_share_a_process_or_fork_have_streams_of_their_own(testbed):
@@ -494,13 +493,20 @@ class Tenant:
         upwell.get(sink.add.remote(f"{socket.gethostname()}:{os.getpid()} is up"))
         return {"kept": (self.pid, self.node), "asked": (os.getpid(), upwell.get_runtime_context().get_node_id())}
 
+    def act_on_what_was_kept(self):
+        os.kill(self.pid, 0)
+        here = upwell.util.scheduling_strategies.NodeAffinitySchedulingStrategy(self.node, soft=False)
+        where = upwell.remote(num_cpus=0, scheduling_strategy=here)(lambda: upwell.get_runtime_context().get_node_id())
+        return upwell.get(where.remote())
 
-def test_where_an_actor_runs_is_no_divergence_and_is_never_stale(testbed):
+
+def test_where_an_actor_ran_is_kept_and_stands_for_where_it_runs(testbed):
     tenant, sink = Tenant.remote(), Sink.remote()
     before = upwell.get(tenant.report.remote(sink))
     testbed.kill_node_of("Tenant")
     after = upwell.get(tenant.report.remote(sink))
-    assert before["kept"] == before["asked"] != after["asked"] == after["kept"]
+    assert before["kept"] == before["asked"] == after["kept"] != after["asked"]
+    assert upwell.get(tenant.act_on_what_was_kept.remote()) == after["asked"][1]
     assert len(upwell.get(sink.read.remote())) == 2
 
 

@@ -28,7 +28,6 @@ pub use values::payload::{Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;
 pub use worker::capturer::{Capturer, Holdings};
 pub use worker::children::{Children, Interlude};
-pub use worker::effort::note_sleep;
 pub use worker::last_words;
 pub use worker::performer::Performer;
 pub use worker::{Inputs, Worker};

@@ -17,7 +17,7 @@ use upwell_protocol::{
     CallerId, Digest, Failure, INLINE_LIMIT_BYTES, Invalid, MAX_RETURNS, NodeId, ObjectId, ShardId, Spec, require,
 };
 use upwell_session::{
-    self as session, Answer, Confirmation, Context, Get, Got, Made, Purpose, Question, Urgency, Wait,
+    self as session, Answer, Confirmation, Context, Get, Got, Made, Purpose, Question, Role, Urgency, Wait,
 };
 
 use crate::author::Author;
@@ -110,10 +110,11 @@ impl Session {
             if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
         self.pace(host, args.len())?;
         let digest = recipe.digest(digest, needs);
+        let site = (self.author.role == Role::Worker).then(|| recipe.site(|| host.stack())).flatten();
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
-            Op::Submit { spec: Arc::new(spec), digest, child: None }
+            Op::Submit { spec: Arc::new(spec), digest, site, child: None }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
         self.author.settle(host, made)?;

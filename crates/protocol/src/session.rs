@@ -34,6 +34,11 @@ impl Branch {
     pub const MAIN: Branch = Branch { id: 0, shares_work: false };
 }
 
+/// Stands for an actor's method, or a class, and for the stack from which it was called. A re-run's call that matches
+/// nothing may take the place of a logged one from the same site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallSite(pub u32);
+
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
 
@@ -57,6 +62,7 @@ pub enum Op {
     Submit {
         spec: Arc<Spec>,
         digest: Digest,
+        site: Option<CallSite>,
         /// Present if this and `within` are both declared tasks.
         child: Option<Child>,
     },
@@ -65,6 +71,7 @@ pub enum Op {
     Direct {
         spec: Arc<Spec>,
         digest: Digest,
+        site: Option<CallSite>,
     },
     /// Holds up this session until the log has the call's results, and ends it if they are others.
     Saw(Seen),
@@ -418,11 +425,13 @@ pub enum Reply {
         /// How many items its stream has.
         yielded: u32,
     },
-    /// Goes ahead of the answer to the request with which the step's replay used up its history, or left it.
+    /// Goes ahead of the answer to the request with which the step's replay used up its history, or gave up on it.
     CaughtUp {
         task: TaskId,
-        forked: bool,
+        has_diverged: bool,
     },
+    /// A call of a replay has been taken for one with other values, so more may differ.
+    Differed,
     /// Tasks of one function, for an idle worker to run in order. Each begins as the last finishes, unless the worker
     /// has said [`Op::Decline`], as it must if a task is about to block or [`BUNDLE_LIFE`] is over. Only the first has
     /// the code among its values.

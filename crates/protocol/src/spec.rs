@@ -60,7 +60,7 @@ pub struct Demand {
     /// How often its worker may crash before it fails. Losing a machine never counts.
     pub max_retries: u32,
     pub terms: Terms,
-    /// `None` for the default: a task goes on, and so does an actor that has a GPU. Any other actor fails.
+    /// `None` for the default: an actor fails if a call that it has answered differs, unless it has a GPU. All else goes on.
     pub on_divergence: Option<OnDivergence>,
 }
 
@@ -88,8 +88,6 @@ pub struct ActorOptions {
     pub name: Option<Name>,
     /// Lives until it is killed, with or without handles.
     pub detached: bool,
-    /// Its maker only wanted it to exist, and others may use it, so it outlives a run that is abandoned.
-    pub is_shared: bool,
     /// Makes this a placement group, which has no code and never runs.
     pub group: Option<GroupSpec>,
 }

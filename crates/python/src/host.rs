@@ -1,8 +1,8 @@
 //! The interpreter as the client's host, and the client's errors as Python's.
 
 use pyo3::exceptions::{PyConnectionError, PyKeyboardInterrupt, PyRuntimeError, PyValueError};
-use pyo3::prelude::*;
-use upwell_client::{Error, Host};
+use pyo3::{ffi, intern, prelude::*};
+use upwell_client::{Error, Host, Site};
 
 pyo3::create_exception!(
     upwell._native,
@@ -44,6 +44,10 @@ impl Host for Interpreter<'_> {
         IS_MAIN.with(|is_main| *is_main)
     }
 
+    fn stack(&self) -> u64 {
+        users_stack(self.py).unwrap_or_default()
+    }
+
     fn check_interrupt(&self) -> Result<(), Error> {
         self.py.check_signals().map_err(|raised| Error::Interrupted(raised.into()))
     }
@@ -52,6 +56,24 @@ impl Host for Interpreter<'_> {
         let started = self.need_thread.map(|need_thread| need_thread.call0(self.py)).transpose();
         started.map(drop).map_err(|raised| Error::Interrupted(raised.into()))
     }
+}
+
+/// The function and the line of each frame, as far as the worker's own, by which it ran the user's code.
+fn users_stack(py: Python) -> PyResult<u64> {
+    // SAFETY: the thread is attached, and the frame is borrowed or null.
+    let mut next = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
+    let mut stack = Site(0);
+    while let Some(frame) = next.filter(|frame| !frame.is_none()) {
+        let module = frame.getattr(intern!(py, "f_globals"))?.get_item(intern!(py, "__name__"));
+        if module.is_ok_and(|name| name.extract::<&str>().is_ok_and(|name| name.starts_with("upwell._worker"))) {
+            break;
+        }
+        let function = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_name"))?;
+        let line: Option<i64> = frame.getattr(intern!(py, "f_lineno"))?.extract()?;
+        stack = Site::of(&(stack, function.extract::<&str>()?, line));
+        next = Some(frame.getattr(intern!(py, "f_back"))?);
+    }
+    Ok(stack.0)
 }
 
 pub trait OrRaise<T> {

@@ -41,7 +41,9 @@ mod _native {
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{capture_image, image_index, image_lacks, restore_image, try_image},
-        inputs::{ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks},
+        inputs::{
+            ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks, number_plain_objects,
+        },
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
         performer::Performer,

@@ -40,7 +40,6 @@ impl Recipe {
         max_retries: i64,
         on_divergence: Option<&str>,
         deterministic: bool,
-        is_shared: bool,
         name: Option<(String, Vec<u8>)>,
         detached: bool,
     ) -> PyResult<Self> {
@@ -48,7 +47,7 @@ impl Recipe {
         let name = name.map(|(key, handle)| Name { key, handle: handle.into() });
         let kind = Kind::Actor(
             demand(resources, placement, max_retries, on_divergence)?,
-            Box::new(ActorOptions { name, detached, is_shared, group: None }),
+            Box::new(ActorOptions { name, detached, group: None }),
         );
         Ok(Recipe(upwell_client::Recipe::with_code(label, kind, code.0.clone(), fingerprint, returns, deterministic)))
     }
@@ -64,7 +63,6 @@ impl Recipe {
         Ok(Recipe(upwell_client::Recipe::group(ActorOptions {
             name,
             detached,
-            is_shared: false,
             group: Some(group_spec(strategy, bundles)?),
         })))
     }

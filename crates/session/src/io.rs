@@ -102,7 +102,9 @@ pub trait RecordedInputs: Default {
 
     fn handle_replay(&mut self, _step: TaskId, _past: &[u8], _has_history: bool, _yielded: u32) {}
 
-    fn handle_caught_up(&mut self, _step: TaskId, _forked: bool) {}
+    fn handle_caught_up(&mut self, _step: TaskId, _has_diverged: bool) {}
+
+    fn handle_difference(&mut self) {}
 
     /// What must enter the log before this request does, by step.
     fn take_ahead_of(&mut self, _within: Option<TaskId>, _: impl Fn() -> Branch, _: &Op) -> Vec<(TaskId, Bytes)> {

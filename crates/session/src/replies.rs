@@ -42,7 +42,8 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Replay { task, inputs, has_history, yielded } => {
                 self.inputs.handle_replay(task, &inputs, has_history, yielded)
             }
-            Reply::CaughtUp { task, forked } => self.inputs.handle_caught_up(task, forked),
+            Reply::CaughtUp { task, has_diverged } => self.inputs.handle_caught_up(task, has_diverged),
+            Reply::Differed => self.inputs.handle_difference(),
             Reply::Bundle(runs) => self.work.push_bundle(now, runs, deliveries),
             Reply::Restore { spec, gpus, .. } => {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })

@@ -18,7 +18,7 @@ from upwell._native import Restore, Run
 from upwell._process import process, thread
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
-from upwell._worker.inputs import locations, queues
+from upwell._worker.inputs import queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 from upwell._worker.snapshots.marks import Marks, Midway
@@ -221,7 +221,6 @@ class HostedActor:
         """This process has come back from an image."""
         self.recovered = True
         self._past.extend(past)
-        locations.restore(self._instance, locations.save(self._instance))
 
     def _watch_replies(self) -> None:
         self.watch = self.checkpointer.watch(self._instance)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
 
-from upwell import _locations
 from upwell._native import pickle_simple
 from upwell._process import thread
 from upwell._serialization import dumps, unpicklable
@@ -17,9 +16,6 @@ FAILED = dumps("failed")
 
 
 def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failure]:
-    may_mask = _locations.told or _locations.reruns
-    if may_mask and returns == 1:
-        returned = _locations.masked(returned)
     if returns == 1 and (simple := pickle_simple(returned)):
         return [simple]
     if returns == 0:
@@ -27,8 +23,6 @@ def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failu
     values = [returned] if returns == 1 else list(returned)
     if len(values) != returns:
         raise ValueError(f"{label} returned {len(values)} values, but num_returns={returns}.")
-    if may_mask and returns > 1:
-        values = list(map(_locations.masked, values))
     thread.returning = True
     try:
         return list(map(dumps, values))

@@ -11,7 +11,7 @@ import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell import _drill, _errors, _locations
+from upwell import _drill, _errors
 from upwell._interface import ActorExit
 from upwell._native import (
     Checkpoint,
@@ -27,6 +27,7 @@ from upwell._native import (
     pickle_simple,
 )
 from upwell._process import process, thread
+from upwell._recording import told
 from upwell._submission import unpack
 from upwell._worker import checkpoints, failures, gpus, interruptions, randomness
 from upwell._worker.actors import HostedActor
@@ -169,8 +170,6 @@ class Worker:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
         kind, digest_of, checkpoint = run.kind, None, None
-        if run.replaying or run.finished:
-            _locations.reruns.add(run.id)
         if run.gpus:
             gpus.use(run.gpus)
         results: list[Outgoing | Failure]
@@ -247,11 +246,9 @@ class Worker:
                 randomness.end_task(run.id)
             if self._snapshots.is_in_use:
                 self._snapshots.end_task(run)
+            told.clear()
         if crash_notes.watched:
             crash_notes.end_step(run)
-        if _locations.readers or _locations.reruns:
-            _locations.readers.pop(run.id, None)
-            _locations.reruns.discard(run.id)
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None

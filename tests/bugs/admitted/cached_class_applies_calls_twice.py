@@ -1,4 +1,4 @@
-# Bug L2: open.
+# Bug L2: fixed.
 """A module makes its record class on first use, and caches it. One task has used it before another sends 60 records
 to an actor. After a node's death the second task's calls look new, and take effect again. Each should take effect
 once."""

@@ -1,4 +1,4 @@
-# Bug R8: open.
+# Bug R8: fixed.
 """An actor's reply includes the CPU time that the call took. After a node kill the actor is dead for good. It should
 come back with its 20 acknowledged steps."""
 

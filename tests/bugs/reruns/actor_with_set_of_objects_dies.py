@@ -1,4 +1,4 @@
-# Bug R8: open.
+# Bug R8: fixed.
 """An actor with 1 MB of state hands out jobs from a set of plain objects. After a node kill it is dead for good. It
 should go on, and hand out each of the 200 jobs once."""
 

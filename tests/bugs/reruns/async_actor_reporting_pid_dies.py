@@ -1,4 +1,4 @@
-# Bug R8: open.
+# Bug R8: fixed.
 """An async actor's heartbeat coroutine tells a monitor its PID. After a node kill the actor is dead for good. It
 should come back with its 20 acknowledged calls."""
 

@@ -1,4 +1,4 @@
-# Bug R6: open.
+# Bug R6: fixed.
 """A task finds stale entries by `time.time() - last_seen > 60`, where `last_seen` is a NumPy array. With no fault it
 raises, and with one entry gives the wrong shape. It should do as plain Python does."""
 

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task fetches its settings from a store once for each worker, and then fetches 60 rows by the same method. Its
 re-run is in a cold worker, so it makes one more call. That call should get the settings, and not a row's reply."""
 

@@ -1,4 +1,4 @@
-# Bug R5: open.
+# Bug R5: fixed.
 """A task starts a helper server, and polls it for up to 5 s. On the next machine the server needs a second longer.
 The re-run has the old deadline but then reads the real clock, so it times out at once. It should finish."""
 

@@ -1,4 +1,4 @@
-# Bug R3: open.
+# Bug R3: fixed.
 """A task builds a dict from a set of objects, and has another task scale its values into a list. Its re-run has the
 dict in another order but is given the first run's list, with no warning. Each name should get its own value."""
 

@@ -1,4 +1,4 @@
-# Bug R6: open.
+# Bug R6: fixed.
 """A task asks two mirrors by a ThreadPool's `imap_unordered`, and takes the first to answer. With no fault it waits
 for the slow one, since the results come in order. It should get the quick one."""
 

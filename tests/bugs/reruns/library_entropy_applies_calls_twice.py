@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task logs 60 steps to an actor, each with a 1 MB sample that a C library drew. After a node kill the actor has
 the early steps twice. It should have each step once, with either attempt's sample."""
 

@@ -1,4 +1,4 @@
-# Bug R9: open.
+# Bug R9: fixed.
 """An actor that is checkpointed at every call is in a method that logs each step, with its CPU time, to another.
 After a node kill it is dead for good. The method should finish, with each of its 60 steps logged once."""
 

@@ -1,4 +1,4 @@
-# Bug R3: open.
+# Bug R3: fixed.
 """A task uses its PID as the seed of a child's simulation, and returns both. Its re-run returns the new seed with
 the old seed's score, with no warning. The score should be that of the seed returned."""
 

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task seeds itself from the time and its PID, and posts each generation's best to an actor. After a node kill the
 actor has two searches mixed. It should have just the 60 generations that the task returns."""
 

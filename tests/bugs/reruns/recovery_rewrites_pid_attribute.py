@@ -1,4 +1,4 @@
-# Bug R3: open.
+# Bug R3: fixed.
 """An actor names its run after its PID, and files its scores under that name. A recovery changes the attribute and
 nothing else, so the 20 acknowledged scores are no longer found, with no warning. They should be."""
 

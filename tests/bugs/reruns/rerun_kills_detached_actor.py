@@ -1,4 +1,4 @@
-# Bug R1: open.
+# Bug R1: fixed.
 """A task logs its start-up CPU time and makes a detached store, to which the driver writes 50 rows. After a node
 kill the task's re-run kills the store and makes an empty one. The store should keep its 50 acknowledged rows."""
 

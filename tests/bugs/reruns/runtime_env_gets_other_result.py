@@ -1,4 +1,4 @@
-# Bug R3: open.
+# Bug R3: fixed.
 """A task gives a fresh session ID to a child in `env_vars`. Its re-run has another ID, but is given the result of
 the child that had the first, with no warning. The two should agree, on either attempt's ID."""
 

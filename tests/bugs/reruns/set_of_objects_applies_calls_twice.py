@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task walks a set of 60 plain objects and pays each through an actor. After a node kill many are paid twice. Each
 should be paid once, in any order, and get its own receipt."""
 

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """Four threads of a task's pool take rows from one iterator, under a lock, and upload them to an actor. After a node
 kill many rows are there twice. Each should be there once."""
 

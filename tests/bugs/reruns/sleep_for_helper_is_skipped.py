@@ -1,4 +1,4 @@
-# Bug R5: open.
+# Bug R5: fixed.
 """A task starts a helper process, sleeps while it comes up, and then uses it. The re-run starts the helper again but
 skips the sleep, and raises. It should finish."""
 

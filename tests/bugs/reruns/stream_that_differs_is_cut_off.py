@@ -1,4 +1,4 @@
-# Bug R9: open.
+# Bug R9: fixed.
 """A generator task yields each of a set of 60 plain objects. After a node kill the stream ends half way, in an
 error. Its reader should have each once, in any order."""
 

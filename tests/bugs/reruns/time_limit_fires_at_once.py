@@ -1,4 +1,4 @@
-# Bug R5: open.
+# Bug R5: fixed.
 """A task's thread sleeps for ten minutes, and then tells it to stop. The re-run skips that sleep, which had only
 begun, so the task stops at once and returns too little. It should do all 60 steps."""
 

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task draws a secret under `unrecorded()`, as the docs advise, and signs one greeting with it. After a node kill
 all of its later calls are applied twice, though they are the same as before. Each should be applied once."""
 

@@ -1,4 +1,4 @@
-# Bug R2: open.
+# Bug R2: fixed.
 """A task fetches its settings once for each worker, and logs 60 steps. It reads no clock or entropy. Its re-run is
 in a cold worker, so it makes one more call, and the early steps are applied twice. Each should be applied once."""
 

@@ -1,4 +1,4 @@
-# Bug A2: open.
+# Bug A2: fixed.
 """A task draws an amount, pays it to an actor, and then crashes on that amount every time. It may fail, but it must
 not return another amount than the one that was paid."""
 

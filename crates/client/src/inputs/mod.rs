@@ -3,6 +3,7 @@
 //! A step's inputs stay in its worker until it makes an *output*: a submission, an item, an actor's reply. They then go
 //! into the log just ahead of that. So a task that only computes its result logs none.
 
+mod pace;
 mod recorder;
 pub mod stint;
 mod tape;
@@ -51,11 +52,12 @@ struct StepInputs {
     /// How much of what it did before it has yet to do again.
     has_history: bool,
     yielded: u32,
-    has_forked: bool,
+    /// It will not do all of that again.
+    has_diverged: bool,
     is_listed: bool,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
     outputs: Option<u64>,
-    /// For each place, how many branches have been started there.
+    /// For each place, how many branches have been started there, or objects numbered.
     started: Map<Key, u64>,
     /// For each global generator, how many outputs had been made when its seed was last seen to.
     seeded_at: Map<Key, u64>,
@@ -72,7 +74,7 @@ struct Place {
 
 impl StepInputs {
     fn is_behind(&self) -> bool {
-        !self.has_forked && (self.has_history || self.yielded > 0)
+        !self.has_diverged && (self.has_history || self.yielded > 0)
     }
 }
 
@@ -88,9 +90,13 @@ impl RecordedInputs for Inputs {
         inputs.outputs = (!self.is_concurrent).then_some(inputs.outputs.unwrap_or(0));
     }
 
-    fn handle_caught_up(&mut self, step: TaskId, forked: bool) {
-        self.has_diverged |= forked;
-        self.advance(step, |inputs| (inputs.has_history, inputs.has_forked) = (false, forked));
+    fn handle_caught_up(&mut self, step: TaskId, has_diverged: bool) {
+        self.has_diverged |= has_diverged;
+        self.advance(step, |inputs| (inputs.has_history, inputs.has_diverged) = (false, has_diverged));
+    }
+
+    fn handle_difference(&mut self) {
+        self.has_diverged = true;
     }
 
     fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {
@@ -152,10 +158,10 @@ impl Inputs {
         let Some(inputs) = self.steps.get_mut(&step) else { return };
         let was_behind = inputs.is_behind();
         change(inputs);
-        let has_forked = inputs.has_forked;
-        if has_forked || (was_behind && !inputs.is_behind() && !self.is_concurrent && !self.has_strands) {
+        let has_caught_up = was_behind && !inputs.is_behind() && !inputs.has_diverged;
+        if has_caught_up && !self.is_concurrent && !self.has_strands {
             let tape = &mut self.open(step).0.tape;
-            if has_forked || !tape.has_save_ahead() {
+            if !tape.has_save_ahead() {
                 tape.discard_past();
             }
         }

@@ -102,6 +102,16 @@ impl Recorder<'_> {
         Some((step, Branch { id, shares_work }))
     }
 
+    /// A number that is one more than the last that this branch drew here, and the same in every attempt.
+    pub fn next_number(self, site: Site) -> Option<u64> {
+        let (step, _) = self.reader().filter(|_| !OwnTape::is_mounted())?;
+        self.with_inputs(|inputs, branch, _| {
+            let count = inputs.started.entry((branch, site)).or_default();
+            *count += 1;
+            Site::of(&(step, branch, site)).0.wrapping_add(*count)
+        })
+    }
+
     /// Where a new seed of this generator would be recorded, if this is a moment at which it may be given one: before
     /// the step's first draw, and in a replay after each output, since that may have been the last of its history.
     pub fn seeding_site(self, generator: Site) -> Option<Site> {
@@ -138,7 +148,7 @@ impl Recorder<'_> {
         let Ok(state) = self.0.author.exchange.lock() else { return false };
         let Some((step, _)) = state.session.work().reader(self.0.author.contexts.get()) else { return false };
         let inputs = state.session.inputs.steps.get(&step.id);
-        inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_forked))
+        inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_diverged))
     }
 
     pub fn has_diverged(self) -> bool {
@@ -146,8 +156,11 @@ impl Recorder<'_> {
     }
 
     pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
-        self.with_tape(site, |tape, key, timeline| tape.read_clock(key, clock, timeline))
-            .unwrap_or_else(|| self.peek_clock(clock))
+        let read = |inputs: &mut StepInputs, branch, shared: Option<&mut Timeline>| {
+            let lags = inputs.is_behind() || (!inputs.has_diverged && inputs.tape.is_replaying(branch));
+            inputs.tape.read_clock((branch, site), clock, shared.unwrap_or(&mut inputs.timeline), lags)
+        };
+        self.with_inputs(read).unwrap_or_else(|| self.peek_clock(clock))
     }
 
     /// The present on the thread's timeline, unrecorded.
@@ -175,18 +188,6 @@ impl Recorder<'_> {
             })
         };
         self.with_tape(site, decide).unwrap_or(present)
-    }
-
-    /// Whether an earlier attempt has slept here. If not, the caller is about to.
-    pub fn has_slept(self, site: Site) -> bool {
-        let has_slept = |tape: &mut Tape, key, _: &mut _| {
-            tape.recall(key, Track::recall_flag).unwrap_or_else(|| {
-                tape.record(key, |track| track.record_flag(true));
-                tape.let_time_pass();
-                false
-            })
-        };
-        self.with_tape(site, has_slept).unwrap_or(false)
     }
 
     pub fn recall(self, site: Site) -> Option<Bytes> {

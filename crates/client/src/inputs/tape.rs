@@ -3,23 +3,30 @@
 //! They are kept by the place in the code that read them, and not in one sequence. A process that has yet to import a
 //! module or to fill a cache reads more than one that has, and that must not shift what the rest of the step is given.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Map, codec};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::pace::Pace;
 use super::timeline::{Anchor, Clock, Timeline};
 use super::track::{Bookmark, Track};
 
 const PIECE_BYTES: usize = 256 << 10;
 /// A step that reads this much between two outputs is recorded no further.
 const MAX_FRESH_BYTES: usize = 64 << 20;
-/// In the middle of a replay the clock stands still for code that did not read it last time, unless that code reads it
-/// this often, and so seems to be waiting for it.
-const MAX_STILL_READS: u32 = 100;
 
 /// A place in the code, and what it reads. It is the same in every process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Site(pub u64);
+
+impl Site {
+    pub fn of(parts: &impl Serialize) -> Self {
+        Site(xxh3_64(&codec::encode(parts)))
+    }
+}
 
 /// A track's branch and site.
 pub type Key = (u64, Site);
@@ -50,9 +57,11 @@ pub struct Tape {
     /// Where earlier attempts left off.
     resume_from: Option<Anchor>,
     is_anchored: bool,
-    /// What each clock last showed in the replay.
-    shown_ns: [i64; 2],
-    still_reads: u32,
+    /// What the wall clock and the monotonic one last showed in the replay, and when.
+    shown: [Option<(i64, Instant)>; 2],
+    paces: Map<Key, Pace>,
+    /// Where each branch last read a clock.
+    latest_reads: Map<u64, Site>,
     pub has_gap: bool,
 }
 
@@ -60,15 +69,20 @@ pub struct Tape {
 #[derive(Serialize, Deserialize)]
 pub struct Cursor {
     tracks: Vec<(Key, Bookmark)>,
+    paces: Vec<(Key, Pace)>,
     anchor: Anchor,
     has_gap: bool,
 }
 
+fn shown_by(anchor: Anchor) -> [Option<(i64, Instant)>; 2] {
+    [anchor.wall_ns, anchor.monotonic_ns].map(|time_ns| Some((time_ns, Instant::now())))
+}
+
 impl From<Cursor> for Tape {
-    fn from(Cursor { tracks, anchor, has_gap }: Cursor) -> Self {
+    fn from(Cursor { tracks, paces, anchor, has_gap }: Cursor) -> Self {
         let tracks = tracks.into_iter().map(|(key, bookmark)| (key, bookmark.into())).collect();
-        let (resume_from, shown_ns) = (Some(anchor), [anchor.wall_ns, anchor.monotonic_ns]);
-        let mut tape = Tape { tracks, resume_from, shown_ns, has_gap, ..Tape::default() };
+        let (resume_from, shown, paces) = (Some(anchor), shown_by(anchor), paces.into_iter().collect());
+        let mut tape = Tape { tracks, resume_from, shown, paces, has_gap, ..Tape::default() };
         tape.count_unread();
         tape
     }
@@ -78,7 +92,8 @@ impl Tape {
     pub fn cursor(&mut self, timeline: &mut Timeline) -> Cursor {
         self.resume(timeline);
         let tracks = self.tracks.iter_mut().map(|(key, track)| (*key, track.bookmark())).collect();
-        Cursor { tracks, anchor: timeline.anchor(), has_gap: self.has_gap }
+        let paces = self.paces.iter().map(|(key, pace)| (*key, *pace)).collect();
+        Cursor { tracks, paces, anchor: timeline.anchor(), has_gap: self.has_gap }
     }
 
     pub fn add_past(&mut self, bytes: &[u8]) {
@@ -100,7 +115,7 @@ impl Tape {
         let anchors = self.tracks.entry(ANCHORS).or_default();
         while let Some(anchor) = anchors.recall_bytes().and_then(|bytes| codec::decode::<Anchor>(&bytes).ok()) {
             if self.resume_from.replace(anchor).is_none() {
-                self.shown_ns = [anchor.wall_ns, anchor.monotonic_ns];
+                self.shown = shown_by(anchor);
             }
         }
         self.count_unread();
@@ -158,22 +173,35 @@ impl Tape {
         }
     }
 
-    pub fn read_clock(&mut self, key: Key, clock: Clock, timeline: &mut Timeline) -> i64 {
+    /// While the step `lags` behind its earlier attempts, the present would be later than times that it has yet to be shown.
+    pub fn read_clock(&mut self, key @ (branch, site): Key, clock: Clock, timeline: &mut Timeline, lags: bool) -> i64 {
         self.resume(timeline);
-        if let Some(time_ns) = self.recall(key, Track::recall_number) {
-            (self.shown_ns[clock as usize], self.still_reads) = (time_ns, 0);
-            timeline.pass(if clock == Clock::Monotonic { time_ns } else { 0 });
-            return time_ns;
+        let shown = self.shown.get(clock as usize).copied().flatten().filter(|_| lags);
+        let now_ns =
+            shown.map_or_else(|| timeline.now_ns(clock), |(time_ns, at)| time_ns + at.elapsed().as_nanos() as i64);
+        let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), (branch, Site(!site.0)));
+        let is_in_a_row = self.latest_reads.insert(branch, site) == Some(site);
+        let was_estimated = pace.may_estimate().then(|| self.recall(estimates, Track::recall_flag)).flatten();
+        let is_estimated = was_estimated.unwrap_or(pace.may_estimate() && is_in_a_row && pace.is_near(now_ns));
+        if pace.may_estimate() && was_estimated.is_none() {
+            self.record(estimates, |track| track.record_flag(is_estimated));
         }
-        // The present would be later than times that the replay has yet to show.
-        let stands_still = self.is_replaying(key.0) && self.shown_ns != [0; 2] && self.still_reads < MAX_STILL_READS;
-        self.still_reads += u32::from(stands_still);
-        if !stands_still && !std::mem::replace(&mut self.is_anchored, true) {
-            let anchor = codec::encode(&timeline.anchor());
-            self.record(ANCHORS, |track| track.record_bytes(&anchor));
+        let past_ns = if is_estimated { None } else { self.recall(key, Track::recall_number) };
+        let time_ns = if is_estimated { pace.estimate() } else { past_ns.unwrap_or(now_ns) };
+        if past_ns.is_some() || was_estimated == Some(true) {
+            self.shown.get_mut(clock as usize).into_iter().for_each(|shown| *shown = Some((time_ns, Instant::now())));
+            timeline.pass(clock, time_ns);
+        } else if !is_estimated {
+            if matches!(clock, Clock::Wall | Clock::Monotonic) && !std::mem::replace(&mut self.is_anchored, true) {
+                let anchor = codec::encode(&timeline.anchor());
+                self.record(ANCHORS, |track| track.record_bytes(&anchor));
+            }
+            self.record(key, |track| track.record_number(time_ns));
         }
-        let time_ns = if stands_still { self.shown_ns[clock as usize] } else { timeline.now_ns(clock) };
-        self.record(key, |track| track.record_number(time_ns));
+        if !is_estimated {
+            pace.correct(time_ns);
+        }
+        self.paces.insert(key, pace);
         time_ns
     }
 
@@ -184,12 +212,7 @@ impl Tape {
         }
     }
 
-    /// The branch has really waited, so time must be seen to pass.
-    pub fn let_time_pass(&mut self) {
-        self.still_reads = MAX_STILL_READS;
-    }
-
-    fn is_replaying(&self, branch: u64) -> bool {
+    pub fn is_replaying(&self, branch: u64) -> bool {
         self.unread.get(&branch).is_some_and(|unread| *unread > 0)
     }
 
@@ -238,21 +261,34 @@ mod tests {
     }
 
     fn read(tape: &mut Tape, key: Key) -> i64 {
-        tape.read_clock(key, Clock::Monotonic, &mut Timeline::default())
+        tape.read_clock(key, Clock::Monotonic, &mut Timeline::default(), tape.is_replaying(key.0))
     }
 
     #[test]
-    fn a_read_that_only_the_replay_makes_shifts_nothing_and_keeps_time_in_order() {
+    fn a_read_that_only_the_replay_makes_shifts_nothing_and_is_given_the_time_of_the_replay() {
         let mut first = Tape::default();
         let times = [(); 2].map(|()| read(&mut first, HERE));
         let mut second = replay_of(&first.take_pieces());
+        let between_ns = Clock::Monotonic.real_ns() - times[0];
         let replayed = [HERE, THERE, HERE, HERE].map(|key| read(&mut second, key));
-        assert_eq!(replayed[..3], [times[0], times[0], times[1]]);
+        assert_eq!([replayed[0], replayed[2]], times);
+        assert!((times[0]..Clock::Monotonic.real_ns() - between_ns).contains(&replayed[1]));
         assert!(replayed[3] > times[1]);
     }
 
     #[test]
-    fn a_third_attempt_follows_the_second_past_its_fork() {
+    fn a_busy_loop_sees_time_rise_and_is_replayed_from_far_less_than_a_byte_a_reading() {
+        let mut first = Tape::default();
+        let times: Vec<_> = (0..100_000).map(|_| read(&mut first, HERE)).collect();
+        assert!(times.is_sorted() && times[99_999] <= Clock::Monotonic.real_ns());
+        let log = first.take_pieces();
+        assert!(log.concat().len() < times.len() / 2);
+        let mut second = replay_of(&log);
+        assert!(times.iter().all(|time| read(&mut second, HERE) == *time));
+    }
+
+    #[test]
+    fn a_third_attempt_follows_the_second_where_that_differed() {
         let mut first = Tape::default();
         [b"a", b"b"].into_iter().for_each(|entry| first.record(HERE, |track| track.record_bytes(entry)));
         first.record(THERE, |track| track.record_bytes(b"c"));

@@ -1,5 +1,8 @@
 //! Monotonic time for code that may move. Each machine counts from its own boot, so a job that has moved adds an offset.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -10,13 +13,37 @@ const SAME_CLOCK_NS: u64 = 50_000_000;
 pub enum Clock {
     Wall,
     Monotonic,
+    ProcessTime,
+    ThreadTime,
 }
+
+/// The kernel's clocks of processor time start from zero in a new process. So each goes on from its image, if it has one,
+/// and for the code that is recorded from the last reading that was replayed.
+static PROCESS_RESTORED_NS: AtomicI64 = AtomicI64::new(0);
+thread_local!(static THREAD_RESTORED_NS: Cell<i64> = const { Cell::new(0) });
+static PROCESS_OFFSET_NS: AtomicI64 = AtomicI64::new(0);
+thread_local!(static THREAD_OFFSET_NS: Cell<i64> = const { Cell::new(0) });
 
 impl Clock {
     /// As the operating system has it.
     pub fn real_ns(self) -> i64 {
-        let now = clock_gettime(if self == Clock::Wall { ClockId::Realtime } else { ClockId::Monotonic });
-        now.tv_sec * 1_000_000_000 + now.tv_nsec
+        let now = clock_gettime(match self {
+            Clock::Wall => ClockId::Realtime,
+            Clock::Monotonic => ClockId::Monotonic,
+            Clock::ProcessTime => ClockId::ProcessCPUTime,
+            Clock::ThreadTime => ClockId::ThreadCPUTime,
+        });
+        let restored_ns = match self {
+            Clock::Wall | Clock::Monotonic => 0,
+            Clock::ProcessTime => PROCESS_RESTORED_NS.load(Relaxed),
+            Clock::ThreadTime => THREAD_RESTORED_NS.get(),
+        };
+        now.tv_sec * 1_000_000_000 + now.tv_nsec + restored_ns
+    }
+
+    pub fn continue_processor_time(process_ns: i64, thread_ns: i64) {
+        PROCESS_RESTORED_NS.fetch_add(process_ns - Clock::ProcessTime.real_ns(), Relaxed);
+        THREAD_RESTORED_NS.set(THREAD_RESTORED_NS.get() + thread_ns - Clock::ThreadTime.real_ns());
     }
 }
 
@@ -37,18 +64,27 @@ pub struct Anchor {
 
 impl Timeline {
     pub fn now_ns(&mut self, clock: Clock) -> i64 {
-        if clock == Clock::Wall {
-            return clock.real_ns();
-        }
         let real_ns = clock.real_ns();
-        self.offset_ns = self.offset_ns.max(self.latest_ns - real_ns);
-        self.latest_ns = real_ns + self.offset_ns;
-        self.latest_ns
+        match clock {
+            Clock::Wall => real_ns,
+            Clock::ProcessTime => real_ns + PROCESS_OFFSET_NS.load(Relaxed),
+            Clock::ThreadTime => real_ns + THREAD_OFFSET_NS.get(),
+            Clock::Monotonic => {
+                self.offset_ns = self.offset_ns.max(self.latest_ns - real_ns);
+                self.latest_ns = real_ns + self.offset_ns;
+                self.latest_ns
+            }
+        }
     }
 
     /// A replay has shown this time.
-    pub fn pass(&mut self, monotonic_ns: i64) {
-        self.latest_ns = self.latest_ns.max(monotonic_ns);
+    pub fn pass(&mut self, clock: Clock, time_ns: i64) {
+        match clock {
+            Clock::Wall => {}
+            Clock::Monotonic => self.latest_ns = self.latest_ns.max(time_ns),
+            Clock::ProcessTime => PROCESS_OFFSET_NS.store(time_ns - clock.real_ns(), Relaxed),
+            Clock::ThreadTime => THREAD_OFFSET_NS.set(time_ns - clock.real_ns()),
+        }
     }
 
     pub fn anchor(&mut self) -> Anchor {

@@ -15,6 +15,11 @@ pub trait Host {
         false
     }
 
+    /// Stands for the calls that this thread is inside. It is the same in every process.
+    fn stack(&self) -> u64 {
+        0
+    }
+
     fn check_interrupt(&self) -> Result<(), Error> {
         Ok(())
     }

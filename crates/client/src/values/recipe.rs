@@ -1,5 +1,6 @@
 //! What is the same each time that one function, class or method is submitted.
 
+use upwell_protocol::session::CallSite;
 use upwell_protocol::{ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, Spec, TaskId, codec};
 use upwell_scheduler::Newborn;
 use upwell_session::Program;
@@ -18,6 +19,8 @@ pub struct Recipe {
     deterministic: bool,
     extras: Option<Box<Extras>>,
     digest: Digest,
+    /// Of the callee alone, whatever its code. Only an actor's call or creation has one.
+    likeness: Option<Digest>,
 }
 
 impl Recipe {
@@ -58,7 +61,7 @@ impl Recipe {
         let meaning = match &kind {
             Kind::Task(_) => codec::encode(&"task"),
             Kind::Actor(_, options) => {
-                codec::encode(&("actor", options.name.as_ref().map(|name| &name.key), options.detached))
+                codec::encode(&("actor", options.name.as_ref().map(|name| &name.key), options.detached, &options.group))
             }
             Kind::Call(_)
             | Kind::Kill { .. }
@@ -68,13 +71,15 @@ impl Recipe {
             | Kind::ListWarnings(_) => codec::encode(&("other", &kind)),
         };
         let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
-        Recipe { label, kind, target, returns, deterministic, extras: None, digest }
+        let likeness = matches!(kind, Kind::Call(_) | Kind::Actor(..)).then_some(digest);
+        Recipe { label, kind, target, returns, deterministic, extras: None, digest, likeness }
     }
 
     /// Of the extras, only a stream changes what a submission makes, and so whether a replay's is the same one.
     pub fn with_extras(&self, extras: Extras) -> Self {
         let digest = Hash::from(self.digest).then_bytes(&codec::encode(&extras.stream)).into();
-        Recipe { extras: Some(Box::new(extras)), digest, ..self.clone() }
+        let likeness = self.likeness.map(|it| Hash::from(it).then_bytes(&codec::encode(&extras.stream)).into());
+        Recipe { extras: Some(Box::new(extras)), digest, likeness, ..self.clone() }
     }
 
     pub fn stream(&self) -> Option<Flow> {
@@ -95,6 +100,14 @@ impl Recipe {
 
     pub(crate) fn digest(&self, args: Digest, needs: &[ObjectId]) -> Digest {
         needs.iter().fold(Hash::from(self.digest).then(args), |hash, need| hash.then_bytes(&need.to_bytes())).into()
+    }
+
+    /// A name stands for one actor, wherever that is made.
+    pub(crate) fn site(&self, stack: impl FnOnce() -> u64) -> Option<CallSite> {
+        let is_named = matches!(&self.kind, Kind::Actor(_, options) if options.name.is_some());
+        let hash = Hash::from(self.likeness?).then_bytes(&if is_named { 0 } else { stack() }.to_le_bytes());
+        let Digest([a, b, c, d, ..]) = hash.into();
+        Some(CallSite(u32::from_le_bytes([a, b, c, d])))
     }
 
     /// A spec with no arguments yet. A named actor needs its own claim, so that it starts only once that is settled.

@@ -1,24 +1,12 @@
-//! How much of an actor's step was its own doing, and how much was a sleep or a wait for a core.
+//! How much of an actor's step was its own doing, and how much was a wait for a core.
 //!
-//! Processor time alone would miss a step that waits for a device, a file or a simulator in another process, all of which
+//! Processor time alone would miss a step that sleeps, or waits for a device, a file or a simulator in another process, all of which
 //! a replay waits for again.
-
-use std::cell::Cell;
-use std::time::Duration;
 
 use upwell_link::cores::{ThreadTimer, ThreadTimes};
 
 /// A briefer step counts in full, since asking the kernel would be a noticeable part of it.
 const LONG_STEP_US: u32 = 1000;
-
-thread_local! {
-    static SLEPT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
-/// The calling thread has slept for this long, and a replay would not.
-pub fn note_sleep(time: Duration) {
-    SLEPT.set(SLEPT.get().saturating_add(time));
-}
 
 /// For one thread only.
 #[derive(Default)]
@@ -30,13 +18,12 @@ pub struct EffortMeter {
 
 impl EffortMeter {
     pub fn work_us(&mut self, took_us: u32) -> u32 {
-        let slept_us = SLEPT.take().as_micros().try_into().unwrap_or(u32::MAX);
         if took_us < LONG_STEP_US {
             return took_us;
         }
         let times = self.timer.get_or_insert_with(ThreadTimer::open).read();
         let Some((now, before)) = times.zip(std::mem::replace(&mut self.last, times)) else { return took_us };
-        work_us(took_us.saturating_sub(slept_us), now.ran_us - before.ran_us, now.queued_us - before.queued_us)
+        work_us(took_us, now.ran_us - before.ran_us, now.queued_us - before.queued_us)
     }
 }
 

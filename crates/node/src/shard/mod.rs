@@ -87,7 +87,7 @@ impl Shard {
         }
         Shard {
             census: Census::recover(cx.now, &ledger),
-            executor: Executor::new(resources.unwrap_or_default(), callers.next_id()),
+            executor: Executor::new(resources.unwrap_or_default()),
             ledger,
             advances: Advances::default(),
             callers,

@@ -1,7 +1,7 @@
 //! `time.time` and its kin, for a worker. Busy loops call them millions of times a second, so they are not Python.
 
 use parking_lot::Mutex;
-use pyo3::pyclass::CompareOp;
+use pyo3::exceptions::PyValueError;
 use pyo3::{IntoPyObjectExt, ffi, intern, prelude::*};
 use upwell_client::{Clock, Site};
 use upwell_protocol::Map;
@@ -17,8 +17,6 @@ enum Treatment {
     /// The operating system's own time, since it goes into a timeout.
     Real,
     Recorded(Site),
-    /// The time is only compared with another, so the outcome is recorded in its place.
-    Compared(Site),
 }
 
 /// By the address of the code, which is kept alive, and the instruction.
@@ -28,7 +26,7 @@ type Callers = Map<(usize, i32), (Treatment, Py<PyAny>)>;
 pub struct ClockReader {
     clock: Clock,
     is_in_ns: bool,
-    /// Takes a frame. Returns its site or None, and whether the time is only compared there.
+    /// Takes a frame. Returns its site or None.
     classify: Py<PyAny>,
     callers: Mutex<Callers>,
 }
@@ -47,11 +45,8 @@ impl ClockReader {
         if let Some((treatment, _)) = self.callers.lock().get(&key) {
             return Ok(*treatment);
         }
-        let treatment = match self.classify.call1(py, (frame,))?.extract(py)? {
-            (None, _) => Treatment::Real,
-            (Some(site), false) => Treatment::Recorded(Site(site)),
-            (Some(site), true) => Treatment::Compared(Site(site)),
-        };
+        let site: Option<u64> = self.classify.call1(py, (frame,))?.extract(py)?;
+        let treatment = site.map_or(Treatment::Real, |site| Treatment::Recorded(Site(site)));
         let mut callers = self.callers.lock();
         // Dropped only once the lock is free, since dropping code can run any.
         let _forgotten = (callers.len() >= MAX_CALLERS).then(|| std::mem::take(&mut *callers));
@@ -68,9 +63,15 @@ impl ClockReader {
 #[pymethods]
 impl ClockReader {
     #[new]
-    fn new(is_monotonic: bool, is_in_ns: bool, classify: Py<PyAny>) -> Self {
-        let clock = if is_monotonic { Clock::Monotonic } else { Clock::Wall };
-        ClockReader { clock, is_in_ns, classify, callers: Mutex::default() }
+    fn new(clock: i32, is_in_ns: bool, classify: Py<PyAny>) -> PyResult<Self> {
+        let clock = match clock {
+            libc::CLOCK_REALTIME => Clock::Wall,
+            libc::CLOCK_MONOTONIC => Clock::Monotonic,
+            libc::CLOCK_PROCESS_CPUTIME_ID => Clock::ProcessTime,
+            libc::CLOCK_THREAD_CPUTIME_ID => Clock::ThreadTime,
+            _ => return Err(PyValueError::new_err("this clock cannot be recorded")),
+        };
+        Ok(ClockReader { clock, is_in_ns, classify, callers: Mutex::default() })
     }
 
     fn __call__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
@@ -78,51 +79,15 @@ impl ClockReader {
         match self.treatment(py)? {
             Treatment::Real => self.in_units(py, self.clock.real_ns()),
             Treatment::Recorded(site) => self.in_units(py, recorder.read_clock(site, self.clock)),
-            Treatment::Compared(site) => {
-                Reading { site, value: self.in_units(py, recorder.peek_clock(self.clock))?.unbind() }
-                    .into_bound_py_any(py)
-            }
         }
+    }
+
+    /// For a stand-in that has found the site itself.
+    fn at<'py>(&self, py: Python<'py>, site: u64) -> PyResult<Bound<'py, PyAny>> {
+        self.in_units(py, recorder().map_or_else(|| self.clock.real_ns(), |it| it.read_clock(Site(site), self.clock)))
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
         this.getattr("__qualname__")
-    }
-}
-
-/// A time on its way to a comparison, as in `while time.time() - start < 1`. It is never stored, so no code sees it.
-#[pyclass(frozen, freelist = 4, module = "upwell._native")]
-struct Reading {
-    site: Site,
-    value: Py<PyAny>,
-}
-
-impl Reading {
-    fn with(&self, value: Bound<PyAny>) -> Self {
-        Reading { site: self.site, value: value.unbind() }
-    }
-}
-
-#[pymethods]
-impl Reading {
-    fn __add__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
-        Ok(self.with(self.value.bind(other.py()).add(other)?))
-    }
-
-    fn __radd__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
-        Ok(self.with(other.add(&self.value)?))
-    }
-
-    fn __sub__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
-        Ok(self.with(self.value.bind(other.py()).sub(other)?))
-    }
-
-    fn __rsub__(&self, other: &Bound<PyAny>) -> PyResult<Self> {
-        Ok(self.with(other.sub(&self.value)?))
-    }
-
-    fn __richcmp__(&self, other: &Bound<PyAny>, op: CompareOp) -> PyResult<bool> {
-        let present = self.value.bind(other.py()).rich_compare(other, op)?.is_truthy()?;
-        Ok(recorder().map_or(present, |recorder| recorder.decide(self.site, present)))
     }
 }

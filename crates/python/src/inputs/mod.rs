@@ -2,6 +2,7 @@
 
 mod clock;
 mod cpu_clocks;
+mod identities;
 mod stand_in;
 
 use std::sync::{Arc, OnceLock};
@@ -14,6 +15,7 @@ use upwell_protocol::session::Branch;
 
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
+pub use self::identities::number_plain_objects;
 pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
@@ -107,16 +109,6 @@ impl Recorder {
     #[staticmethod]
     fn decide(site: u64, present: bool) -> bool {
         recorder().map_or(present, |it| it.decide(Site(site), present))
-    }
-
-    #[staticmethod]
-    fn has_slept(site: u64) -> bool {
-        recorder().is_some_and(|it| it.has_slept(Site(site)))
-    }
-
-    #[staticmethod]
-    fn note_sleep(seconds: f64) {
-        upwell_client::note_sleep(std::time::Duration::try_from_secs_f64(seconds).unwrap_or_default());
     }
 
     #[staticmethod]

@@ -216,7 +216,7 @@ impl Thread {
 
     fn submit(&mut self, spec: Spec, caller: &mut Caller) -> Awaited {
         let (id, digest) = (spec.id, digest_of(&spec.args));
-        self.propose(id, Op::Submit { spec: Arc::new(spec), digest, child: None }, caller)
+        self.propose(id, Op::Submit { spec: Arc::new(spec), digest, site: None, child: None }, caller)
     }
 
     fn propose(&mut self, id: TaskId, op: Op, caller: &mut Caller) -> Awaited {

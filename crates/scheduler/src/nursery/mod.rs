@@ -275,7 +275,10 @@ impl Nursery {
             State::Finished { .. } => Stage::Begun,
         };
         let (digest, place) = ((self.digest_of)(litter.seed, child.args()), litter.first_place + index as u64);
-        news.push((litter.parent, Op::Submit { spec: child.spec(), digest, child: Some(Child { place, stage }) }));
+        news.push((
+            litter.parent,
+            Op::Submit { spec: child.spec(), digest, site: None, child: Some(Child { place, stage }) },
+        ));
         if let (&State::Finished { took_us, .. }, Some(result)) = (child.state(), child.result()) {
             let results = vec![Value::inline(result.to_vec())];
             news.push((

@@ -93,11 +93,12 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Makes a call by the task's channel, if that can carry the request, and returns its number.
     pub(crate) fn call_directly(&mut self, now: Time, task: TaskId, op: &Op) -> Option<u64> {
-        let (Op::Submit { spec, digest, .. }, Some(caller)) = (op, &self.direct.caller) else { return None };
+        let (Op::Submit { spec, digest, site, .. }, Some(caller)) = (op, &self.direct.caller) else { return None };
         let is_in_step = caller.speculation.is_read() && caller.speculation.goes_on_with(now, spec);
         let actor = spec.callee().filter(|_| task == caller.task && is_in_step && spec.extras.is_none())?;
         let confirm = caller.calls.is_multiple_of(CALLS_PER_CONFIRMATION);
-        let number = self.send(Some(task), confirm, Op::Direct { spec: spec.clone(), digest: *digest }, Vec::new());
+        let number =
+            self.send(Some(task), confirm, Op::Direct { spec: spec.clone(), digest: *digest, site: *site }, Vec::new());
         self.write(Urgency::Unread);
         let caller = self.direct.caller.as_mut().expect("a channel outlasts its own calls");
         self.outputs.push_back(Output::Signal(caller.channel, Signal::Call(spec.clone())));

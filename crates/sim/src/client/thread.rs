@@ -239,7 +239,14 @@ impl Thread {
             Awaited::Computation => unreachable!("a thread that is computing is not run"),
             Awaited::Identity { proposal, proposed, first_slot } => proposal.poll(now, session).map(|made| {
                 self.memory.slots[*first_slot..].iter_mut().flatten().for_each(|object| object.task = made.id);
-                cx.oracle.identified(*proposed, made.id, self.declared || self.runs_ahead);
+                if let Some((own, logged)) = cx.oracle.identified(*proposed, made.id, self.declared || self.runs_ahead)
+                {
+                    self.memory
+                        .last_calls
+                        .values_mut()
+                        .filter(|token| **token == own)
+                        .for_each(|token| *token = logged);
+                }
                 self.awaited = self.context.settle(made).map(Awaited::Confirmation);
                 Ok(())
             }),
@@ -469,9 +476,9 @@ impl Thread {
     fn submit(&mut self, spec: Spec, origin: Origin, caller: &mut Caller, cx: &mut Context) {
         let handle = matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor().object());
         let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
-        let (id, digest) = (spec.id, origin.digest);
+        let (id, digest, site) = (spec.id, origin.digest, origin.site(&spec));
         cx.oracle.submitted(spec.clone(), origin);
-        self.propose(Op::Submit { spec: spec.into(), digest, child: None }, id, creates, caller, cx);
+        self.propose(Op::Submit { spec: spec.into(), digest, site, child: None }, id, creates, caller, cx);
     }
 
     fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {

@@ -21,7 +21,7 @@ pub struct Actors {
     acknowledged: Map<ActorId, Vec<Applied>>,
     /// The tokens of the saved calls that each step has made to each actor, over all of its attempts.
     saved_calls: Map<(TaskId, ActorId), Vec<u64>>,
-    /// Those that there were when each call was made. A fork's calls queue behind them.
+    /// Those that there were when each call was made. A re-run's new calls queue behind them.
     behind: Map<TaskId, Vec<u64>>,
     saved: Set<TaskId>,
     /// The tokens of calls that may never be applied. If one is, that must still be in its place.
@@ -196,11 +196,9 @@ impl Actors {
         self.has_rival(actor, name) && !self.winners.get(name).is_some_and(|winners| winners.contains(&actor))
     }
 
-    /// What an abandoned run made in its place is no rival, since that must give the name up first. But if a shard is
-    /// lost its kill may fail as lost, a moment before its name is free.
+    /// What an earlier run made in its place is no rival, since a re-run is given that one.
     pub fn has_rival(&self, actor: ActorId, name: &str) -> bool {
-        let is_twin =
-            |rival| !self.all_doomed && self.makers.get(&actor).is_some_and(|it| self.makers.get(rival) == Some(it));
+        let is_twin = |rival| self.makers.get(&actor).is_some_and(|it| self.makers.get(rival) == Some(it));
         self.claims.iter().any(|(rival, claimed)| *rival != actor && claimed == name && !is_twin(rival))
     }
 

@@ -1,9 +1,10 @@
 //! Every submission and put that was ever proposed, and what each attempt at it made.
 
+use upwell_protocol::session::CallSite;
 use upwell_protocol::{Digest, Kind, Map, ObjectId, Spec, TaskId};
 
 use super::{Applied, Promise, Violation, shown::Showing};
-use crate::workload::{FunctionId, Outcome};
+use crate::workload::{FunctionId, Outcome, digest_of};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
@@ -14,6 +15,14 @@ pub struct Origin {
     pub digest: Digest,
     pub token: u64,
     pub function: Option<FunctionId>,
+}
+
+impl Origin {
+    /// Its instruction stands for its stack.
+    pub fn site(&self, spec: &Spec) -> Option<CallSite> {
+        let Digest([a, b, c, d, ..]) = digest_of(&(self.instruction, spec.callee(), &spec.label));
+        matches!(spec.kind, Kind::Call(_) | Kind::Actor(..)).then_some(CallSite(u32::from_le_bytes([a, b, c, d])))
+    }
 }
 
 #[derive(Clone, Debug)]

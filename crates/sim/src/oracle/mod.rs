@@ -177,7 +177,6 @@ impl Oracle {
     pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
         self.proposed(&origin);
         self.actors.submitted(&spec, &origin);
-        self.reruns.submitted(&spec, &origin);
         if spec.runs_ahead && origin.step.is_none() {
             self.ahead.submitted_by_driver(spec.id);
         }
@@ -203,7 +202,7 @@ impl Oracle {
         for id in self.only_mirrored.extract_if(.., |id| id.caller.shard == shard) {
             if let Some(origin) = self.ledger.unsave(id) {
                 self.actors.unsave(id, origin.token);
-                self.reruns.unsave(&origin);
+                self.reruns.unsave(id);
             }
         }
         self.notebook.forget_tail_of(shard);
@@ -235,18 +234,28 @@ impl Oracle {
         self.judge(verdict);
         if let Some(Entry { spec: Some(spec), origin, .. }) = self.ledger.get(id) {
             self.actors.saved(spec, origin);
-            self.reruns.saved(spec, origin);
+            let verdict = self.reruns.saved(spec, origin);
+            self.judge(verdict);
         }
     }
 
-    /// A replaying step proposed one ID, and was told to use `given`.
-    pub(crate) fn identified(&mut self, proposed: TaskId, given: TaskId, may_be_unsaved: bool) {
-        let question = |id| self.ledger.get(id).map(|entry| (entry.origin.step, entry.origin.digest));
-        if question(proposed) != question(given) {
+    /// A replaying step proposed one ID, and was told to use `given`. Returns their tokens if those differ: a call may be
+    /// taken for the one that its instruction made before, with other arguments.
+    pub(crate) fn identified(&mut self, proposed: TaskId, given: TaskId, may_be_unsaved: bool) -> Option<(u64, u64)> {
+        let (own, logged) = (self.ledger.get(proposed)?, self.ledger.get(given));
+        let site = |entry: &Entry| entry.origin.site(entry.spec.as_ref()?);
+        let is_same =
+            |it: &&Entry| it.origin.digest == own.origin.digest || (site(it).is_some() && site(it) == site(own));
+        let Some(logged) = logged.filter(is_same).map(|it| it.origin).filter(|it| it.step == own.origin.step) else {
             self.flag(Promise::OneValue, format!("{proposed:?} was given the ID of another question, {given:?}"));
-        } else if !may_be_unsaved {
+            return None;
+        };
+        let tokens = Some((own.origin.token, logged.token)).filter(|(own, logged)| own != logged);
+        self.reruns.note_guess(logged.step.filter(|_| tokens.is_some()));
+        if !may_be_unsaved {
             self.mirrored(given);
         }
+        tokens
     }
 
     pub(crate) fn started(&mut self, run: &Run, host: HostId) {
@@ -287,17 +296,19 @@ impl Oracle {
         if actor.and_then(|it| it.extras.as_ref()?.max_call_retries).is_some_and(|retries| starts - 1 > retries) {
             self.flag(Promise::ActorCalls, format!("{:?} was begun more often than its retries allow", spec.id));
         }
-        // A replay of unseeded code that differs may end what it made since, and its own actor unless that is to go on.
+        // A replay of unseeded code that differs may end its own actor, unless that is to go on.
         let unseeded = self.function_of(spec.id).and_then(Function::first_unseeded);
-        let Some(instruction) = unseeded.filter(|_| *replaying && !spec.deterministic) else { return };
+        if unseeded.is_none() || !*replaying || spec.deterministic {
+            return;
+        }
         let own = spec.callee().or(matches!(spec.kind, Kind::Actor(..)).then(|| spec.id.actor()));
         let own = own.filter(|actor| self.function_of(actor.task).is_some_and(|it| it.on_divergence != Some(GoOn)));
-        self.reruns.stake(spec.id, instruction, own);
+        self.reruns.stake(spec.id, own);
     }
 
     /// A run of the step has asked or answered otherwise than an earlier one.
     fn differed(&mut self, step: TaskId) {
-        self.reruns.take_stakes(step).into_iter().for_each(|actor| self.actors.doom(actor));
+        self.reruns.take_stake(step).into_iter().for_each(|actor| self.actors.doom(actor));
     }
 
     fn proposed(&mut self, origin: &Origin) {

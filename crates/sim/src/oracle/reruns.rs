@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use upwell_protocol::{ActorId, CallerId, Kind, Map, Set, ShardId, Spec, TaskId};
+use upwell_protocol::session::CallSite;
+use upwell_protocol::{ActorId, CallerId, Map, Set, ShardId, Spec, TaskId};
 
 use super::{Origin, Promise, Violation};
 
@@ -10,38 +11,36 @@ use super::{Origin, Promise, Violation};
 pub struct Reruns {
     /// The shard of the node that made each start of each step.
     starts: Map<TaskId, Vec<ShardId>>,
-    /// The token of the first saved call from each instruction of each step.
-    calls: Map<(TaskId, usize), u64>,
-    forked: Set<TaskId>,
-    /// The actors and placement groups that each step has proposed, with their instructions.
-    made: Map<TaskId, Vec<(usize, ActorId)>>,
+    /// The saved call or creation from each site of each step.
+    calls: Map<(TaskId, CallSite), TaskId>,
+    /// The steps that have had a call taken for another.
+    guessed: Set<TaskId>,
     /// The token of the first proposal, saved or not, from each instruction of each step.
     proposals: Map<(TaskId, usize), u64>,
-    /// The actors that may end if the step's replay differs.
-    stakes: Map<TaskId, Vec<ActorId>>,
+    /// The actor that may end if the step's replay differs.
+    stakes: Map<TaskId, ActorId>,
     warnings: BTreeSet<(CallerId, String)>,
 }
 
 impl Reruns {
-    pub fn submitted(&mut self, spec: &Spec, origin: &Origin) {
-        if let (Kind::Actor(..), Some(step)) = (&spec.kind, origin.step) {
-            self.made.entry(step).or_default().push((origin.instruction, spec.id.actor()));
+    /// However a re-run differs, no instruction calls one actor twice, or makes two.
+    pub fn saved(&mut self, spec: &Spec, origin: &Origin) -> Result<(), Violation> {
+        let Some(site) = origin.step.zip(origin.site(spec)) else { return Ok(()) };
+        match *self.calls.entry(site).or_insert(spec.id) {
+            first if first == spec.id => Ok(()),
+            first => Promise::ActorCalls.broken(format!("a re-run made {first:?} again, as {:?}", spec.id)),
         }
     }
 
-    pub fn saved(&mut self, spec: &Spec, origin: &Origin) {
-        if let Some(step) = origin.step.filter(|_| !matches!(spec.kind, Kind::Lookup(_)))
-            && *self.calls.entry((step, origin.instruction)).or_insert(origin.token) != origin.token
-        {
-            self.forked.insert(step);
+    pub fn unsave(&mut self, call: TaskId) {
+        for ((step, _), _) in self.calls.iter().filter(|(_, saved)| **saved == call) {
+            self.guessed.remove(step);
         }
+        self.calls.retain(|_, saved| *saved != call);
     }
 
-    pub fn unsave(&mut self, origin: &Origin) {
-        if let Some(step) = origin.step {
-            self.calls.remove(&(step, origin.instruction));
-            self.forked.remove(&step);
-        }
+    pub fn note_guess(&mut self, step: Option<TaskId>) {
+        self.guessed.extend(step);
     }
 
     /// A step's starts are counted in the logs of the shard that owns it, and of those that ran it.
@@ -56,14 +55,13 @@ impl Reruns {
         starts.len() as u32
     }
 
-    /// A replay begins that may differ from `instruction` on. What the step has made since is at stake, as is `own`.
-    pub fn stake(&mut self, step: TaskId, instruction: usize, own: Option<ActorId>) {
-        let made = self.made.get(&step).into_iter().flatten().filter(|(at, _)| *at > instruction);
-        self.stakes.insert(step, made.map(|(_, actor)| *actor).chain(own).collect());
+    /// A replay begins that may differ, and so end its `own` actor.
+    pub fn stake(&mut self, step: TaskId, own: Option<ActorId>) {
+        self.stakes.extend(own.map(|actor| (step, actor)));
     }
 
-    pub fn take_stakes(&mut self, step: TaskId) -> Vec<ActorId> {
-        self.stakes.remove(&step).unwrap_or_default()
+    pub fn take_stake(&mut self, step: TaskId) -> Option<ActorId> {
+        self.stakes.remove(&step)
     }
 
     pub fn proposes_otherwise(&mut self, step: TaskId, origin: &Origin) -> bool {
@@ -74,12 +72,12 @@ impl Reruns {
         self.warnings.insert((driver, key.into()));
     }
 
-    /// A driver is given the result of its own task. If the run that forked is the one that made it, the warning came the
+    /// A driver is given the result of its own task. If the run that differed is the one that made it, the warning came the
     /// same way, and first.
     pub fn handed(&self, task: &Spec) -> Result<(), Violation> {
-        let is_due = self.forked.contains(&task.id) && self.starts.get(&task.id).map(Vec::len) == Some(2);
+        let is_due = self.guessed.contains(&task.id) && self.starts.get(&task.id).map(Vec::len) == Some(2);
         match is_due && !self.warnings.contains(&(task.driver, format!("diverged:{}", task.label))) {
-            true => Promise::Loudness.broken(format!("{:?} forked, and its driver was not warned", task.id)),
+            true => Promise::Loudness.broken(format!("{:?} differed, and its driver was not warned", task.id)),
             false => Ok(()),
         }
     }

@@ -151,7 +151,8 @@ fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice(
         run_until_started(sim, step, STEPS / 2)?;
         sim.strike(Fault::Stop { hosts: vec![HOME, AWAY], how: Death::Killed, damage: None, downtime: PAUSE });
         finish_work(sim)?;
-        assert!(sim.oracle().acknowledged_calls() > STEPS + 1, "the rollout never forked");
+        assert_eq!(sim.oracle().acknowledged_calls(), STEPS + 1);
+        assert!(sim.trace().story().contains("is taken for the call"), "the rollout never differed");
         Ok(())
     });
 }

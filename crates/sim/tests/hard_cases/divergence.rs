@@ -16,7 +16,7 @@ fn kill_once_under_way(sim: &mut Simulation, star: FunctionId) -> Outcome {
 }
 
 #[test]
-fn a_task_that_forks_gets_its_name_back_or_fails_and_its_driver_is_warned() {
+fn a_task_that_differs_gets_its_actor_back_or_fails_and_its_driver_is_warned() {
     for on_divergence in [None, Some(OnDivergence::Fail)] {
         stage(
             |library| divergence::experiment(library, on_divergence, STEP, GO_AWAY),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Cancel, Digest, ObjectId};
+use upwell_protocol::{Cancel, Digest};
 
 use super::background::Background;
 use super::crashes::Deaths;
@@ -17,8 +17,6 @@ pub struct Annex {
     pub(super) deaths: BTreeMap<u64, Deaths>,
     /// How often in a row the actor has ended its own process before it was back where it had been.
     pub(super) failed_recoveries: u32,
-    /// The results of the kills that each open step's forks have caused. The step holds them.
-    pub(super) kills: BTreeMap<u64, Vec<ObjectId>>,
     pub(super) savepoints: BTreeMap<u64, Savepoint>,
     pub(super) restarts: u32,
     /// A run of this task that was lost with its node may have read results of its children that were not saved.
@@ -38,17 +36,11 @@ pub(super) struct Yielded {
 }
 
 impl Annex {
-    /// Once these are sealed, the names that the step's abandoned runs took are free.
-    pub fn kills_of(&self, step: u64) -> &[ObjectId] {
-        self.kills.get(&step).map_or(&[], Vec::as_slice)
-    }
-
     /// The step is no longer open.
     pub(super) fn close(&mut self, step: u64) {
         self.yielded.remove(&step);
         self.cancelled.remove(&step);
         self.deaths.remove(&step);
-        self.kills.remove(&step);
     }
 
     /// The steps with these indices, which are in order, become those from 1 on.

@@ -67,10 +67,6 @@ pub(super) fn run_at_once(d: &mut Delivery, actor: ActorId, errand: Errand) {
             crashes::kill(d, actor.task);
             d.answer(task, Value::done());
         }
-        (Errand::Kill { task, manner: Kill::Abandoned }, None) => {
-            let death = state.died("what made it was run again after a failure, and did not make it that time");
-            bury(d, actor.task, death, Some(task));
-        }
         (Errand::Kill { task, manner: Kill::ForGood }, None) => {
             let death = state.died("it was killed by kill()");
             bury(d, actor.task, death, Some(task));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::Branch;
+use upwell_protocol::session::{Branch, CallSite};
 use upwell_protocol::{ActorId, Demand, Digest, Failure, GroupSpec, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
 use super::actor::{Actor, Call};
@@ -52,12 +52,11 @@ pub struct StepId {
 pub struct Step {
     pub spec: Arc<Spec>,
     pub progress: Progress,
+    /// What all its attempts and their branches have asked, in the order heard. Only a savepoint shortens it.
     pub history: Vec<Event>,
     /// A declared task's declared children, by their place among those. They are apart from the history because its
     /// worker submits them in any order, and leaves out those that it keeps to itself.
     pub children: BTreeMap<usize, Event>,
-    /// What its other threads asked, in the order heard. They race, so this order means nothing to a replay.
-    pub branches: Vec<(Branch, Event)>,
     /// Its history has been cut by a savepoint.
     pub is_cut: bool,
     /// What it has read from clocks and the like, in its worker's own encoding.
@@ -67,7 +66,7 @@ pub struct Step {
     has_redrawn: bool,
     /// Of what it has submitted, each once, so that a replay that differs can be told what it did before.
     labels: Vec<String>,
-    /// What the step made or borrowed, on every branch of its history.
+    /// What the step made or borrowed, in any attempt.
     pub(super) held: Vec<ObjectId>,
     /// The call's arguments hold its own actor no longer.
     is_disowned: bool,
@@ -89,6 +88,14 @@ pub struct Event {
     pub question: Digest,
     pub answer: Answer,
     pub act: Act,
+    pub branch: Branch,
+    pub site: Option<CallSite>,
+}
+
+impl Event {
+    pub fn is_call(&self) -> bool {
+        matches!(self.act, Act::Call(_))
+    }
 }
 
 /// What kind of request an event was. A number is a place among its step's labels.
@@ -98,8 +105,6 @@ pub enum Act {
     Inquiry,
     Put,
     Call(u8),
-    /// It made an actor or a placement group of the step's own.
-    Creation(u8),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -385,7 +390,6 @@ impl Step {
             progress: Progress::Open,
             history: Vec::new(),
             children: BTreeMap::new(),
-            branches: Vec::new(),
             is_cut: false,
             inputs: Vec::new(),
             provisional_from: None,
@@ -422,7 +426,7 @@ impl Step {
     }
 
     pub fn events(&self) -> impl Iterator<Item = &Event> {
-        self.history.iter().chain(self.children.values()).chain(self.branches.iter().map(|(_, event)| event))
+        self.history.iter().chain(self.children.values())
     }
 
     /// Whether it is open, and has been made to forget inputs that its history may depend on.
@@ -448,8 +452,7 @@ impl Step {
         self.inputs.drain(..covered.inputs);
         self.provisional_from = self.provisional_from.map(|from| from.saturating_sub(covered.inputs));
         self.is_cut = true;
-        let branches = self.branches.drain(..covered.branches).map(|(_, event)| event);
-        self.history.drain(..covered.history).chain(branches).map(|event| event.answer)
+        self.history.drain(..covered.history).map(|event| event.answer)
     }
 
     /// Its next attempt draws its inputs afresh.
@@ -459,23 +462,19 @@ impl Step {
 
     /// What the event called, if it called anything.
     pub fn callee_of(&self, event: &Event) -> Option<&str> {
-        let (Act::Call(label) | Act::Creation(label)) = event.act else { return None };
+        let Act::Call(label) = event.act else { return None };
         Some(self.labels.get(usize::from(label)).map_or("a function", String::as_str))
     }
 
     fn act_of(&mut self, submitted: &Spec) -> Act {
-        let act = match &submitted.kind {
-            Kind::Lookup(_) | Kind::LookupOrClaim(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => {
-                return Act::Inquiry;
-            }
-            Kind::Actor(_, options) if !options.is_shared => Act::Creation,
-            Kind::Actor(..) | Kind::Task(_) | Kind::Call(_) | Kind::Kill { .. } => Act::Call,
-        };
+        if let Kind::Lookup(_) | Kind::LookupOrClaim(_) | Kind::ListNames(_) | Kind::ListWarnings(_) = submitted.kind {
+            return Act::Inquiry;
+        }
         let place = self.labels.iter().position(|label| *label == submitted.label).unwrap_or(self.labels.len());
         if place == self.labels.len() && place < MAX_LABELS_PER_STEP {
             self.labels.push(submitted.label.clone());
         }
-        act(place as u8)
+        Act::Call(place as u8)
     }
 
     pub(super) fn remember(&mut self, slot: Slot, answer: Answer, submitted: Option<&Spec>) {
@@ -485,14 +484,10 @@ impl Step {
             (None, Answer::Made(_)) => Act::Put,
             (None, Answer::Ready(_)) => Act::Inquiry,
         };
-        let event = Event { question: slot.question, answer, act };
+        let event = |branch| Event { question: slot.question, answer, act, branch, site: slot.site };
         match slot.place {
-            Place::Main(position) => {
-                self.history.truncate(position);
-                self.history.push(event);
-            }
-            Place::Child(position) => _ = self.children.insert(position, event),
-            Place::Branch(branch) => self.branches.push((branch, event)),
+            Place::Child(position) => _ = self.children.insert(position, event(Branch::MAIN)),
+            Place::Branch(branch) => self.history.push(event(branch)),
         }
     }
 }

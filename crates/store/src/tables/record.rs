@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::{Branch, Finish, Warning};
+use upwell_protocol::session::{Branch, CallSite, Finish, Warning};
 use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, Peer, ShardId, Spec, TaskId, Value,
     Yield,
@@ -16,7 +16,6 @@ use super::actor::Call;
 use super::background::Extent;
 use super::crashes::Crash;
 use super::estates::{Ruling, Word};
-use super::forks::Unrepeated;
 use super::groups::{Decision, Note};
 use super::job::{Job, StepId};
 use super::luggage::Bag;
@@ -104,12 +103,6 @@ pub enum Record {
     Yield {
         step: StepId,
         yielded: Yield,
-    },
-    /// An open step's re-run has left its history. The actors made in the `rest` are killed, under IDs from `kills` on.
-    Fork {
-        step: StepId,
-        rest: Unrepeated,
-        kills: TaskId,
     },
     /// An open step fails without being run, or any further.
     Skip {
@@ -231,15 +224,14 @@ pub enum By {
 pub struct Slot {
     pub place: Place,
     pub question: Digest,
+    pub site: Option<CallSite>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Place {
-    /// A position in its history. Writing to it discards all that was there or later, which is how a history forks.
-    Main(usize),
-    /// A position among [`super::Step::children`], where nothing is ever discarded.
+    /// A position among [`super::Step::children`].
     Child(usize),
-    /// The end of [`super::Step::branches`].
+    /// The end of [`super::Step::history`].
     Branch(Branch),
 }
 
@@ -389,8 +381,6 @@ pub(super) enum Errand {
 pub(super) enum Kill {
     Restart,
     ForGood,
-    /// The run that made the actor has been abandoned.
-    Abandoned,
 }
 
 impl Letter {

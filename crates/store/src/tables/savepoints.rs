@@ -24,7 +24,6 @@ pub struct Savepoint {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Prefix {
     pub history: usize,
-    pub(super) branches: usize,
     pub(super) inputs: usize,
     held: usize,
     yielded: u32,
@@ -33,9 +32,9 @@ pub struct Prefix {
 impl Job {
     /// All that the step has done so far.
     pub fn prefix(&self, index: u64) -> Option<Prefix> {
-        let Step { history, branches, inputs, held, .. } = self.step(index)?;
-        let (history, branches, inputs, held) = (history.len(), branches.len(), inputs.len(), held.len());
-        Some(Prefix { history, branches, inputs, held, yielded: self.yielded(index) })
+        let Step { history, inputs, held, .. } = self.step(index)?;
+        let (history, inputs, held) = (history.len(), inputs.len(), held.len());
+        Some(Prefix { history, inputs, held, yielded: self.yielded(index) })
     }
 
     /// The last one, with its step's index. A new worker begins there.
@@ -60,7 +59,7 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
     let job = jobs.named(id.job);
     let annex = job.annex.get_or_insert_default();
     annex.deaths.remove(&id.index);
-    let (earlier, kills) = (annex.savepoints.remove(&id.index), annex.kills_of(id.index).to_vec());
+    let earlier = annex.savepoints.remove(&id.index);
     let mut freed: Vec<_> = earlier.iter().flat_map(|earlier| earlier.state.holds()).collect();
 
     let step = job.step_mut(id.index);
@@ -71,7 +70,7 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
     unfinished.sort_unstable();
     // The end of a task finds the streams that wait for it by its holds on their first links.
     let is_open_stream = |id: ObjectId| id == id.task.link(0) && unfinished.binary_search(&id.task).is_ok();
-    freed.extend(step.held.extract_if(..covered.held, |id| !is_open_stream(*id) && !kills.contains(id)));
+    freed.extend(step.held.extract_if(..covered.held, |id| !is_open_stream(*id)));
 
     let savepoint = Savepoint { state, yielded: covered.yielded, unfinished };
     job.annex.get_or_insert_default().savepoints.insert(id.index, savepoint);

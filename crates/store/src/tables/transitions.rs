@@ -9,8 +9,8 @@ use super::job::Answer;
 use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, absences, cancel, crashes, estates, exclusive, forks, groups, loss, progress, restarts, savepoints,
-    streams, submissions, succession,
+    Effect, absences, cancel, crashes, estates, exclusive, groups, loss, progress, restarts, savepoints, streams,
+    submissions, succession,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -65,7 +65,6 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
 
         Record::Finish { step, finish } => progress::finish_step(d, step, finish),
         Record::Yield { step, yielded } => streams::produce(d, step, yielded),
-        Record::Fork { step, rest, kills } => forks::fork(d, step, &rest, kills),
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
         Record::Turns { job, piece } => tables.jobs.named(job).background_mut().turns.push(piece),
         Record::Checkpoint { step, background, state, is_image } => {

@@ -16,7 +16,7 @@ from upwell._worker.checkpoints.files import shortened as shortened
 def state_of(instance: Any) -> Any:
     """All that an actor is restored from."""
     own = instance.__upwell_save__() if hasattr(type(instance), "__upwell_save__") else instance
-    return custom_reducers, own, randomness.save(), inputs.save(instance)
+    return custom_reducers, own, randomness.save(), inputs.save()
 
 
 def revive(cls: Any, state: Any) -> Any:
@@ -26,7 +26,7 @@ def revive(cls: Any, state: Any) -> Any:
     if hasattr(cls, "__upwell_restore__"):
         saved, instance = instance, cls.__new__(cls)
         instance.__upwell_restore__(saved)
-    inputs.restore(instance, saved_inputs)
+    inputs.restore(saved_inputs)
     randomness.restore(generators)  # Last, since restoring the rest may draw from them.
     return instance
 

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from typing import Any
 
-from upwell._native import Recorder
+from upwell._native import Recorder, number_plain_objects
+from upwell._recording import told
 from upwell._worker.inputs import (
     branches,
     clocks,
@@ -23,15 +24,16 @@ def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
     for source in clocks, entropy, branches, completions, queues, files, databases, descriptors, peers, locations:
         source.install()
+    number_plain_objects()
 
 
-def save(instance: Any) -> Any:
+def save() -> Any:
     """What an actor's checkpoint holds for the sake of its inputs."""
-    return Recorder.save_timeline(), locations.save(instance)
+    return Recorder.save_timeline(), list(told.items())
 
 
-def restore(instance: Any, saved: Any) -> None:
+def restore(saved: Any) -> None:
     timeline, places = saved
     if timeline:
         Recorder.restore_timeline(timeline)
-    locations.restore(instance, places)
+    told.update(places)

@@ -84,7 +84,7 @@ def _follow_executors(module: Any) -> None:
 
 def _follow_thread_pools(module: Any) -> None:
     pool = module.ThreadPool
-    real_apply, real_generate, real_unordered = pool.apply_async, pool._guarded_task_generation, pool.imap_unordered
+    real_apply, real_generate = pool.apply_async, pool._guarded_task_generation
 
     def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
         branch = start("work")
@@ -100,13 +100,8 @@ def _follow_thread_pools(module: Any) -> None:
             for job, place, function, *rest in pieces
         )
 
-    def imap_unordered(self: Any, *args: Any, **keywords: Any) -> Any:
-        """The order given is one that a replay can repeat."""
-        return self.imap(*args, **keywords) if Recorder.branch() else real_unordered(self, *args, **keywords)
-
     sites.replace(pool, "apply_async", apply_async)
     sites.replace(pool, "_guarded_task_generation", generate)
-    sites.replace(pool, "imap_unordered", imap_unordered)
 
 
 def _follow_callbacks(futures: Any) -> None:

@@ -1,11 +1,10 @@
-"""Clocks, dates and sleeps. Clocks of CPU time are left alone, so a replayed busy loop works as long as it did."""
+"""Clocks and dates. A replay sleeps as long as the first run did, since its threads and children take real time."""
 
 from __future__ import annotations
 
 import ctypes
 import dataclasses
 import datetime
-import dis
 import functools
 import gc
 import time
@@ -17,11 +16,15 @@ from upwell._native import ClockReader, Recorder
 from upwell._worker.inputs import sites
 from upwell._worker.inputs.sites import Author
 
-_CLOCKS = {"time": False, "monotonic": True, "perf_counter": True}
-"""Whether each is monotonic."""
+_CLOCKS = {
+    "time": time.CLOCK_REALTIME,
+    "monotonic": time.CLOCK_MONOTONIC,
+    "perf_counter": time.CLOCK_MONOTONIC,
+    "process_time": time.CLOCK_PROCESS_CPUTIME_ID,
+    "thread_time": time.CLOCK_THREAD_CPUTIME_ID,
+}
 _FORMATTERS = {"localtime": 0, "gmtime": 0, "ctime": 0, "asctime": 0, "strftime": 1}
 """Which argument of each is a time, and stands for the present if it is left out."""
-_LOADS = {"LOAD_CONST", "LOAD_SMALL_INT", "LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_FAST_BORROW", "LOAD_DEREF", "LOAD_NAME"}
 _STAMPERS = "uuid timeit sched gzip tarfile zipfile zipfile/__init__ email/utils"
 _FOR_THEIR_CALLERS = tuple(f"/{name}.py" for name in _STAMPERS.split())
 """The parts of the standard library that put the time in what they return."""
@@ -32,58 +35,38 @@ sleep_instead: Callable[[float], bool] | None = None
 
 
 def install() -> None:
-    for name, is_monotonic in _CLOCKS.items():
+    for name, clock in _CLOCKS.items():
         for suffix in "", "_ns":
             classify = functools.partial(_classify, name + suffix)
-            sites.replace(time, name + suffix, ClockReader(is_monotonic, bool(suffix), classify))
-    _record_clock_gettime("clock_gettime", lambda time_ns: time_ns / _NS_PER_S)
-    _record_clock_gettime("clock_gettime_ns", int)
+            sites.replace(time, name + suffix, ClockReader(clock, bool(suffix), classify))
+    _record_clock_gettime("clock_gettime", is_in_ns=False)
+    _record_clock_gettime("clock_gettime_ns", is_in_ns=True)
     real = {name: getattr(time, name) for name in _FORMATTERS}
     for name, place in _FORMATTERS.items():
         _record_formatter(name, place, real["localtime"] if name in ("asctime", "strftime") else float)
     _record_datetime()
-    _record_sleep()
+    _watch_sleep()
 
 
-def _classify(name: str, frame: FrameType) -> tuple[int | None, bool]:
+def _classify(name: str, frame: FrameType) -> int | None:
     """The standard library reads clocks for its timeouts and its logs, and those must go by the real ones."""
     is_for_its_caller = frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
     if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
-        return None, False
-    is_compared = _is_only_compared(frame, name)
-    return sites.at(frame, name, is_compared, depth=1), is_compared
-
-
-def _is_only_compared(frame: FrameType, clock: str) -> bool:
-    """Whether the time that is being read goes straight into a comparison, by way of sums and differences at most."""
-    code = [each for each in dis.get_instructions(frame.f_code) if each.opname not in ("PRECALL", "PUSH_NULL")]
-    call = max(index for index, each in enumerate(code) if each.offset <= frame.f_lasti)
-    # Otherwise the frame may be calling something that reads the clock for itself.
-    if not code[call].opname.startswith("CALL") or code[call].arg or code[call - 1].argval != clock:
-        return False
-    above = 0
-    for each in code[call + 1 :]:
-        is_arithmetic = each.opname in ("BINARY_OP", "BINARY_ADD", "BINARY_SUBTRACT")
-        if each.opname in _LOADS or (each.opname == "LOAD_GLOBAL" and "NULL" not in each.argrepr):
-            above += 1
-        elif is_arithmetic and (above > 1 or each.argrepr in ("", "+", "-")):
-            above = max(above - 1, 0)
-        elif each.opname != "LOAD_ATTR" or not above or "NULL" in each.argrepr:
-            return each.opname == "COMPARE_OP" and above <= 1
-    return False
+        return None
+    return sites.at(frame, name, depth=1)
 
 
 def _is_recorded(frame: FrameType | None) -> bool:
     return frame is not None and not sites.is_by(frame, Author.STANDARD_LIBRARY)
 
 
-def _record_clock_gettime(name: str, from_ns: Callable[[int], Any]) -> None:
+def _record_clock_gettime(name: str, *, is_in_ns: bool) -> None:
     real = getattr(time, name)
-    recorded = {time.CLOCK_REALTIME: Recorder.wall_ns, time.CLOCK_MONOTONIC: Recorder.monotonic_ns}
+    recorded = {clock: ClockReader(clock, is_in_ns, functools.partial(_classify, name)) for clock in _CLOCKS.values()}
 
     def read(clock: int, /) -> Any:
         frame = sites.caller() if clock in recorded else None
-        return from_ns(recorded[clock](sites.at(frame, name, clock, depth=1))) if frame else real(clock)
+        return recorded[clock].at(sites.at(frame, name, clock, depth=1)) if frame else real(clock)
 
     sites.replace(time, name, read)
 
@@ -144,19 +127,11 @@ def _record_datetime() -> None:
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
 
 
-def _record_sleep() -> None:
+def _watch_sleep() -> None:
     real = time.sleep
 
     def sleep(seconds: float, /) -> None:
-        if sleep_instead and sleep_instead(seconds):
-            return
-        frame = sites.caller()
-        if not frame or not _is_recorded(frame):
+        if not (sleep_instead and sleep_instead(seconds)):
             real(seconds)
-        elif Recorder.has_slept(sites.at(frame, "sleep", depth=1)):
-            real(min(seconds, 0))
-        else:
-            real(seconds)
-            Recorder.note_sleep(seconds)
 
     sites.replace(time, "sleep", sleep)

@@ -1,77 +1,76 @@
-"""Notes when user code learns where it is running, and keeps an actor that has moved from acting on the old answer."""
+"""Records where user code is told that it runs. What was true of an earlier process then stands for this one."""
 
 from __future__ import annotations
 
-import errno
 import functools
-import importlib
 import os
+import re
+import socket
 import sys
 from typing import Any
 
-from upwell import _locations
+from upwell._recording import locate, told
 from upwell._worker.imports import when_imported
 from upwell._worker.inputs import sites
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
-_SHARED_INTS = range(257)
-"""Python has one object for each of these, so being the one that `getpid` gave says nothing."""
+_TAKE_A_PID = ["kill", "getpgid", "getsid", "pidfd_open", "sched_getaffinity", "sched_setaffinity"]
+_OF_A_PROCESS = re.compile(r"^/proc/(\d+)(?=/|$)")
 
-_real: dict[tuple[str, str], Any] = {}
+_real_pid, _real_host = os.getpid, socket.gethostname
 
 
 def install() -> None:
+    os.register_at_fork(after_in_child=told.clear)
     for module, names in _SOURCES.items():
         for name in names:
-            when_imported(module, functools.partial(_watch, name))
-    _guard_signals()
+            when_imported(module, functools.partial(_record, name))
+    for name in filter(functools.partial(hasattr, os), _TAKE_A_PID):
+        _translate_pid(name)
+    _translate_bound_host()
 
 
-def _ask(module: str, name: str) -> Any:
-    importlib.import_module(module)
-    return _real[module, name]()
+def present_pid(pid: Any) -> Any:
+    return _real_pid() if told and type(pid) is int and ("getpid", pid) in told else pid
 
 
-def _watch(name: str, module: Any) -> None:
-    real = _real[module.__name__, name] = getattr(module, name)
-    ask = functools.partial(_ask, module.__name__, name)
+def present_path(path: str) -> str:
+    """For what is under /proc."""
+    return _OF_A_PROCESS.sub(lambda found: f"/proc/{present_pid(int(found[1]))}", path) if told else path
 
-    def tell(*args: Any) -> Any:
+
+def _record(name: str, module: Any) -> None:
+    real = getattr(module, name)
+
+    def tell(*args: Any, **keywords: Any) -> Any:
         frame = sys._getframe().f_back
-        return _locations.tell(ask) if frame and not args and sites.is_by(frame, sites.Author.USER) else real(*args)
+        if args or keywords or not frame or not sites.is_by(frame, sites.Author.USER):
+            return real(*args, **keywords)
+        return locate(name, sites.at(frame, name, depth=1), real)
 
     sites.replace(module, name, tell)
 
 
-def _guard_signals() -> None:
-    real = os.kill
+def _translate_pid(name: str) -> None:
+    real = getattr(os, name)
 
-    def kill(pid: int, signal: int, /) -> None:
-        if pid in _locations.told and _locations.told[pid] is None:
-            raise ProcessLookupError(errno.ESRCH, f"{pid} was this actor's process before it was recovered")
-        real(pid, signal)
+    def call(pid: Any, *args: Any, **keywords: Any) -> Any:
+        return real(present_pid(pid), *args, **keywords)
 
-    sites.replace(os, "kill", kill)
+    sites.replace(os, name, call)
 
 
-def save(instance: Any) -> Any:
-    """The locations that the actor knows, and how to ask anew for those that it keeps as attributes."""
-    if not _locations.told:
-        return None
-    attributes = {
-        name: ask
-        for name, value in list(getattr(instance, "__dict__", {}).items())
-        for location, ask in _locations.told.copy().items()
-        if value is location and ask and (type(value) is str or value not in _SHARED_INTS or "pid" in name.lower())
-    }
-    return dict(_locations.told), attributes
+def _translate_bound_host() -> None:
+    real = socket.socket.bind
 
+    def bind(self: socket.socket, address: Any, /) -> None:
+        if told and type(address) is tuple and address and type(host := address[0]) is str:
+            if ("address", host) in told:
+                from upwell import _cluster
 
-def restore(instance: Any, saved: Any) -> None:
-    earlier, attributes = saved or ({}, {})
-    _locations.told.update(dict.fromkeys(earlier))
-    for ask in filter(None, earlier.values()):
-        _locations.told.pop(present := ask(), None)
-        _locations.told[present] = ask
-    for name, ask in attributes.items():
-        vars(instance)[name] = next(location for location in list(_locations.told) if location == ask())
+                address = _cluster.node_address(), *address[1:]
+            elif any((name, host) in told for name in ("gethostname", "getfqdn", "node")):
+                address = _real_host(), *address[1:]
+        real(self, address)
+
+    sites.replace(socket.socket, "bind", bind)

@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Protocol
 
-from upwell import _locations
 from upwell._interface import ActorExit
 from upwell._native import Performer
 from upwell._process import thread
@@ -79,8 +78,6 @@ class Overlap(abc.ABC):
         self._performer.act_for(None)
         self._open[run.id] = performance
         self._lulls.begin_call(run.id)
-        if run.replaying or run.finished:
-            _locations.reruns.add(run.id)
         self._begin(Call(run, performance.label), performance, lambda: find_method(performance.label))
         if self._performer.is_cancelled(run.id):
             self.cancel(run.id)
@@ -109,8 +106,6 @@ class Overlap(abc.ABC):
 
     def _forget(self, call: Call) -> None:
         call.is_over = True
-        _locations.readers.pop(call.id, None)
-        _locations.reruns.discard(call.id)
         self._lulls.end_call(call.id)
         del self._open[call.id]
         if self._is_awaited or self._leaving:  # To take the lock for every call would halve their rate.

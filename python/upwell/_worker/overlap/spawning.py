@@ -11,7 +11,6 @@ from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from upwell import _locations
 from upwell._process import thread as current
 from upwell._worker.imports import when_imported
 from upwell._worker.overlap.origins import count_as_users, users_frames, users_request
@@ -94,7 +93,6 @@ def run_as(strand: Strand, thread: Any, run: Callable[[], None]) -> None:
 
     def run_in_turns() -> None:
         del thread.run
-        _locations.watch_thread()
         strand.begin_in_background()
         try:
             run()

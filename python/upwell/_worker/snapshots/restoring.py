@@ -11,10 +11,10 @@ import time
 import traceback
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from upwell import _errors, _locations, _native
+from upwell import _errors, _native
 from upwell._native import Performer, Recorder, adopt
 from upwell._process import Package, process
-from upwell._worker.inputs import files, locations
+from upwell._worker.inputs import files
 from upwell._worker.snapshots.writing import TAG, Header
 
 if TYPE_CHECKING:
@@ -95,14 +95,10 @@ def come_back(
             hook.after_snapshot(is_restored=True)
         if process.actor:
             process.actor.note_restored(note.past_turns)
-        else:
-            locations.restore(None, locations.save(None))
         if step is None:
             Performer(session).report_restored()
         elif again := capturer.await_resumed(step[0].id, step[1]):
             step[0].go_on_as(again)
-            if process.actor is None:
-                _locations.reruns.add(again.id)
         else:
             give_way(session)
     except BaseException:

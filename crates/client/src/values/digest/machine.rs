@@ -45,7 +45,6 @@ impl Heap for Hashes {
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
     Plain,
-    Dict,
     StandIn,
     /// Arguments that begin with a stand-in.
     StandInArguments,
@@ -112,8 +111,7 @@ impl<'a, H: Heap> Machine<'a, H> {
             BINGET => self.fetch(1)?,
             LONG_BINGET => self.fetch(4)?,
 
-            EMPTY_DICT => self.push(Hash::of(opcode, &[]), Role::Dict),
-            NONE | NEWTRUE | NEWFALSE | EMPTY_TUPLE | EMPTY_LIST | EMPTY_SET => self.fixed(opcode, 0)?,
+            NONE | NEWTRUE | NEWFALSE | EMPTY_TUPLE | EMPTY_LIST | EMPTY_DICT | EMPTY_SET => self.fixed(opcode, 0)?,
             BININT1 | EXT1 => self.fixed(opcode, 1)?,
             BININT2 | EXT2 => self.fixed(opcode, 2)?,
             BININT | EXT4 => self.fixed(opcode, 4)?,
@@ -226,15 +224,7 @@ impl<'a, H: Heap> Machine<'a, H> {
     fn change(&mut self, kind: u8, start: usize) -> Option<()> {
         let (below, parts) = self.stack.split_at_mut_checked(start)?;
         let (whole, heap) = (below.last_mut()?, &mut *self.heap);
-        if whole.role == Role::Dict && kind == op::SETITEMS {
-            for entry in parts.chunks(2) {
-                let blank = heap.make(Hash::default());
-                let entry = entry.iter().fold(blank, |entry, half| heap.add(entry, kind, half.object));
-                whole.object = heap.add(whole.object, op::ADDITEMS, entry);
-            }
-        } else {
-            whole.object = parts.iter().fold(whole.object, |whole, part| heap.add(whole, kind, part.object));
-        }
+        whole.object = parts.iter().fold(whole.object, |whole, part| heap.add(whole, kind, part.object));
         if let Some(index) = whole.memo {
             let entry = &mut self.memo[index];
             entry.item.object = whole.object;

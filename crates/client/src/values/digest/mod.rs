@@ -20,7 +20,7 @@ use self::{
 };
 
 /// Anything but one well-formed binary pickle is hashed as it is. As in Python, bytes equal a `bytearray`, and the
-/// order of a set or a plain dict does not count.
+/// order of a set does not count. A dict's does, since Python shows it.
 pub fn digest(stream: &[&[u8]], buffers: &[&[u8]]) -> Digest {
     let mut hashes = Hashes::default();
     let mut hash = Machine::new(stream, buffers, &mut hashes).run();

@@ -8,6 +8,7 @@ use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
 use super::exclusive::channel::Channel;
+use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
 use super::vitals::Vitals;
 use crate::context::Context;
@@ -45,8 +46,8 @@ pub(crate) struct Host {
     scripted: u64,
     /// Its background has grown since the last attempt at a checkpoint.
     pub has_new_turns: bool,
-    /// How much of its background's history the worker has repeated, until it has been told that there is no more.
-    pub background_replayed: Option<usize>,
+    /// What of its background's history the worker has yet to repeat, until it has been told that there is no more.
+    pub background_replayed: Option<Matcher>,
     /// The steps before this have been searched for handles to the actor itself.
     disowned: u64,
     /// Overlapping calls were still running when a checkpoint of the steps before this was tried. Unless others follow,
@@ -103,7 +104,7 @@ fn cost_of(state: Option<&Value>, pause: Duration) -> Cost {
 }
 
 impl Host {
-    pub fn new(now: Time, job: TaskId, session: SessionId, gpus: Vec<u32>) -> Self {
+    pub fn new(now: Time, job: TaskId, session: SessionId, gpus: Vec<u32>, background: Matcher) -> Self {
         Host {
             job,
             session,
@@ -118,7 +119,7 @@ impl Host {
             covered: 0,
             scripted: 0,
             has_new_turns: false,
-            background_replayed: Some(0),
+            background_replayed: Some(background),
             disowned: 0,
             interrupted: None,
             schedule: Schedule::new(now, job.position),

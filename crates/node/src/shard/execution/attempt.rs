@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use upwell_protocol::session::{Branch, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, TaskId, Time};
-use upwell_store::tables::{Act, Answer, By, Event, Place, Progress, Slot, Step, StepId, Unrepeated};
+use upwell_store::tables::{Act, Answer, By, Event, Place, Progress, Slot, Step, StepId};
 
-use super::branches::Unclaimed;
 use super::divergence::{Asks, Question};
 use super::exclusive::Holder;
+use super::matcher::Matcher;
 use crate::shard::log::Ledger;
 
 pub(crate) struct Attempt {
@@ -42,16 +42,20 @@ pub(crate) struct Attempt {
     pub branch: Branch,
     /// Its worker is yet to be told that the history is used up.
     is_behind: bool,
-    /// It has left its history, so nothing more is looked up there.
-    has_forked: bool,
-    position: usize,
-    unclaimed: Unclaimed,
+    /// Its driver has been told that it differs.
+    pub has_warned: bool,
+    /// How many calls it has made, and how many the history had when it began.
+    pub calls: usize,
+    logged_calls: usize,
+    /// It has asked something that is not in the history.
+    has_differed: bool,
+    matcher: Matcher,
     /// One more than the highest place of a child that it has submitted.
     children: usize,
 }
 
 pub(crate) enum Verdict {
-    /// The same was asked at this position before.
+    /// The same was asked before.
     Known(Answer),
     /// The request is new, and is to be recorded as this.
     New(By),
@@ -80,77 +84,58 @@ impl Attempt {
             is_resumed: step.is_some_and(|step| step.is_cut),
             branch: Branch::MAIN,
             is_behind: step.is_some_and(|step| !step.spec.deterministic && step.has_run()),
-            has_forked: false,
-            position: 0,
-            unclaimed: step.map(Unclaimed::of).unwrap_or_default(),
+            has_warned: false,
+            calls: 0,
+            logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
+            has_differed: false,
+            matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
             children: 0,
         }
     }
 
-    /// The recorded answer, if `question` is what was asked next last time.
+    /// The recorded answer, if an earlier attempt asked the same.
     pub fn recall(&mut self, step: &Step, branch: Branch, question: Digest) -> Option<Answer> {
-        if branch != Branch::MAIN {
-            let index = self.unclaimed.claim(branch, question)?;
-            return Some(step.branches[index].1.answer.clone());
-        }
-        let event = step.history.get(self.position).filter(|event| event.question == question)?;
-        self.position += 1;
-        Some(event.answer.clone())
+        let claim = if step.spec.deterministic { Matcher::claim_next } else { Matcher::claim };
+        Some(claim(&mut self.matcher, &step.history, branch, question)?.answer.clone())
     }
 
-    pub fn consult(&mut self, step: &Step, branch: Branch, question: Digest) -> Verdict {
-        if let Some(answer) = self.recall(step, branch, question) {
-            return Verdict::Known(answer);
-        }
-        // A finished call's effects are final, and declared code promised to have only one history.
-        let may_fork = !step.spec.deterministic || self.is_past(step);
-        let place = if branch == Branch::MAIN { Place::Main(self.position) } else { Place::Branch(branch) };
-        self.position += usize::from(branch == Branch::MAIN);
-        let slot = Slot { place, question };
-        self.diverged |= step.progress != Progress::Open || !may_fork;
-        if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot: Some(slot) }) }
+    /// The answer of the logged call that this one is taken for, though it has other values in it.
+    pub fn recall_alike(&mut self, step: &Step, question: Question) -> Option<Answer> {
+        Some(self.matcher.claim_alike(&step.history, question.branch, question.site?)?.answer.clone())
     }
 
-    /// What an open, undeclared step leaves behind by asking this next, if it leaves anything.
-    pub fn left_by(&self, step: &Step, Question { branch, digest, .. }: Question) -> Option<Unrepeated> {
-        if step.progress != Progress::Open || step.spec.deterministic {
-            return None;
-        }
-        if branch == Branch::MAIN {
-            return step.history.get(self.position).filter(|it| it.question != digest).map(|_| self.unrepeated());
-        }
-        let branches = self.unclaimed.left_by(branch, digest);
-        (!branches.is_empty()).then_some(Unrepeated { position: step.history.len(), branches })
-    }
-
-    /// A savepoint has taken so many events from the front of the history.
-    pub fn forget(&mut self, events: usize) {
-        self.position -= events;
-    }
-
-    pub fn unrepeated(&self) -> Unrepeated {
-        Unrepeated { position: self.position, branches: self.unclaimed.places() }
-    }
-
-    /// This is about to be dropped from the step. Its other threads go on following theirs, unless its main one has not.
-    pub fn fork(&mut self, step: &Step, rest: &Unrepeated) {
-        self.has_forked |= rest.position < step.history.len();
-        self.unclaimed.remove(&rest.branches);
-    }
-
-    /// For a finished call that goes on though it differs. A request that only has other arguments is taken for the one
-    /// that took effect in its place, which keeps the actor closest to what its callers have seen.
-    pub fn stand_in(&mut self, step: &Step, Question { branch, asks, .. }: Question) -> Verdict {
-        let earlier = step.history.get(self.position).filter(|_| branch == Branch::MAIN);
-        let is_alike = |event: &&Event| match asks {
+    /// For a finished call, which has no other choice: the answer of the branch's next request, if that was of this kind.
+    pub fn stand_in(&mut self, step: &Step, question: Question) -> Option<Answer> {
+        let is_alike = |event: &&Event| match question.asks {
             Asks::Wait => false,
             Asks::Put => event.act == Act::Put,
             Asks::Submission(spec) => step.callee_of(event) == Some(&spec.label),
         };
-        self.position += usize::from(branch == Branch::MAIN);
-        let answer = earlier.filter(is_alike).map(|event| event.answer.clone());
-        self.diverged |= answer.is_none();
-        answer.map_or(Verdict::Diverged, Verdict::Known)
+        self.recall_alike(step, question)
+            .or_else(|| Some(self.matcher.claim_any(&step.history, question.branch).filter(is_alike)?.answer.clone()))
+    }
+
+    /// For a request that is not in the history.
+    pub fn admit(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> Verdict {
+        // A finished call's effects are final, and declared code promised to have only one history.
+        self.diverged |= step.progress != Progress::Open || (step.spec.deterministic && !self.matcher.is_done());
+        self.has_differed = true;
+        let slot = Some(Slot { place: Place::Branch(branch), question: digest, site });
+        if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
+    }
+
+    /// A savepoint has cut the history, all of which had been replayed.
+    pub fn forget_history(&mut self) {
+        self.matcher = Matcher::default();
+    }
+
+    pub fn owes_calls(&self, step: &Step) -> bool {
+        self.matcher.has_calls(&step.history)
+    }
+
+    /// The logged requests that it has not repeated, in order.
+    pub fn unrepeated<'a>(&self, step: &'a Step) -> impl Iterator<Item = &'a Event> + use<'a> {
+        self.matcher.rest().into_iter().map(|place| &step.history[place])
     }
 
     /// An earlier attempt may have kept the child at this place, so a gap is no sign of anything.
@@ -160,7 +145,7 @@ impl Attempt {
             Some(child) if child.question == question => return Verdict::Known(child.answer.clone()),
             earlier => self.diverged |= earlier.is_some(),
         }
-        let slot = Some(Slot { place: Place::Child(position), question });
+        let slot = Some(Slot { place: Place::Child(position), question, site: None });
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
     }
 
@@ -168,17 +153,18 @@ impl Attempt {
         step.children.last_key_value().is_none_or(|(last, _)| *last < self.children)
     }
 
-    /// Whether all of the history has been replayed.
+    /// Whether all of the history has been replayed. A run that differs leaves puts and waits behind, which nobody misses.
     pub fn is_past(&self, step: &Step) -> bool {
-        self.position >= step.history.len() && self.unclaimed.is_empty()
+        self.matcher.is_done() || (self.has_differed && !step.spec.deterministic && !self.owes_calls(step))
     }
 
-    /// Tells the worker, once, that there is no more history to follow. It then draws its inputs afresh.
+    /// Tells the worker, once, that it has got as far as earlier attempts did.
     pub fn news_of_catching_up(&mut self, step: &Step) -> Option<Reply> {
-        let forked = self.has_forked || self.diverged;
-        let is_news = self.is_behind && (forked || (step.progress == Progress::Open && self.is_past(step)));
+        let is_over = step.progress == Progress::Open && (self.is_past(step) || self.calls > self.logged_calls);
+        let is_news = self.is_behind && (self.diverged || is_over);
         self.is_behind &= !is_news;
-        is_news.then_some(Reply::CaughtUp { task: step.spec.id, forked })
+        is_news
+            .then_some(Reply::CaughtUp { task: step.spec.id, has_diverged: self.diverged || !self.matcher.is_done() })
     }
 
     /// Whether a later request may still be given an ID other than the one that it proposes.

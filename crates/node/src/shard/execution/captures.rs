@@ -55,8 +55,8 @@ pub(crate) fn advance(
         return;
     };
     let task = ledger.tables().step(step).map(|step| step.spec.id);
-    if let Some((attempt, covered)) = executor.attempt(worker, task).zip(covered) {
-        attempt.forget(covered.history);
+    if let Some(attempt) = executor.attempt(worker, task).filter(|_| covered.is_some()) {
+        attempt.forget_history();
         attempt.outputs = 0;
     }
     if let Some(host) = executor.host_on(worker) {

@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use upwell_protocol::session::{Branch, Warning};
-use upwell_protocol::{Digest, Failure, OnDivergence, Spec, TaskId};
-use upwell_store::tables::{Job, Progress, Record, Step, StepId, Unrepeated};
+use upwell_protocol::session::{Branch, CallSite, Reply, Warning};
+use upwell_protocol::{Digest, Failure, Kind, OnDivergence, Spec};
+use upwell_store::tables::{Job, Progress, Record, Step, StepId};
 
 use super::actor::Host;
 use super::attempt::{Attempt, Verdict};
@@ -22,6 +22,7 @@ const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cann
 pub(crate) struct Question<'a> {
     pub branch: Branch,
     pub digest: Digest,
+    pub site: Option<CallSite>,
     pub asks: Asks<'a>,
 }
 
@@ -30,6 +31,12 @@ pub(crate) enum Asks<'a> {
     Wait,
     Put,
     Submission(&'a Spec),
+}
+
+impl Asks<'_> {
+    fn is_call(self) -> bool {
+        matches!(self, Asks::Submission(spec) if matches!(spec.kind, Kind::Task(_) | Kind::Actor(..) | Kind::Call(_) | Kind::Kill { .. }))
+    }
 }
 
 enum Difference {
@@ -43,6 +50,11 @@ enum Difference {
     Omission {
         count: usize,
         first: String,
+    },
+    /// A call was taken for a logged one with other values.
+    Values {
+        number: usize,
+        callee: String,
     },
     Reported(String),
 }
@@ -58,60 +70,82 @@ pub(crate) struct Replay<'a> {
     pub attempt: &'a mut Attempt,
     /// That of the step's actor, if it has one.
     pub host: Option<&'a mut Host>,
-    /// The next ID under which the shard itself may kill an actor.
-    pub kills: &'a mut TaskId,
 }
 
 impl Replay<'_> {
-    /// As [`Attempt::consult`]. `None` if the request has ended the job.
+    /// `None` if the request has ended the job.
     pub fn consult(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) -> Option<Verdict> {
-        self.fork_if_new(cx, ledger, question);
-        let step = ledger.tables().step(self.attempt.step)?;
-        if step.spec.deterministic || !matches!(step.progress, Progress::Finished(_)) {
-            return Some(self.attempt.consult(step, question.branch, question.digest));
-        }
+        let id = self.attempt.step;
+        let (job, step) = ledger.tables().job(id.job).zip(ledger.tables().step(id))?;
+        self.attempt.calls += usize::from(question.asks.is_call());
         if let Some(answer) = self.attempt.recall(step, question.branch, question.digest) {
             return Some(Verdict::Known(answer));
         }
+        if step.spec.deterministic {
+            return Some(self.attempt.admit(step, question));
+        }
+        if step.progress != Progress::Open {
+            return self.consult_finished(cx, ledger, question);
+        }
+        if !question.asks.is_call() || !self.attempt.owes_calls(step) {
+            return Some(self.attempt.admit(step, question));
+        }
+        if must_be_exact(job, step) {
+            self.fail_as_crashed(cx, ledger);
+            return None;
+        }
+        let alike = self.attempt.recall_alike(step, question);
+        // One more call is no harm in itself. A logged one that is never repeated is reported at the end.
+        let is_strict = job.demand().on_divergence == Some(OnDivergence::Fail)
+            && self.attempt.unrepeated(step).any(|event| event.branch == question.branch && event.is_call());
+        if let (Some(_), Asks::Submission(spec)) = (&alike, question.asks) {
+            if !self.attempt.has_warned {
+                cx.reply(self.attempt.session, Reply::Differed);
+            }
+            self.judge(cx, ledger, &Difference::Values { number: self.attempt.calls, callee: spec.label.clone() });
+        } else if is_strict {
+            self.judge(cx, ledger, &self.difference_at(step, question));
+        }
+        let step = ledger.tables().step(id)?;
+        Some(alike.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
+    }
+
+    /// A call that has been answered can do nothing new. If its actor goes on, a request that only has other values is
+    /// taken for the one that took effect in its place, which keeps the actor closest to what its callers have seen.
+    fn consult_finished(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) -> Option<Verdict> {
         // A thread that watches futures outlasts calls, so whether a wait of its ends within one is a matter of timing.
         if question.branch != Branch::MAIN && matches!(question.asks, Asks::Wait) {
             return Some(Verdict::Diverged);
         }
-        if !self.has_warned() {
-            self.judge(cx, ledger, &self.difference_at(step, question), 0);
+        let step = ledger.tables().step(self.attempt.step)?;
+        if !self.has_warned(step) {
+            self.judge(cx, ledger, &self.difference_at(step, question));
         }
-        Some(self.attempt.stand_in(ledger.tables().step(self.attempt.step)?, question))
-    }
-
-    /// Has an open step leave its history, if the next thing there is not this.
-    pub fn fork_if_new(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) {
-        if self.attempt.replaying
-            && let Some(step) = ledger.tables().step(self.attempt.step)
-            && let Some(rest) = self.attempt.left_by(step, question)
-        {
-            self.fork(cx, ledger, &self.difference_at(step, question), rest);
-        }
+        let step = ledger.tables().step(self.attempt.step)?;
+        let answer = self.attempt.stand_in(step, question);
+        Some(answer.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
 
     /// The attempt is over, and this is the digest of its results.
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, digest: Digest) {
-        let Some(step) = ledger.tables().step(self.attempt.step) else { return };
-        let omission = (!self.attempt.is_past(step)).then(|| self.omission(step)).flatten();
-        match (step.progress, omission) {
-            (Progress::Open, Some(omission)) => self.fork(cx, ledger, &omission, self.attempt.unrepeated()),
-            (Progress::Finished(_), Some(omission)) => self.judge(cx, ledger, &omission, 0),
-            (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply, 0),
+        let id = self.attempt.step;
+        let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
+        match (step.progress, self.omission(step)) {
+            (_, Some(_)) if must_be_exact(job, step) => self.fail_as_crashed(cx, ledger),
+            (_, Some(omission)) => self.judge(cx, ledger, &omission),
+            (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply),
             _ => {}
         }
     }
 
     /// Its worker has found a difference. What the attempt goes on to ask may still be in the history.
     pub fn report(&mut self, cx: &mut Context, ledger: &mut Ledger, reason: String) {
-        self.judge(cx, ledger, &Difference::Reported(reason), 0);
+        self.judge(cx, ledger, &Difference::Reported(reason));
     }
 
-    fn has_warned(&self) -> bool {
-        self.host.as_ref().is_some_and(|host| host.warned)
+    fn has_warned(&self, step: &Step) -> bool {
+        self.attempt.has_warned
+            || (step.progress != Progress::Open && self.host.as_ref().is_some_and(|host| host.warned))
     }
 
     fn difference_at(&self, step: &Step, Question { branch, asks, .. }: Question) -> Difference {
@@ -120,48 +154,38 @@ impl Replay<'_> {
                 if let Asks::Submission(spec) = asks { &format!("call to {}", spec.label) } else { "put or wait" };
             return Difference::Reported(format!("one of its threads made a different {what}"));
         }
-        let rest = self.attempt.unrepeated();
-        let done = &step.history[..rest.position.min(step.history.len())];
-        let number = 1 + done.iter().filter_map(|event| step.callee_of(event)).count();
-        let before = rest.events(step).find_map(|event| step.callee_of(event)).map(str::to_owned);
+        let mut own = self.attempt.unrepeated(step).filter(|event| event.branch == branch);
+        let before = own.find_map(|event| step.callee_of(event)).map(str::to_owned);
         let now = match asks {
             Asks::Wait => Now::Waited,
             Asks::Put => Now::Put,
             Asks::Submission(spec) => Now::Called(spec.label.clone()),
         };
-        Difference::Request { number, now, before }
+        Difference::Request { number: self.attempt.calls + usize::from(!asks.is_call()), now, before }
     }
 
     fn omission(&self, step: &Step) -> Option<Difference> {
-        let rest = self.attempt.unrepeated();
-        let mut calls = rest.events(step).filter_map(|event| step.callee_of(event));
+        let mut calls = self.attempt.unrepeated(step).filter_map(|event| step.callee_of(event));
         Some(Difference::Omission { first: calls.next()?.to_owned(), count: 1 + calls.count() })
     }
 
-    /// If no call is left behind, nobody can tell the re-run from a first run, and there is nothing to say.
-    fn fork(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference, rest: Unrepeated) {
-        let id = self.attempt.step;
-        let Some(step) = ledger.tables().step(id) else { return };
-        let calls = rest.events(step).filter_map(|event| step.callee_of(event)).count();
-        let kills = *self.kills;
-        self.kills.position += rest.actors(step).count() as u64;
-        self.attempt.fork(step, &rest);
-        if calls > 0 {
-            self.judge(cx, ledger, difference, calls);
-        }
-        if ledger.tables().step(id).is_some() {
-            ledger.commit(cx, Record::Fork { step: id, rest, kills });
-        }
+    fn fail_as_crashed(&self, cx: &mut Context, ledger: &mut Ledger) {
+        let id = self.attempt.step.job;
+        let Some(job) = ledger.tables().job(id) else { return };
+        let failure = Failure::WorkerCrashed { function: job.spec().label.clone(), crashes: job.crashes().max(1) };
+        ledger.commit(cx, Record::Fail { job: id, failure });
     }
 
-    /// `left_behind` counts the calls of an open step's earlier runs that it will not find again.
-    fn judge(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference, left_behind: usize) {
+    fn judge(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference) {
         let id = self.attempt.step;
         let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
         let is_unsure = self.host.as_ref().is_some_and(|host| host.is_unsure);
-        let (text, failure) = match (policy(job, step), &job.actor) {
-            (OnDivergence::GoOn, _) if self.has_warned() && step.progress != Progress::Open => return,
-            (OnDivergence::GoOn, _) => (going_on(job, step, difference, left_behind), None),
+        // What a worker reports may be about the turns of calls that have been answered.
+        let is_reported = job.actor.is_some() && matches!(difference, Difference::Reported(_));
+        let is_unseen = step.progress == Progress::Open && !is_reported;
+        let (text, failure) = match (policy(job, step, is_unseen), &job.actor) {
+            (OnDivergence::GoOn, _) if self.has_warned(step) => return,
+            (OnDivergence::GoOn, _) => (going_on(job, step, difference), None),
             (OnDivergence::Fail, Some(actor)) => {
                 let failure =
                     actor.died(format!("{} {}", what_happened(job, step, difference), cure(job, step, is_unsure)));
@@ -173,6 +197,7 @@ impl Replay<'_> {
                 (failure.to_string(), Some(failure))
             }
         };
+        self.attempt.has_warned = true;
         if let Some(host) = &mut self.host {
             host.warned |= failure.is_none() && step.progress != Progress::Open;
         }
@@ -188,6 +213,11 @@ impl Replay<'_> {
     }
 }
 
+/// A task that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those back.
+fn must_be_exact(job: &Job, step: &Step) -> bool {
+    job.actor.is_none() && step.has_redrawn()
+}
+
 /// The difference is in what an actor does outside its steps. Returns whether it goes on.
 pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &Host, difference: &str) -> bool {
     let Some((job, actor)) = ledger.tables().job(host.job).and_then(|job| Some((job, job.actor.as_ref()?))) else {
@@ -195,9 +225,10 @@ pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &Hos
     };
     let (class, driver) = (job.spec().label.clone(), job.spec().driver);
     let what = format!("{class} was run again after a failure, and {difference}.");
-    let fails = job.step(StepId::background(host.job).index).is_none_or(|step| policy(job, step) == OnDivergence::Fail);
+    let fails =
+        job.step(StepId::background(host.job).index).is_none_or(|step| policy(job, step, false) == OnDivergence::Fail);
     let failure = fails.then(|| actor.died(format!("{what} {CURE_FOR_TURNS}")));
-    let going_on = || format!("{what} It goes on, but its state may differ, and its threads' calls may be repeated.");
+    let going_on = || format!("{what} It goes on, but its state may differ, and so may its threads' calls.");
     let text = failure.as_ref().map_or_else(going_on, Failure::to_string);
     ledger.commit(cx, Record::Warn(driver, Warning { key: format!("diverged:{class}"), text }));
     if let Some(failure) = failure {
@@ -206,10 +237,10 @@ pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &Hos
     !fails
 }
 
-fn policy(job: &Job, step: &Step) -> OnDivergence {
+fn policy(job: &Job, step: &Step, is_unseen: bool) -> OnDivergence {
     let demand = job.demand();
-    // The last bits of a GPU's arithmetic are expected to differ. So is a call that was given fresh inputs on purpose.
-    let is_excused = job.actor.is_none() || demand.resources.gpus() > 0 || step.has_redrawn();
+    // Nobody has seen the state that an open call leaves. And the last bits of a GPU's arithmetic are expected to differ.
+    let is_excused = is_unseen || demand.resources.gpus() > 0;
     match demand.on_divergence {
         _ if step.spec.deterministic => OnDivergence::Fail,
         Some(chosen) => chosen,
@@ -249,14 +280,14 @@ fn cure(job: &Job, step: &Step, is_unsure: bool) -> &'static str {
     }
 }
 
-fn going_on(job: &Job, step: &Step, difference: &Difference, left_behind: usize) -> String {
-    let consequence = match (step.progress, left_behind) {
-        (Progress::Open, 0) => "It goes on, and its result may differ from what it would have been.".to_owned(),
-        (Progress::Open, calls) => format!(
-            "It goes on, and its calls from there are new ones. So {calls} call(s) that it had made may be repeated, and \
-             any actors or placement groups among them are ended."
-        ),
-        _ => "The actor goes on, and its state may differ from before. No call that it made is repeated.".to_owned(),
+fn going_on(job: &Job, step: &Step, difference: &Difference) -> String {
+    let consequence = match (step.progress, difference) {
+        (Progress::Open, Difference::Values { .. }) => {
+            "That is taken for the call which was made there before, so it is not applied, and gets that one's reply."
+        }
+        (Progress::Open, Difference::Omission { .. }) => "Those stay applied, and its result may not agree with them.",
+        (Progress::Open, _) => "It goes on, and its result may differ from what it would have been.",
+        _ => "The actor goes on, and its state may differ from before. No call that it made is repeated.",
     };
     let what = what_happened(job, step, difference);
     format!(
@@ -269,6 +300,7 @@ impl fmt::Display for Difference {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Difference::Reply => write!(f, "its reply was different"),
+            Difference::Values { number, callee } => write!(f, "its call number {number}, to {callee}, was different"),
             Difference::Reported(reason) => write!(f, "{reason}"),
             Difference::Omission { count, first } => {
                 write!(f, "it left out {count} call(s), the first of them to {first}")

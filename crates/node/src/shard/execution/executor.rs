@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
-use upwell_protocol::{CallerId, Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
+use upwell_protocol::{Duration, Failure, Map, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTimes};
 use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Record, StepId};
 
@@ -15,6 +15,7 @@ use super::divergence::Replay;
 use super::exclusive::channel;
 use super::exclusive::recovery::{self, RECOVERY_PATIENCE};
 use super::lateness::{self, Lateness};
+use super::matcher::Matcher;
 use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::staffing::Staffing;
@@ -61,12 +62,10 @@ pub(crate) struct Executor {
     pub started_where_made: u64,
     pub started_for_others: u64,
     pub most_moves: u8,
-    /// The next ID for the kill of an actor that an abandoned run made.
-    kills: TaskId,
 }
 
 impl Executor {
-    pub fn new(resources: Resources, caller: CallerId) -> Self {
+    pub fn new(resources: Resources) -> Self {
         Executor {
             pooling: Pooling::default(),
             staffing: Staffing::new(resources),
@@ -88,7 +87,6 @@ impl Executor {
             started_where_made: 0,
             started_for_others: 0,
             most_moves: 0,
-            kills: TaskId { caller, position: 0 },
         }
     }
 
@@ -116,7 +114,7 @@ impl Executor {
     pub fn replay(&mut self, session: SessionId, task: Option<TaskId>) -> Option<Replay<'_>> {
         let attempt = self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)?;
         let host = attempt.replaying.then(|| self.hosts.get_mut(&attempt.step.job)).flatten();
-        Some(Replay { attempt, host, kills: &mut self.kills })
+        Some(Replay { attempt, host })
     }
 
     /// For the threads that a worker's steps have started: they are declared, or run ahead, if all those steps do.
@@ -222,7 +220,8 @@ impl Executor {
                 false => self.staffing.claim_for_actor(&gpus, environment),
             };
             let Some(session) = claimed else { return false };
-            let mut host = Host::new(cx.now, id, session, gpus);
+            let background = ledger.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
+            let mut host = Host::new(cx.now, id, session, gpus, background.unwrap_or_default());
             host.vitals = Vitals::begin(cx, job);
             host.keeps_no_history = job.spec().keeps_no_history();
             host.arrange_turns(cx, job);
@@ -420,7 +419,7 @@ impl Executor {
         {
             self.pooling.start(task.caller.shard);
         }
-        let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job), kills: &mut self.kills };
+        let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job) };
         outcome::record(cx, ledger, replay, finish);
         self.pump(cx, ledger, keeper, id.job);
     }

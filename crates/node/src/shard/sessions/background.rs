@@ -1,6 +1,6 @@
 //! Serves what an actor's threads and coroutines make outside its calls, so that it too takes effect once.
 
-use upwell_protocol::session::Reply;
+use upwell_protocol::session::{Branch, CallSite, Reply};
 use upwell_protocol::{Digest, TaskId};
 use upwell_store::tables::{Answer, By, Event, Place, Record, Slot, StepId};
 
@@ -15,27 +15,28 @@ pub(super) fn make(
     ledger: &mut Ledger,
     host: &mut Host,
     ReadId { session, number }: ReadId,
-    (proposed, question): (TaskId, Digest),
+    (proposed, question, site): (TaskId, Digest, Option<CallSite>),
     record: impl FnOnce(By) -> Record,
 ) -> TaskId {
-    let replayed = host.background_replayed.take();
-    let history = history_of(ledger, host);
-    let (position, end) = (replayed.unwrap_or(usize::MAX).min(history.len()), history.len());
-    let id = match history.get(position).cloned() {
-        Some(Event { question: asked, answer: Answer::Made(id), .. }) if asked == question => {
-            host.background_replayed = Some(position + 1).filter(|next| *next < end);
-            id
-        }
-        Some(_) if !judge_background(cx, ledger, host, "one of its threads or tasks made a different call") => {
+    let was_replaying = host.background_replayed.is_some();
+    let mut matcher = host.background_replayed.take().unwrap_or_default();
+    let mut earlier = matcher.claim(history_of(ledger, host), Branch::MAIN, question).cloned();
+    if earlier.is_none() && !matcher.is_done() {
+        if !judge_background(cx, ledger, host, "one of its threads or tasks made a different call") {
             return proposed;
         }
+        earlier = site.and_then(|site| matcher.claim_alike(history_of(ledger, host), Branch::MAIN, site).cloned());
+    }
+    host.background_replayed = (!matcher.is_done()).then_some(matcher);
+    let id = match earlier {
+        Some(Event { answer: Answer::Made(id), .. }) => id,
         _ => {
-            let slot = Some(Slot { place: Place::Main(position), question });
+            let slot = Some(Slot { place: Place::Branch(Branch::MAIN), question, site });
             ledger.commit(cx, record(By::Step { step: StepId::background(host.job), slot }));
             proposed
         }
     };
-    if replayed.is_some() {
+    if was_replaying {
         let identity = Reply::Identity { number, id, replaying: host.background_replayed.is_some() };
         ledger.wait_for(Mark::Mirrored, ledger.appended(), Deferred::Reply(session, identity.into()));
     }
@@ -44,8 +45,7 @@ pub(super) fn make(
 
 /// A worker takes a checkpoint only when it has replayed all that it is going to. Returns whether the actor goes on.
 pub(super) fn handle_checkpoint(cx: &mut Context, ledger: &mut Ledger, host: &mut Host) -> bool {
-    let replayed = host.background_replayed.as_mut().map(|position| std::mem::replace(position, usize::MAX));
-    replayed.is_none_or(|position| position >= history_of(ledger, host).len())
+    host.background_replayed.as_mut().map(std::mem::take).is_none_or(|matcher| matcher.is_done())
         || judge_background(cx, ledger, host, "one of its threads or tasks left out a call")
 }
 

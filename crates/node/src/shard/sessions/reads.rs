@@ -113,7 +113,7 @@ impl Reads {
         let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
         let question = attempt.as_ref().map(|attempt| {
             let digest = digest_of_wait(&objects, count, until_error);
-            Question { branch: attempt.branch, digest, asks: Asks::Wait }
+            Question { branch: attempt.branch, digest, site: None, asks: Asks::Wait }
         });
         let recalled = attempt.zip(question).and_then(|(attempt, Question { branch, digest, .. })| {
             attempt.recall(ledger.tables().step(attempt.step)?, branch, digest)

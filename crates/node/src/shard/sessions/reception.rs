@@ -183,7 +183,7 @@ impl Reception<'_> {
             // Every value is tried, so that their copies are made side by side.
             let uncopied = values_of(request)
                 .filter(|value| !keeper.secure(cx, ledger, Waiter::Session(session), value, Purpose::Awaited));
-            if uncopied.count() > 0 || self.desk.awaits_names(cx, session, request) {
+            if uncopied.count() > 0 {
                 return;
             }
             let request = caller.backlog.pop_front().expect("it was looked at");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::session::{Child, Op, PutKind, Reply, Request, Stage};
+use upwell_protocol::session::{CallSite, Child, Op, PutKind, Reply, Request, Stage};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
     Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, Lsn, ObjectId, Placement, SessionId, Spec,
@@ -18,7 +18,7 @@ use super::throttle::Throttle;
 use crate::context::Context;
 use crate::shard::execution::exclusive::{self, channel};
 use crate::shard::execution::{Asks, Executor, Interruptions, Question, Verdict, captures, judge_background};
-use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, Waiter, borrow_route, name_route};
+use crate::shard::log::{AT_ONCE, Deferred, LAZY_FLUSH, Ledger, Mark, Sight, borrow_route, name_route};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 use crate::{Output, Recording};
@@ -98,8 +98,9 @@ impl Desk<'_> {
                 exclusive::note_request(cx, self.ledger, attempt, &op);
             }
             match (op, refusal) {
-                (Op::Submit { spec, digest, child }, Some(failure)) => {
-                    let (question, place) = ((digest, Asks::Submission(&spec)), child.map(|it| it.place as usize));
+                (Op::Submit { spec, digest, site, child }, Some(failure)) => {
+                    let (question, place) =
+                        ((digest, site, Asks::Submission(&spec)), child.map(|it| it.place as usize));
                     let refuse =
                         |by, _| Record::Refuse { by, spec: spec.without_arguments().into(), failure: failure.clone() };
                     self.make(cx, asker, spec.id, question, place, refuse);
@@ -133,10 +134,10 @@ impl Desk<'_> {
     fn carry_out(&mut self, cx: &mut Context, asker: Asker, lease: By, op: Op) {
         let Asker { id, reader, by } = asker;
         match op {
-            Op::Submit { spec, digest, child } => self.submit(cx, asker, spec, digest, child),
-            Op::Direct { spec, digest } => {
+            Op::Submit { spec, digest, site, child } => self.submit(cx, asker, spec, (digest, site), child),
+            Op::Direct { spec, digest, site } => {
                 let (call, callee) = (spec.id, spec.callee());
-                self.submit(cx, asker, spec, digest, None);
+                self.submit(cx, asker, spec, (digest, site), None);
                 if let Some(actor) = callee {
                     channel::follow(cx.now, self.ledger, self.executor, (id.session, reader.task), actor, call);
                 }
@@ -150,7 +151,7 @@ impl Desk<'_> {
                 };
                 let is_arguments = kind == PutKind::Arguments && reader.sight == Sight::Driver && refusal.is_none();
                 let put = |by, _| Record::Put { by, id, value, program, is_arguments };
-                self.make(cx, asker, id, (digest, Asks::Put), None, put);
+                self.make(cx, asker, id, (digest, None, Asks::Put), None, put);
                 refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
             Op::Hold(objects) => self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, objects)),
@@ -318,22 +319,6 @@ impl Desk<'_> {
         }
     }
 
-    /// Whether the request is about names, and must wait for those that its step's abandoned runs took to be freed.
-    pub fn awaits_names(&mut self, cx: &mut Context, session: SessionId, request: &Request) -> bool {
-        let Op::Submit { spec, digest, .. } = &request.op else { return false };
-        let is_claim = matches!(&spec.kind, Kind::Actor(_, options) if options.name.is_some());
-        if !is_claim && !matches!(spec.kind, Kind::Lookup(_) | Kind::LookupOrClaim(_) | Kind::ListNames(_)) {
-            return false;
-        }
-        let Some(mut replay) = self.executor.replay(session, request.within) else { return false };
-        let (step, branch) = (replay.attempt.step, replay.attempt.branch);
-        replay.fork_if_new(cx, self.ledger, Question { branch, digest: *digest, asks: Asks::Submission(spec) });
-        let annex = self.ledger.tables().job(step.job).and_then(|job| job.annex.as_ref());
-        let kills = annex.map(|annex| annex.kills_of(step.index).to_vec()).unwrap_or_default();
-        self.ledger.ask_for(cx, kills.iter().copied());
-        self.ledger.await_seals(Waiter::Session(session), &kills, 0).is_err()
-    }
-
     /// If the asker runs ahead. So it may if it is a worker's thread, or its lease, and no step.
     fn sight_ahead(&self, Asker { id, reader, .. }: Asker) -> Option<Sight> {
         let is_thread = reader.task.is_none() && reader.sight != Sight::Driver;
@@ -359,7 +344,14 @@ impl Desk<'_> {
         }
     }
 
-    fn submit(&mut self, cx: &mut Context, asker: Asker, spec: Arc<Spec>, digest: Digest, child: Option<Child>) {
+    fn submit(
+        &mut self,
+        cx: &mut Context,
+        asker: Asker,
+        spec: Arc<Spec>,
+        (digest, site): (Digest, Option<CallSite>),
+        child: Option<Child>,
+    ) {
         let (proposed, callee) = (spec.id, spec.callee());
         // A group may be removed by others, and a node may not come back.
         let can_always_run = spec.group().is_none()
@@ -375,7 +367,7 @@ impl Desk<'_> {
             name_route::review(cx, self.ledger);
         }
         let asked = spec.clone();
-        let question = (digest, Asks::Submission(&asked));
+        let question = (digest, site, Asks::Submission(&asked));
         let id = self.make(cx, asker, proposed, question, child.map(|child| child.place as usize), |by, divergence| {
             match divergence {
                 Some(failure) => Record::Refuse { by, spec, failure },
@@ -447,14 +439,16 @@ impl Desk<'_> {
         cx: &mut Context,
         asker: Asker,
         proposed: TaskId,
-        (digest, asks): (Digest, Asks),
+        (digest, site, asks): (Digest, Option<CallSite>, Asks),
         place: Option<usize>,
         record: impl FnOnce(By, Option<Failure>) -> Record,
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
         let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
             if let Some(host) = self.executor.host_on(session).filter(|_| matches!(asker.by, By::Step { .. })) {
-                return background::make(cx, self.ledger, host, asker.id, (proposed, digest), |by| record(by, None));
+                return background::make(cx, self.ledger, host, asker.id, (proposed, digest, site), |by| {
+                    record(by, None)
+                });
             }
             self.ledger.commit(cx, record(asker.by, None));
             return proposed;
@@ -462,7 +456,7 @@ impl Desk<'_> {
         let step = replay.attempt.step;
         let verdict = match place {
             Some(place) => self.ledger.tables().step(step).map(|it| replay.attempt.consult_children(it, place, digest)),
-            None => replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, asks }),
+            None => replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, site, asks }),
         };
         let Some(verdict) = verdict else { return proposed };
         let attempt = replay.attempt;

@@ -9,7 +9,7 @@ use upwell_protocol::{CallerId, Digest, Epoch, Failure, Map, NodeId, ObjectId, S
 use upwell_store::tables::{Answer, Progress, Step};
 
 use super::Past;
-use crate::shard::execution::branches::Unclaimed;
+use crate::shard::execution::Matcher;
 use crate::shard::sessions::digest_of_wait;
 
 /// What is to be done next.
@@ -44,35 +44,27 @@ pub struct Player {
 struct Cursor {
     step: Step,
     branch: Branch,
-    position: usize,
-    unclaimed: Unclaimed,
+    matcher: Matcher,
     /// Its history is whole. Other steps were still running, and may get further this time.
     is_over: bool,
 }
 
 impl Cursor {
     fn new(step: Step, is_over: bool) -> Self {
-        Cursor { unclaimed: Unclaimed::of(&step), step, branch: Branch::MAIN, position: 0, is_over }
+        Cursor { matcher: Matcher::new(&step.history), step, branch: Branch::MAIN, is_over }
     }
 
-    fn is_next(&self, question: Digest) -> bool {
-        match self.branch {
-            Branch::MAIN => self.step.history.get(self.position).is_some_and(|event| event.question == question),
-            branch => self.step.branches.iter().any(|(asker, event)| *asker == branch && event.question == question),
-        }
+    fn expects(&mut self, question: Digest) -> bool {
+        self.matcher.expects(&self.step.history, self.branch, question)
     }
 
     fn recall(&mut self, question: Digest) -> Option<Answer> {
-        if self.branch != Branch::MAIN {
-            return Some(self.step.branches[self.unclaimed.claim(self.branch, question)?].1.answer.clone());
-        }
-        self.is_next(question).then(|| self.pass_next()).flatten()
+        Some(self.matcher.claim(&self.step.history, self.branch, question)?.answer.clone())
     }
 
     fn pass_next(&mut self) -> Option<Answer> {
-        let event = self.step.history.get(self.position).filter(|_| self.branch == Branch::MAIN)?;
-        self.position += 1;
-        Some(event.answer.clone())
+        let branch = Some(self.branch).filter(|branch| *branch == Branch::MAIN)?;
+        Some(self.matcher.claim_any(&self.step.history, branch)?.answer.clone())
     }
 }
 
@@ -124,7 +116,7 @@ impl Player {
 
     pub fn handle(&mut self, Request { number, within, confirm, op }: Request) {
         match op {
-            Op::Submit { spec, digest, child } => match child {
+            Op::Submit { spec, digest, child, .. } => match child {
                 Some(child) => self.submit_child(number, within, spec, digest, child.place as usize),
                 None => self.make(number, within, spec.id, digest, &format!("call of {}", spec.label)),
             },
@@ -215,7 +207,7 @@ impl Player {
 
     fn get(&mut self, number: u64, within: Option<TaskId>, objects: Vec<ObjectId>) {
         let met_an_error = digest_of_wait(&objects, objects.len(), true);
-        if is_race(&objects) && self.cursor(within).is_some_and(|cursor| cursor.is_next(met_an_error)) {
+        if is_race(&objects) && self.cursor(within).is_some_and(|cursor| cursor.expects(met_an_error)) {
             return self.reply(Reply::Ready { number, indices: Vec::new() });
         }
         let is_sure_of_an_answer = self.cursor(within).is_none_or(|cursor| cursor.is_over);

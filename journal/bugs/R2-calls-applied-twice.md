@@ -1,0 +1,29 @@
+# R2: one difference made a re-run apply all of its later calls twice
+
+A task made 60 calls, its node died after 30, and the actor had 90. It was enough to log a CPU time, to walk a set of objects, or to
+make one more call because a cache was cold.
+
+**Cause.** A request was compared only with the next one in the history, and a mismatch dropped all the rest.
+
+**Fix.** `execution/matcher.rs`, and two kinds of difference removed at their source.
+
+- A history only grows. A request is matched by its digest, at any position, first among its own branch's and then among the others'.
+- An actor's call or creation that matches nothing takes the place of the oldest unmatched one from its *call site*: the same actor, method
+  and stack. The driver is warned. This is a guess: a call with another value in it looks just like a new one that has come early.
+  So it is not made once the site's calls have been seen out of order, nor where several branches loop at one site.
+- CPU clocks, the PID, the host and the node are recorded. A busy loop's readings are estimated between true ones 250 µs apart (`inputs/pace.rs`),
+  so the log holds only counts of them.
+- Instances of the program's classes are hashed by a number that is drawn as an input is. It is kept beside the object, and dropped when Python's allocator
+  frees that. A weak reference would not do: it is cleared before a cycle's finalizers run, and a class with slots has none.
+
+A piece of a pool's work that has repeated all of its own calls does not take another's answer to a call that many make, such as `counter.next()`.
+If any branch could, two pieces that had recorded their numbers would exchange them.
+
+**What no matching can do.** If the order of calls depends on something unrecorded, and the re-run's first call at a site is a new one, it is taken for an old one.
+A child task whose arguments differ runs anew, and its own calls are new. Both are warned of.
+
+**Tests.** `tests/bugs/reruns/*_applies_calls_twice.py` and `cold_cache_gets_other_reply.py`; the matcher's own; `tests/recovery/test_divergence.py`.
+The simulator's oracle and the chaos checker now reject any step that is applied twice, with a warning or without.
+
+**Cost.** A worker hashes its stack at each actor call, and each `free` of a Python object looks at one counter: not measured. An event has its branch and its site, and so has a
+submission: the formats changed. A step that leaves a logged call unmatched takes no more savepoints, since it might yet ask for it.
