@@ -1,4 +1,4 @@
-# Bug K8: open.
+# Bug K8: fixed.
 """A background thread keeps its arguments by `settings = locals()`. A checkpoint empties that dict in the live
 actor. No fault is needed. The settings should stay. The control is the same class in plain Python."""
 

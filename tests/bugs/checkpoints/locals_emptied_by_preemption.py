@@ -1,4 +1,4 @@
-# Bug K8: open.
+# Bug K8: fixed.
 """A threaded actor's method keeps its arguments by `locals()`, and then computes beside another call. Preempting it
 empties that dict. No fault is needed. The arguments should stay. The control makes one call at a time."""
 

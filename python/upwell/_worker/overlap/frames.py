@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
-from upwell._worker.overlap.positions import locals_of
+from upwell._worker.overlap.positions import locals_of, may_keep_its_locals
 
 _AWAITING = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "YIELD_FROM", "RESUME"}
 _HARMLESS = "LOAD_", "PUSH_NULL", "KW_NAMES", "PRECALL", "BUILD_TUPLE", "BINARY_SUBSCR", "EXTENDED_ARG", "NOP"
@@ -58,7 +58,7 @@ def _line_to_resume_at(code: CodeType, offset: int) -> int | None:
         before, call = [*before, call], instructions[len(before) + 1]
     if not call.opname.startswith("CALL") or code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
         return None
-    if _shares_variables(code, instructions):
+    if _shares_variables(code, instructions) or may_keep_its_locals(code):
         return None
     depth, starts = dis.stack_effect(call.opcode, call.arg), dict(dis.findlinestarts(code))
     for each in reversed(before):

@@ -22,6 +22,8 @@ Position = tuple[str, int, int, int]
 
 # The interpreter reports no tracing event for these, or may stand at them for the call that follows.
 _PRELUDES = {"RESUME", "PRECALL", "EXTENDED_ARG"}
+# To a frame's dict of variables: those of the frame, of whoever looks, and of `getrefcount`.
+_OWN_REFERENCES = 3
 
 
 def position_of(frames: list[FrameType]) -> Position:
@@ -44,16 +46,22 @@ def _visit(frames: list[FrameType]) -> int:
     """To count instructions would slow all code down. But a loop that matters nearly always counts something."""
     counters = []
     for frame in frames:
-        variables = locals_of(frame)
+        variables = {} if may_keep_its_locals(frame.f_code) else locals_of(frame)
         values = [*variables.values(), *getattr(variables.get("self"), "__dict__", {}).values()]
         counters += [frame.f_lineno, *(value for value in values if type(value) is int)]
     return hash(tuple(sorted(counters)))
 
 
+def may_keep_its_locals(code: CodeType) -> bool:
+    """Before Python 3.13, a look at a frame's variables writes them over the dict that `locals()` has given it."""
+    return sys.version_info < (3, 13) and not {"locals", "vars"}.isdisjoint(code.co_names)
+
+
 def locals_of(frame: FrameType) -> dict[str, Any]:
     snapshot = frame.f_locals
     copy = dict(snapshot)
-    if type(snapshot) is dict and frame.f_code.co_flags & 1:  # A function's, which would keep the values alive.
+    # A function's would keep the values alive. But its code may have it too, by way of its frame.
+    if type(snapshot) is dict and frame.f_code.co_flags & 1 and sys.getrefcount(snapshot) == _OWN_REFERENCES:
         snapshot.clear()
     return copy
 

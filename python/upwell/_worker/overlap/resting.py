@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 from upwell._worker.overlap import frames
 from upwell._worker.overlap.frames import Frame, NotAtRestError
 from upwell._worker.overlap.origins import Origin, origins
-from upwell._worker.overlap.positions import locals_of
+from upwell._worker.overlap.positions import locals_of, may_keep_its_locals
 from upwell._worker.overlap.script import Part, Point
 from upwell._worker.overlap.spawning import is_executors, run_as
 from upwell._worker.overlap.strands import Strand
@@ -142,7 +142,7 @@ def _can_wait_again(strand: Strand, caller: FrameType) -> bool:
 
 def is_held_by(frame: FrameType, item: Any) -> bool:
     """Otherwise the statement that puts it in a queue might put something else if it were begun again."""
-    held = [*locals_of(frame).values(), *frame.f_code.co_consts]
+    held = [] if may_keep_its_locals(frame.f_code) else [*locals_of(frame).values(), *frame.f_code.co_consts]
     return any(item is each for each in held) or (type(item) is tuple and all(is_held_by(frame, it) for it in item))
 
 

@@ -16,7 +16,7 @@ from upwell._worker.overlap import frames
 from upwell._worker.overlap.eventloop import Acting, Future, Loop, Task
 from upwell._worker.overlap.frames import Frame, NotAtRestError
 from upwell._worker.overlap.origins import Origin, origins
-from upwell._worker.overlap.positions import locals_of
+from upwell._worker.overlap.positions import locals_of, may_keep_its_locals
 from upwell._worker.overlap.resting import Place, is_held_by
 from upwell._worker.overlap.turns import Turns
 
@@ -70,7 +70,8 @@ class _Attribute(NamedTuple):
 
 def _function_of(coroutine: Any) -> Any:
     """By its name if it has one, so that it keeps its own globals."""
-    code, variables = coroutine.cr_code, locals_of(coroutine.cr_frame)
+    code = coroutine.cr_code
+    variables = {} if may_keep_its_locals(code) else locals_of(coroutine.cr_frame)
     owners = type(variables.get(code.co_varnames[0])).__mro__ if code.co_argcount else ()
     for owner in owners:
         if getattr(vars(owner).get(code.co_name), "__code__", None) == code:
