@@ -1,4 +1,4 @@
-# Bug L1: open.
+# Bug L1: fixed.
 """An actor's module keeps a history for each scene in a `functools.cache`, around a function that has another
 decorator. No checkpoint holds such a cache, so after a node's death the histories are empty, with no warning. They
 should be kept."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import gc
+import inspect
 from typing import Any
 
 from upwell._worker.inputs import descriptors
@@ -15,17 +16,22 @@ Entry = tuple[tuple[Any, ...], Any]
 _ABOUT_THE_PROCESS = frozenset({"get_runtime_context", "getpid", "gethostname", "O_RDONLY", "O_WRONLY", "O_RDWR"})
 
 
-def is_saveable(cached: Any) -> bool:
+def is_state(cached: Any) -> bool:
     """What a function has found out about its process is better found out again."""
-    code = getattr(cached.__wrapped__, "__code__", None) if type(cached) is CACHE else None
-    if code is None or code.co_freevars or cached.cache_parameters()["typed"]:
+    if type(cached) is not CACHE:
         return False
-    return _ABOUT_THE_PROCESS.isdisjoint(code.co_names)
+    code = getattr(inspect.unwrap(cached), "__code__", None)
+    return code is None or _ABOUT_THE_PROCESS.isdisjoint(code.co_names)
+
+
+def can_fill(cached: Any) -> bool:
+    code = getattr(cached.__wrapped__, "__code__", None)
+    return code is not None and not code.co_freevars and not cached.cache_parameters()["typed"]
 
 
 def holds_descriptors(cached: Any) -> bool:
     """Then it too is better filled again, however deep in its function they were opened."""
-    return cached.__wrapped__.__code__ in descriptors.openers
+    return getattr(inspect.unwrap(cached), "__code__", None) in descriptors.openers
 
 
 def entries_of(cached: Any) -> list[Entry]:

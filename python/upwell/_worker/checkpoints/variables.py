@@ -156,7 +156,7 @@ class Variables:
             self._bare_attributes.append(vars(owner))
         elif is_function or isinstance(owner, type | dict | types.ModuleType):
             self._scopes.append(scope)
-        elif caches.is_saveable(owner):
+        elif caches.is_state(owner):
             self._caches.append(owner)
 
     def _descend(self, scope: _Scope, name: Any, value: Any) -> None:
@@ -210,6 +210,10 @@ class Variables:
     def _cached(self, is_lenient: bool) -> list[tuple[Any, list[caches.Entry]]]:
         found = []
         for cache in [it for it in self._caches if it.cache_info().currsize and not caches.holds_descriptors(it)]:
+            if not caches.can_fill(cache):
+                if is_lenient or not self._dependencies.reaches(cache, None):
+                    continue
+                raise pickle.PicklingError(f"it uses what {_name_of(cache)} has cached, which cannot be put back")
             entries = caches.entries_of(cache)
             if is_lenient or not self._dependencies.reaches(cache, None):
                 measure = self._measure(entries, False)
@@ -300,6 +304,10 @@ def _is_frozen(value: Any) -> bool:
         return True
     is_array = type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
     return is_array and not value.flags.writeable and not value.flags.owndata and not value.dtype.hasobject
+
+
+def _name_of(cache: Any) -> str:
+    return str(getattr(cache, "__qualname__", "a function"))
 
 
 def _describe(scope: _Scope, name: Any) -> str:
