@@ -1,4 +1,4 @@
-# Bug G10: open.
+# Bug G10: fixed.
 """Each process of a `Pool` takes its rank from a queue as it starts. After a node's death the initialiser runs
 again, finds the queue empty, and waits for ever. The map should finish."""
 

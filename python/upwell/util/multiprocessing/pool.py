@@ -5,10 +5,11 @@ from __future__ import annotations
 import itertools
 import logging
 import math
+import pickle
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell import _driver
 from upwell._cluster import whole_cpus
@@ -30,18 +31,15 @@ _CHUNKS_PER_PROCESS = 4
 
 
 class PoolActor:
-    """All that it is restored from is its initialiser, since what that sets up is in no instance."""
+    """It is restored from an image or by a replay, since what its initialiser sets up is in no instance."""
 
     def __init__(self, setup: list[ObjectRef[tuple[Function | None, tuple[Any, ...]]]]) -> None:
-        self._setup = setup
         initializer, initargs = get(setup[0])
         if initializer:
             initializer(*initargs)
 
-    def __upwell_save__(self) -> Any:
-        return self._setup
-
-    __upwell_restore__ = __init__
+    def __reduce__(self) -> NoReturn:
+        raise pickle.PicklingError("what a pool's initialiser sets up is in no instance")
 
     def run(self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any]) -> list[Any]:
         outcomes = []

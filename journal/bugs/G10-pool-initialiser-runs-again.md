@@ -1,0 +1,11 @@
+# G10: a `Pool`'s initialiser made its calls a second time after a node's death
+
+**How it showed.** Each process took its rank from a `Queue`. A recovered one took again, from an empty queue, and `map` never returned.
+
+**Cause.** The pool's actor was restored by running its initialiser, live.
+
+**Fix.** It has no pickle, and comes back from an image or by a replay, as any such actor does.
+
+**Tests.** `pool_initializer_waits_for_ever.py`.
+
+**Cost.** Images of a pool's processes, in place of checkpoints of a few bytes. Not measured.
