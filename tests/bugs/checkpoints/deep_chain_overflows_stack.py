@@ -1,4 +1,4 @@
-# Bug K7: open.
+# Bug K7: fixed.
 """An actor raises the recursion limit, as tree searches do, and builds a chain of 100,000 nodes. Pickling that
 overflows the C stack and kills the worker. No fault is needed. The actor should live. The control's chain is short."""
 

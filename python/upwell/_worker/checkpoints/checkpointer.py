@@ -185,6 +185,7 @@ class Checkpointer:
         self, value: Any, shared: SharedMemory | None, addresses: Any = None
     ) -> tuple[StatePickler, list[Any]]:
         with contextlib.ExitStack() as stack:
+            stack.enter_context(_safe_recursion())
             while True:
                 pickler = StatePickler(self._knowledge, shared, addresses)
                 try:
@@ -194,7 +195,7 @@ class Checkpointer:
                     self._knowledge.spotter.take_spotted()
                     pickler.release()
                     if isinstance(error, RecursionError) and sys.getrecursionlimit() < _DEEP_RECURSION_LIMIT:
-                        stack.enter_context(_deep_recursion())
+                        stack.enter_context(_recursion_limit(_DEEP_RECURSION_LIMIT))
                     elif not any(map(self._leave_to_hooks, reversed(pickler.doubtful.values()))):
                         raise
 
@@ -230,7 +231,8 @@ class Checkpointer:
     def _measure(self, value: Any, even_if_large: bool) -> Measure:
         pickler = StatePickler(self._knowledge, pieces=None if even_if_large else _FewPieces())
         try:
-            payload = pickler.payload(value)
+            with _safe_recursion():
+                payload = pickler.payload(value)
         except _LargeError:
             return Measure(LARGE_BYTES + 1, None)
         except Exception as error:
@@ -273,10 +275,15 @@ def _size_bytes(*parts: Any) -> int:
     return sum(memoryview(part).nbytes for part in parts)
 
 
+def _safe_recursion() -> contextlib.AbstractContextManager[None]:
+    """The user's limit may be one for Python's frames, which the pickler's would overflow the stack to reach."""
+    return _recursion_limit(min(sys.getrecursionlimit(), _DEEP_RECURSION_LIMIT))
+
+
 @contextlib.contextmanager
-def _deep_recursion() -> Iterator[None]:
+def _recursion_limit(depth: int) -> Iterator[None]:
     limit = sys.getrecursionlimit()
-    sys.setrecursionlimit(_DEEP_RECURSION_LIMIT)
+    sys.setrecursionlimit(depth)
     try:
         yield
     finally:
