@@ -202,3 +202,17 @@ pub fn restore_image(images: Vec<Bound<PyAny>>, note: &[u8], pass_fds: Vec<u16>)
     let Err(why) = unsafe { upwell_snapshot::restore(&Buffers::of(&images)?.slices(), note, &pass) };
     Err(refused(why))
 }
+
+/// Changes what Python calls for a signal, and not what the kernel does with it, which a library may have set since.
+#[pyfunction]
+pub fn replace_signal_handler(number: i32, handler: &Bound<PyAny>) -> PyResult<()> {
+    let mut action = std::mem::MaybeUninit::uninit();
+    // SAFETY: it only fills in `action`.
+    let is_known = unsafe { libc::sigaction(number, std::ptr::null(), action.as_mut_ptr()) } == 0;
+    let outcome = handler.py().import("_signal")?.call_method1("signal", (number, handler));
+    if is_known {
+        // SAFETY: this was the signal's action a moment ago.
+        unsafe { libc::sigaction(number, action.as_ptr(), std::ptr::null_mut()) };
+    }
+    outcome.map(drop)
+}

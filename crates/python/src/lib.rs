@@ -40,7 +40,7 @@ mod _native {
         capturer::{Capturer, Holdings},
         host::{SessionLost, ShardQuarantinedError},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
-        images::{capture_image, image_index, image_lacks, restore_image, try_image},
+        images::{capture_image, image_index, image_lacks, replace_signal_handler, restore_image, try_image},
         inputs::{
             ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks, number_plain_objects,
         },

@@ -16,9 +16,10 @@ from upwell._extras import is_async
 from upwell._interface import ActorSettings, decode, description_of, method_of
 from upwell._native import Restore, Run
 from upwell._process import process, thread
+from upwell._recording import unrecorded
 from upwell._serialization import forwarded
 from upwell._worker import checkpoints, randomness
-from upwell._worker.inputs import queues
+from upwell._worker.inputs import made, queues
 from upwell._worker.inputs.calls import CallInputs
 from upwell._worker.overlap.spawning import adopt_threads, refuse_strangers
 from upwell._worker.snapshots.marks import Marks, Midway
@@ -205,7 +206,10 @@ class HostedActor:
         if midway and self.background:
             raise RuntimeError("it has threads, or calls that overlap")
         rest = self.background and self.background.at_rest(self._instance)
-        return self.checkpointer.save((_Settings(self.settings), checkpoints.state_of(self._instance), rest, midway))
+        saved = self.checkpointer.save((_Settings(self.settings), checkpoints.state_of(self._instance), rest, midway))
+        with unrecorded():
+            made.sync(made.unsynced())
+        return saved
 
     def pass_mark(self, frame: types.FrameType) -> None:
         if self._instance is not None and not self.settings.keeps_no_history:

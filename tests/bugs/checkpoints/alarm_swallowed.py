@@ -1,4 +1,4 @@
-# Bug K9: open.
+# Bug K9: fixed.
 """A long task gives each trial 3 ms by SIGALRM. An alarm that rings in the snapshot code is swallowed there, and
 that trial runs on. No fault is needed. Every trial should be stopped. The control is plain Python."""
 

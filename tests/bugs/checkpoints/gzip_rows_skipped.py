@@ -1,4 +1,4 @@
-# Bug K7: open.
+# Bug K7: fixed.
 """An actor reads batches from a gzipped CSV file. Each attempt at a checkpoint moves the live reader, so rows are
 skipped. No fault is needed. It should see every row. The control reads the same file in plain Python."""
 

@@ -1,4 +1,4 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """An actor maps an index, and the next version is published by an atomic rename. The live actor keeps the old one,
 but a recovered actor silently has the new one. It should answer as before."""
 

@@ -1,4 +1,4 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """An actor has a small input open, and a clean-up job removes the file. The live actor reads on, but a recovered one
 dies for good. It should give the next line."""
 

@@ -1,4 +1,4 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """An actor that is saved by snapshots logs through a `RotatingFileHandler`. Its own roll-over makes its snapshot
 unfit for every node, so it waits for ever. It should come back."""
 

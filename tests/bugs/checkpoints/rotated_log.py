@@ -1,4 +1,4 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """An actor that is saved by snapshots keeps a log open, and logrotate rotates it. No node can then restore the
 snapshot, and the calls before it are gone, so the actor waits for ever. It should come back."""
 

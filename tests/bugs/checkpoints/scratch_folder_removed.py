@@ -1,4 +1,4 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """An actor works in a scratch folder, and a later call leaves it, so the script removes it. The last checkpoint
 still names that folder, so the actor dies for good. It should come back with its count."""
 

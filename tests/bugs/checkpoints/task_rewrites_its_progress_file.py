@@ -1,4 +1,4 @@
-# Bug K1: open.
+# Bug K1: fixed.
 """A long task keeps a progress file open, and writes over its first line. That write makes its own savepoint unfit
 for every node, so after one node's death it waits for ever. It should finish."""
 

@@ -1,4 +1,4 @@
-# Bug U2: open.
+# Bug U2: fixed.
 """An actor keeps its replay buffer in an `np.memmap`. Power fails, and the machine comes back with its own disk. The
 actor counts every acknowledged row, but most of them are zeros. Its state should be what those calls made it (P3)."""
 

@@ -1,4 +1,4 @@
-# Bug U2: open.
+# Bug U2: fixed.
 """An actor that is saved by snapshots has a log file open. Power fails, and the machine comes back with its own
 disk, where the log has lost its last lines. The actor never answers again, though its snapshot carries that log. It
 should go on counting."""

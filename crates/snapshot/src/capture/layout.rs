@@ -6,7 +6,7 @@ use std::ptr;
 
 use rustix::mm::ProtFlags;
 
-use crate::image::{FileCatalog, Region};
+use crate::image::{FileCatalog, Region, is_stand_in};
 use crate::maps::Mapping;
 use crate::sys::PAGE_BYTES;
 use crate::{Declined, Options};
@@ -68,11 +68,18 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
         (false, false) => Ok(Treatment::File),
         (false, true) => Ok(Treatment::Copied),
         (true, false) if !mapping.protection.contains(ProtFlags::WRITE) => Ok(Treatment::File),
+        // Memory that never had a path may be another process's. A file that has lost its own is as good as finished.
+        (true, true) if !mapping.protection.contains(ProtFlags::WRITE) && was_a_file(mapping) => Ok(Treatment::Copied),
         (true, true) if name.starts_with("/dev/zero") || name.starts_with("/dev/shm/sem.") => {
             Ok(Treatment::PrivatelyShared)
         }
         (true, _) => decline("may be written by, or for, other processes"),
     }
+}
+
+fn was_a_file(mapping: &Mapping) -> bool {
+    let name = mapping.name();
+    is_stand_in(mapping.path()) || !["/memfd:", "/dev/", "/SYSV"].iter().any(|kind| name.starts_with(kind))
 }
 
 /// The regions of an image, in order.
@@ -103,7 +110,7 @@ pub fn plan(
                 regions.push((region(whole.range, ProtFlags::READ | ProtFlags::EXEC), Contents::Nothing))
             }
             Treatment::File => {
-                let file = Some((files.add(mapping.path(), None)?, mapping.offset));
+                let file = Some((files.add_mapped(mapping.path())?, mapping.offset));
                 if is_replaced(mapping) {
                     return Err(Declined::Failed(format!("{} was replaced meanwhile", mapping.name())));
                 }

@@ -11,7 +11,7 @@ use super::layout::{self, PrivatelyShared};
 use super::memory::Frozen;
 use crate::arch::Context;
 use crate::descriptors::Inventory;
-use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements, outputs};
+use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements, carried};
 use crate::maps::{self, Mapping};
 use crate::process::{self, Bounds};
 use crate::{Declined, Options, sys};
@@ -62,7 +62,9 @@ impl Job<'_> {
         process::probe_allocators();
         let mut open = sys::open_descriptors()?;
         open.retain(|number| !frozen.descriptors().contains(number));
-        for &number in open.iter().filter(|number| ![self.out, self.report].contains(number)) {
+        // Nobody may be kept waiting for the end of a pipe or a socket.
+        let is_needed = |number: RawFd| [self.out, self.report].contains(&number) || self.descriptors.is_file(number);
+        for &number in open.iter().filter(|number| !is_needed(**number)) {
             // SAFETY: their owners never run here.
             unsafe { sys::close(number) };
         }
@@ -70,26 +72,24 @@ impl Job<'_> {
         let earlier: Result<Vec<_>, _> = self.options.earlier.iter().map(|index| Index::read(index)).collect();
         let earlier = earlier.map_err(|error| Declined::Failed(format!("of an earlier one, {error}")))?;
         let mut files = FileCatalog::new(&earlier, self.paused_at)?;
-        let (descriptors, mut paths) = self.descriptors.describe(&open, &mut files)?;
+        let (descriptors, paths) = self.descriptors.describe(&open, &mut files)?;
         let mappings = self.complete(frozen.mappings()?)?;
         let regions = layout::plan(&mappings, self.options, &mut files)?;
         if !self.shared.are_those_of(&regions) {
             return Err(Declined::Failed("shared memory was mapped just as the process paused".into()));
         }
-        let directory = std::env::current_dir().map_err(|_| Declined::Holds("a deleted working folder".into()))?;
-        paths.push(directory.clone());
+        std::env::current_dir().map_err(|_| Declined::Holds("a deleted working folder".into()))?;
 
         // SAFETY: in this process nothing else uses it.
         let out = ManuallyDrop::new(unsafe { File::from_raw_fd(self.out) });
         let mut pages = PageWriter::new(&*out, &earlier)?;
         frozen.copy(&regions, &mut pages)?;
-        outputs::write(&files.files, &mut pages)?;
+        carried::write(&files, &mut pages)?;
         let manifest = Manifest {
-            requirements: Requirements::here(self.has_threads, files.files, paths)?,
+            requirements: Requirements::here(self.has_threads, files.into_needed(), paths)?,
             regions: regions.into_iter().map(|(region, _)| region).collect(),
             pages: pages.finish()?,
             descriptors,
-            directory,
             bounds: Bounds::read(heap_end)?,
             vdso: mappings.iter().find(|mapping| mapping.is_vdso()).map_or(0..0, |vdso| vdso.range.clone()),
             first_thread: self.first_thread,

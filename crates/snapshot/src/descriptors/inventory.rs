@@ -97,6 +97,10 @@ impl Inventory {
         Ok(inventory)
     }
 
+    pub fn is_file(&self, number: RawFd) -> bool {
+        self.0.iter().any(|entry| entry.number == number && matches!(entry.kind, Kind::File))
+    }
+
     fn other_end(&self, end: &Entry) -> Result<RawFd, Declined> {
         let is_joined = |one: &Entry, other: &Entry| {
             matches!(one.kind, Kind::Channel { peer } if peer == other.status.st_ino)
@@ -168,11 +172,7 @@ impl Inventory {
                 Kind::Duplicate(original) => Target::Duplicate(original),
                 Kind::File => {
                     let written = entry.flags.contains(OFlags::WRONLY).then_some(entry.status.st_size as u64);
-                    let file = files.add(&entry.path, written)?;
-                    if !entry.is_at_its_path() {
-                        return Err(entry.decline("was replaced while the image was being written"));
-                    }
-                    Target::File { file, offset: entry.offset }
+                    Target::File { file: files.add_open(&entry.path, entry.number, written)?, offset: entry.offset }
                 }
                 Kind::Path => {
                     paths.push(entry.path.clone());
@@ -214,7 +214,7 @@ impl Entry {
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
         match FileType::from_raw_mode(self.status.st_mode) {
             FileType::CharacterDevice if is_stateless => Ok(Kind::Path),
-            FileType::RegularFile | FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
+            FileType::Directory if !self.is_at_its_path() => Err("has no path to be opened by"),
             FileType::RegularFile | FileType::Directory if is_the_kernels() => Err("describes this machine"),
             FileType::RegularFile | FileType::Directory if self.info().contains("\nlock:") => Err("holds a lock"),
             FileType::RegularFile if self.flags.contains(OFlags::RDWR) => {

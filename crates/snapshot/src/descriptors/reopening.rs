@@ -43,7 +43,9 @@ impl Reopened {
                     // Not by its path, which may have been given to another file since the check.
                     let checked = format!("/proc/thread-self/fd/{}", files[file.0].file.as_raw_fd());
                     let opened = open(checked, flags, Mode::empty())?;
-                    seek(&opened, SeekFrom::Start(*offset))?;
+                    // A log that has been rotated goes on at its end, and with no hole.
+                    let end = if flags.contains(OFlags::WRONLY) { seek(&opened, SeekFrom::End(0))? } else { u64::MAX };
+                    seek(&opened, SeekFrom::Start(end.min(*offset)))?;
                     opened
                 }
                 Target::Path(path) => open(path, flags, Mode::empty())?,

@@ -2,7 +2,8 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Seek};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::fd::RawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -12,12 +13,13 @@ use rustix::fs::{Access, MemfdFlags, access, memfd_create};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::outputs::MAX_CARRIED_BYTES;
+use super::carried::MAX_CARRIED_BYTES;
 use super::{Digest, Index, digest};
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
 /// answer within seconds cannot read them.
 const MAX_LIBRARY_READ_BYTES: u64 = 4 << 20;
+const STAND_IN: &str = "/memfd:stand-in";
 const READ_BYTES: usize = 256 << 10;
 /// A file that was changed more lately than this may change again and keep its time.
 const CLOCK_GRAIN: Duration = Duration::from_millis(20);
@@ -31,11 +33,23 @@ pub struct NeededFile {
     pub path: PathBuf,
     pub bytes: u64,
     pub mode: u32,
-    /// The process was writing it, so only its beginning has to match.
-    may_grow: bool,
+    purpose: Purpose,
+    /// `None` if no path led to it any more.
+    inode: Option<u64>,
+    /// A later file may be given the same inode.
+    born: Option<SystemTime>,
     digest: Digest,
     /// While a file has this, it need not be read again.
     stamp: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Programs and libraries are too large to carry, and alike on most machines.
+    Code,
+    Read,
+    /// It is not read, as a log is not.
+    Written,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,46 +79,68 @@ fn open(path: &Path) -> io::Result<File> {
 
 pub struct OpenedFile {
     pub file: File,
-    /// If the file is absent, and this is memory that is to be filled from the image.
+    /// If the file is gone, and this is memory that is to be filled from the image.
     pub(super) stands_in_for: Option<NeededFile>,
+}
+
+/// Whether a descriptor or a mapping with this name is of a stand-in that an earlier restore made.
+pub fn is_stand_in(name: &Path) -> bool {
+    name.to_string_lossy().starts_with(STAND_IN)
+}
+
+/// Whether there is, or could be, a folder with this path.
+pub fn can_make_folder(path: &Path) -> bool {
+    let nearest = path.ancestors().find(|path| path.symlink_metadata().is_ok());
+    path.is_dir() || nearest.is_some_and(|folder| folder.is_dir() && access(folder, Access::WRITE_OK).is_ok())
 }
 
 impl NeededFile {
     pub fn is_carried(&self) -> bool {
-        self.may_grow && self.bytes <= MAX_CARRIED_BYTES
+        self.purpose != Purpose::Code && self.bytes <= MAX_CARRIED_BYTES
     }
 
-    fn can_be_made(&self) -> bool {
-        let nearest = self.path.ancestors().find(|path| path.symlink_metadata().is_ok());
-        nearest.is_some_and(|folder| folder.is_dir() && access(folder, Access::WRITE_OK).is_ok())
+    pub fn is_output(&self) -> bool {
+        self.purpose == Purpose::Written && self.inode.is_some()
     }
 
-    /// The file, or else what is lacking.
+    /// Whether the process can go on with what has its path here.
+    fn is_met_by(&self, file: &File, boot: Digest) -> io::Result<bool> {
+        let metadata = file.metadata()?;
+        let is_long_enough =
+            metadata.len() == self.bytes || (self.purpose == Purpose::Read && metadata.len() > self.bytes);
+        // The process would have seen a change to its own file, had it lived.
+        let is_own = self.is_carried() && self.inode == Some(metadata.ino()) && metadata.created().ok() == self.born;
+        let is_same =
+            || Ok(self.stamp == Some(Stamp::of(&metadata, boot)) || digest_of(file, self.bytes)? == self.digest);
+        match metadata.is_file() {
+            true if self.is_output() || is_own => Ok(true),
+            true if is_long_enough => is_same(),
+            _ => Ok(false),
+        }
+    }
+
+    /// The file or its stand-in, or else what is lacking.
     pub fn open(&self, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
-        let check = || {
-            if self.is_carried() && !self.path.exists() && self.can_be_made() {
-                let file = memfd_create(c"output", MemfdFlags::CLOEXEC)?.into();
-                return Ok(Some(OpenedFile { file, stands_in_for: Some(self.clone()) }));
-            }
-            let file = open(&self.path)?;
-            let metadata = file.metadata()?;
-            let is_same = metadata.is_file()
-                && (metadata.len() == self.bytes || (self.may_grow && metadata.len() > self.bytes))
-                && (self.stamp == Some(Stamp::of(&metadata, boot))
-                    || digest_of(&file, self.bytes, self.may_grow)? == self.digest);
-            io::Result::Ok(is_same.then_some(OpenedFile { file, stands_in_for: None }))
+        let lack = match open(&self.path).and_then(|file| Ok(self.is_met_by(&file, boot)?.then_some(file))) {
+            Ok(Some(file)) if self.inode.is_some() => return Ok(OpenedFile { file, stands_in_for: None }),
+            Ok(_) => format!("the file {path} as it was ({} bytes): the one here differs", self.bytes),
+            Err(error) => format!("the file {path}: {error}"),
         };
-        match check() {
-            Ok(Some(file)) => Ok(file),
-            Ok(None) => Err(format!("the file {path} as it was ({} bytes): the one here differs", self.bytes)),
-            Err(error) => Err(format!("the file {path}: {error}")),
+        let can_be_made = || !self.path.exists() && can_make_folder(&self.path);
+        if !self.is_carried() || (self.is_output() && !can_be_made()) {
+            return Err(lack);
         }
+        let stand_in = || {
+            let file = File::from(memfd_create(c"stand-in", MemfdFlags::CLOEXEC)?);
+            file.set_len(self.bytes).map(|()| OpenedFile { file, stands_in_for: Some(self.clone()) })
+        };
+        stand_in().map_err(|error| format!("memory for the file {path}: {error}"))
     }
 }
 
-fn digest_of(mut file: &File, bytes: u64, may_grow: bool) -> io::Result<Digest> {
-    if let Some(digest) = (bytes > MAX_LIBRARY_READ_BYTES && !may_grow).then(|| digest_of_library(file)).flatten() {
+fn digest_of(mut file: &File, bytes: u64) -> io::Result<Digest> {
+    if let Some(digest) = (bytes > MAX_LIBRARY_READ_BYTES).then(|| digest_of_library(file)).flatten() {
         return Ok(digest);
     }
     file.rewind()?;
@@ -130,9 +166,10 @@ fn digest_of_library(file: &File) -> Option<Digest> {
     Some(digest(&[build_id.desc(), object::bytes_of_slice(segments)].concat()))
 }
 
-/// Gathers the files of an image that is being written.
+/// Gathers the files of an image that is being written, in a child of the process.
 pub struct FileCatalog<'a> {
-    pub files: Vec<NeededFile>,
+    /// Those that are carried stay open, since their paths may be given to others meanwhile.
+    pub(super) files: Vec<(NeededFile, Option<File>)>,
     earlier: &'a [Index],
     boot: Digest,
     paused_at: SystemTime,
@@ -143,28 +180,76 @@ impl<'a> FileCatalog<'a> {
         Ok(FileCatalog { files: Vec::new(), earlier, boot: boot()?, paused_at })
     }
 
-    /// `written` is how long the file was at the pause, if the process is writing it.
-    pub fn add(&mut self, path: &Path, written: Option<u64>) -> io::Result<FileId> {
-        let may_grow = written.is_some();
-        if let Some(place) = self.files.iter().position(|file| file.path == path && file.may_grow == may_grow) {
+    pub fn into_needed(self) -> Vec<NeededFile> {
+        self.files.into_iter().map(|(needed, _)| needed).collect()
+    }
+
+    pub fn add_mapped(&mut self, path: &Path) -> io::Result<FileId> {
+        let is_mapped = |(it, _): &(NeededFile, _)| it.path == path && it.purpose != Purpose::Written;
+        if let Some(place) = self.files.iter().position(is_mapped) {
             return Ok(FileId(place));
         }
-        let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
-        let file = open(path).map_err(named)?;
+        open(path).and_then(|file| self.add(path, file, None)).map_err(|error| named(path, error))
+    }
+
+    /// By this process's copy of the descriptor. `written` is how long the file was at the pause, if it is only written.
+    pub fn add_open(&mut self, path: &Path, descriptor: RawFd, written: Option<u64>) -> io::Result<FileId> {
+        let file = open(format!("/proc/thread-self/fd/{descriptor}").as_ref());
+        file.and_then(|file| self.add(path, file, written)).map_err(|error| named(path, error))
+    }
+
+    fn add(&mut self, path: &Path, file: File, written: Option<u64>) -> io::Result<FileId> {
         let metadata = file.metadata()?;
         let (stamp, bytes) = (Stamp::of(&metadata, self.boot), written.unwrap_or(metadata.len()));
-        let is_settled = stamp.changed + CLOCK_GRAIN < SystemTime::now();
-        let mut known = self.earlier.iter().flat_map(|index| &index.requirements().files);
-        let digest = match known.find(|it| it.stamp == Some(stamp) && (it.bytes, it.may_grow) == (bytes, may_grow)) {
-            Some(known) => known.digest,
-            None => digest_of(&file, bytes, may_grow).map_err(named)?,
+        let is_linked = path.metadata().is_ok_and(|named| (named.dev(), named.ino()) == (stamp.device, stamp.inode));
+        let mut magic = [0; 4];
+        let purpose = match written {
+            Some(_) => Purpose::Written,
+            None if is_linked && file.read_exact_at(&mut magic, 0).is_ok() && magic == object::elf::ELFMAG => {
+                Purpose::Code
+            }
+            None => Purpose::Read,
         };
+        let mut known = self.earlier.iter().flat_map(|index| &index.requirements().files);
+        let digest = match known.find(|it| it.stamp == Some(stamp) && (it.bytes, it.purpose) == (bytes, purpose)) {
+            Some(known) => known.digest,
+            // The calls that wrote it will not be run again, so it must outlast a power cut.
+            None if purpose == Purpose::Written => sync(&file, path).map(|()| Digest::default())?,
+            None => {
+                _ = (purpose == Purpose::Read).then(|| file.sync_data());
+                digest_of(&file, bytes)?
+            }
+        };
+        let is_settled = stamp.changed + CLOCK_GRAIN < SystemTime::now();
         let changed = Stamp::of(&file.metadata()?, self.boot).changed;
-        if !may_grow && (self.paused_at..=SystemTime::now()).contains(&changed) {
-            return Err(named(io::Error::other("it changed while the image was being written")));
+        if written.is_none() && (self.paused_at..=SystemTime::now()).contains(&changed) {
+            return Err(io::Error::other("it changed while the image was being written"));
         }
-        let (path, mode, stamp) = (path.into(), metadata.mode() & 0o777, is_settled.then_some(stamp));
-        self.files.push(NeededFile { path, bytes, mode, may_grow, digest, stamp });
+        let needed = NeededFile {
+            path: path.into(),
+            bytes,
+            mode: metadata.mode() & 0o777,
+            purpose,
+            inode: is_linked.then_some(stamp.inode),
+            born: metadata.created().ok(),
+            digest,
+            stamp: is_settled.then_some(stamp),
+        };
+        if !is_linked && !needed.is_carried() {
+            return Err(io::Error::other("it has no path to be opened by, and is too large to carry"));
+        }
+        let file = needed.is_carried().then_some(file);
+        self.files.push((needed, file));
         Ok(FileId(self.files.len() - 1))
     }
+}
+
+fn named(path: &Path, error: io::Error) -> io::Error {
+    io::Error::other(format!("{}: {error}", path.display()))
+}
+
+fn sync(file: &File, path: &Path) -> io::Result<()> {
+    // Some filesystems cannot sync a folder, and need not.
+    _ = path.parent().map(|folder| File::open(folder)?.sync_all());
+    file.sync_data()
 }

@@ -3,19 +3,18 @@
 //! A page is known by its digest. One that an earlier image holds is only referred to, and one that is still a file's,
 //! or all zeros, is not mentioned. So an image is a delta against whatever its writer was told will be kept.
 
+pub mod carried;
 mod files;
-pub mod outputs;
 mod pages;
 mod requirements;
 
 use std::fmt;
 use std::ops::Range;
-use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::files::{FileCatalog, FileId, OpenedFile};
+pub use self::files::{FileCatalog, FileId, OpenedFile, is_stand_in};
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
 use crate::Refused;
@@ -24,7 +23,7 @@ use crate::descriptors::Descriptor;
 use crate::process::Bounds;
 
 /// Its last byte is the version of the format.
-const MAGIC: &[u8; 8] = b"upwlimg\x01";
+const MAGIC: &[u8; 8] = b"upwlimg\x02";
 const TRAILER_BYTES: usize = 8 + size_of::<Digest>() + MAGIC.len();
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -50,7 +49,6 @@ pub struct Manifest {
     pub regions: Vec<Region>,
     pub pages: pages::PageTable,
     pub descriptors: Vec<Descriptor>,
-    pub directory: PathBuf,
     pub bounds: Bounds,
     /// Where the C library expects the kernel's functions for reading clocks.
     pub vdso: Range<usize>,

@@ -17,12 +17,15 @@ pub struct Requirements {
     pub(super) files: Vec<NeededFile>,
     /// Folders and devices.
     paths: Vec<PathBuf>,
+    /// The working folder, which is made again if it has gone.
+    pub(crate) directory: PathBuf,
 }
 
 impl Requirements {
     pub(crate) fn here(has_threads: bool, files: Vec<NeededFile>, paths: Vec<PathBuf>) -> io::Result<Self> {
         let register_layout = arch::register_layout(has_threads);
-        Ok(Requirements { instruction_sets: instruction_sets()?, register_layout, has_threads, files, paths })
+        let (instruction_sets, directory) = (instruction_sets()?, std::env::current_dir()?);
+        Ok(Requirements { instruction_sets, register_layout, has_threads, files, paths, directory })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -54,7 +57,9 @@ impl Requirements {
         } else if layout != self.register_layout {
             lacking.push(format!("a processor whose registers are {}, not {layout}", self.register_layout));
         }
-        lacking.extend(self.paths.iter().filter(|path| !path.exists()).map(|path| format!("{}", path.display())));
+        let directory = Some(&self.directory).filter(|directory| !files::can_make_folder(directory));
+        let absent = self.paths.iter().filter(|path| !path.exists()).chain(directory);
+        lacking.extend(absent.map(|path| path.display().to_string()));
         let files = self.files.iter().filter_map(|file| file.open(boot).map_err(|it| lacking.push(it)).ok()).collect();
         if lacking.is_empty() { Ok(files) } else { Err(lacking) }
     }

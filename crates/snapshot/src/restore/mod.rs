@@ -10,6 +10,7 @@ use std::fs::File;
 use std::io::{Read, Seek, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
@@ -18,7 +19,7 @@ use self::handover::Draft;
 pub use self::handover::Handover;
 use self::staging::Staging;
 use crate::descriptors::Reopened;
-use crate::image::{Index, OpenedFile, outputs, read_pages};
+use crate::image::{Index, OpenedFile, carried, read_pages};
 use crate::threads::{Rseq, or_die};
 use crate::{Refused, process, sys};
 
@@ -83,10 +84,12 @@ unsafe fn replace_process(
     }
     let own_descriptors = sys::open_descriptors()?;
     let mut files = manifest.requirements.open_files().map_err(Refused::Lacking)?;
-    let directory = rustix::fs::open(&manifest.directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
+    let directory = if is_trial { Path::new("/") } else { &manifest.requirements.directory };
+    std::fs::create_dir_all(directory)?;
+    let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
 
     let mut staging = Staging::map(manifest, &files, Draft::bytes(note, pass))?;
-    read_pages(&indexed, |address, pages| match outputs::locate(address) {
+    read_pages(&indexed, |address, pages| match carried::locate(address) {
         Some((file, offset)) => Ok(files[file.0].fill(offset, pages)?),
         None => staging.fill(address, pages),
     })?;

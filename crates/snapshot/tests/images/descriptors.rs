@@ -5,7 +5,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
 use rustix::event::{EventfdFlags, Timespec, epoll, eventfd};
-use upwell_snapshot::{Options, Refused};
+use upwell_snapshot::Options;
 
 use crate::support::*;
 
@@ -29,7 +29,7 @@ fn files_go_on_from_their_offsets_which_only_duplicates_share() {
 }
 
 #[test]
-fn a_log_goes_on_where_it_is_and_is_made_anew_where_it_is_not_but_another_file_is_never_written() {
+fn a_log_goes_on_where_it_is_and_is_made_anew_where_it_is_not_and_goes_on_at_the_end_of_its_successor() {
     alone(|folder| {
         let (path, before) = (folder.join("logs/log"), "before ".repeat(1000));
         fs::create_dir(folder.join("logs")).unwrap();
@@ -43,8 +43,54 @@ fn a_log_goes_on_where_it_is_and_is_made_anew_where_it_is_not_but_another_file_i
             fs::remove_dir_all(folder.join("logs")).unwrap();
         }
         fs::create_dir(folder.join("logs")).unwrap();
-        fs::write(&path, "another ".repeat(1000)).unwrap();
-        assert!(matches!(trial(&[&fs::read(image).unwrap()]), Err(Refused::Lacking(_))));
+        fs::write(&path, "rotated ").unwrap();
+        assert_resumes(&[&image]);
+        assert_eq!(fs::read_to_string(&path).unwrap(), "rotated after");
+    });
+}
+
+#[test]
+fn an_input_is_read_on_though_it_has_been_replaced_or_removed_before_or_after_the_image() {
+    alone(|folder| {
+        let [early, replaced, removed] = ["early", "replaced", "removed"].map(|name| {
+            fs::write(folder.join(name), "abcd").unwrap();
+            File::open(folder.join(name)).unwrap()
+        });
+        fs::remove_file(folder.join("early")).unwrap();
+        let read = || [&early, &replaced, &removed].map(|file| next(file, 2));
+        assert_eq!(read(), ["ab"; 3]);
+        let image = image(folder, || {
+            assert_eq!((read(), (&early).read(&mut [0]).unwrap()), (["cd"; 3].map(String::from), 0));
+            capture(&folder.join("later"), &options(), drop).unwrap();
+        });
+        fs::write(folder.join("next"), "wxyz").unwrap();
+        fs::rename(folder.join("next"), folder.join("replaced")).unwrap();
+        fs::remove_file(folder.join("removed")).unwrap();
+        assert_resumes(&[&image]);
+    });
+}
+
+#[test]
+fn an_input_that_has_been_changed_in_place_is_still_followed() {
+    alone(|folder| {
+        fs::write(folder.join("feed"), "old").unwrap();
+        let feed = File::open(folder.join("feed")).unwrap();
+        let image = image(folder, || assert_eq!(next(&feed, 5), "newer"));
+        fs::write(folder.join("feed"), "newer").unwrap();
+        assert_resumes(&[&image]);
+    });
+}
+
+#[test]
+fn a_working_folder_that_has_gone_is_made_again() {
+    alone(|folder| {
+        let scratch = folder.join("scratch");
+        fs::create_dir(&scratch).unwrap();
+        std::env::set_current_dir(&scratch).unwrap();
+        let image = image(folder, || assert_eq!(std::env::current_dir().unwrap(), scratch));
+        std::env::set_current_dir(folder).unwrap();
+        fs::remove_dir(&scratch).unwrap();
+        assert_resumes(&[&image]);
     });
 }
 
@@ -108,7 +154,7 @@ fn what_cannot_be_opened_again_is_declined_by_name() {
         let (socket, other_end) = UnixStream::pair().unwrap();
         drop(other_end);
         declines(&{ socket }, "leads out of the process");
-        declines(&tempfile::tempfile().unwrap(), "has no path");
+        declines(&tempfile::tempfile().unwrap(), "is open for both reading and writing");
         declines(&File::open("/proc/self/stat").unwrap(), "describes this machine");
         let database = File::options().read(true).write(true).create_new(true).open(folder.join("database")).unwrap();
         declines(&database, "database) is open for both reading and writing");

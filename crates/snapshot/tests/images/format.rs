@@ -58,22 +58,36 @@ fn a_refusal_leaves_the_process_able_to_restore_another() {
 }
 
 #[test]
-fn a_machine_is_told_which_files_it_lacks_and_a_copy_will_do() {
+fn a_machine_is_told_which_libraries_it_lacks_and_a_copy_will_do() {
     alone(|folder| {
         let (library, path) = (folder.join("library"), folder.join("image"));
-        fs::write(&library, noise(1, 4096)).unwrap();
+        let build = |seed| [&b"\x7fELF"[..], &noise(seed, 4096)[4..]].concat();
+        fs::write(&library, build(1)).unwrap();
         map(4096, libc::MAP_PRIVATE, File::open(&library).unwrap().as_raw_fd());
         let written = capture(&path, &options(), drop).unwrap();
         let needed = Requirements::decode(&Index::read(&written.index).unwrap().requirements().encode()).unwrap();
         assert_eq!(needed.lacking(), [""; 0]);
 
-        fs::write(&library, noise(2, 4096)).unwrap();
+        fs::write(&library, build(2)).unwrap();
         let differs = format!("the file {} as it was (4096 bytes): the one here differs", library.display());
         assert_eq!(trial(&[&fs::read(&path).unwrap()]), Err(Refused::Lacking(vec![differs])));
         fs::remove_file(&library).unwrap();
         assert!(needed.lacking()[0].starts_with(&format!("the file {}: No such file", library.display())));
-        fs::write(&library, noise(1, 4096)).unwrap();
+        fs::write(&library, build(1)).unwrap();
         assert_resumes(&[&path]);
+    });
+}
+
+#[test]
+fn a_mapped_table_that_has_been_replaced_comes_back_as_it_was() {
+    alone(|folder| {
+        let path = folder.join("table");
+        fs::write(&path, noise(1, 8192)).unwrap();
+        let table = &*map(8192, libc::MAP_PRIVATE, File::open(&path).unwrap().as_raw_fd());
+        let image = image(folder, || assert!(*black_box(table) == noise(1, 8192)));
+        fs::write(folder.join("next"), noise(2, 8192)).unwrap();
+        fs::rename(folder.join("next"), &path).unwrap();
+        assert_resumes(&[&image]);
     });
 }
 

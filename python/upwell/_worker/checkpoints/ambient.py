@@ -32,6 +32,7 @@ class Groundwork(NamedTuple):
         if self.path is not None:
             sys.path[:] = dict.fromkeys([*self.path, *sys.path])
         if self.directory is not None:
+            os.makedirs(self.directory, exist_ok=True)  # It may have been a scratch folder, which a later call leaves.
             os.chdir(self.directory)
         for name, value in self.jax_options.items():
             importlib.import_module("jax").config.update(name, value)

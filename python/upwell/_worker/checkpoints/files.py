@@ -1,4 +1,7 @@
-"""Open files and memory maps. Each is opened again by its path, at its position, and never truncated."""
+"""Open files and memory maps. Each is opened again by its path, at its position, and never truncated.
+
+What has been written to one is synced first, since the calls that wrote it will not be run again.
+"""
 
 from __future__ import annotations
 
@@ -18,6 +21,7 @@ from typing import Any, NamedTuple
 
 from upwell._native import address_of, digest
 from upwell._recording import unrecorded
+from upwell._worker.checkpoints import contents
 
 BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
@@ -51,7 +55,11 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
     if status.st_nlink == 0:  # A temporary file, which ends with this process.
         with open(link, "rb") as whole:
             return _temporary, (whole.read(), file.mode, flags, file.tell())
-    return _reopen, (path, file.name, file.mode, flags, file.tell(), status.st_size)
+    is_read = stat.S_ISREG(status.st_mode) and not file.writable()
+    if stat.S_ISREG(status.st_mode) and file.writable():
+        os.fdatasync(file)
+    read = contents.of(file.fileno()) if is_read else None
+    return _reopen, (path, file.name, file.mode, flags, file.tell(), status.st_size, read)
 
 
 def _leave_copy(raw: Any) -> None:
@@ -60,11 +68,14 @@ def _leave_copy(raw: Any) -> None:
         leave()
 
 
-def _reopen(path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int) -> io.FileIO:
+def _reopen(
+    path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int, read: contents.Contents | None
+) -> io.FileIO:
     is_only_written = flags & os.O_ACCMODE == os.O_WRONLY
     if is_only_written:  # As a log is. Its reader may not mind which machine has which part.
         os.makedirs(os.path.dirname(path), exist_ok=True)
-    file = io.FileIO(os.open(path, flags | (os.O_CREAT if is_only_written else 0), 0o666), mode)
+    flags |= os.O_CREAT if is_only_written else 0
+    file = io.FileIO(contents.reopen(path, read, flags) if read else os.open(path, flags, 0o666), mode)
     file.name = name if type(name) is not int else file.fileno()
     if (found_bytes := os.fstat(file.fileno()).st_size) < min(position, size_bytes):
         if not is_only_written:
@@ -79,9 +90,9 @@ shortened: list[str] = []
 """The files that a restore has gone on writing, although what had been written to them was not there."""
 
 
-def _temporary(contents: bytes, mode: str, flags: int, position: int) -> io.FileIO:
+def _temporary(data: bytes, mode: str, flags: int, position: int) -> io.FileIO:
     with tempfile.TemporaryFile() as draft:
-        draft.write(contents)
+        draft.write(data)
         draft.flush()
         file = io.FileIO(os.open(f"/proc/self/fd/{draft.fileno()}", flags), mode)
     file.seek(position)
@@ -103,6 +114,8 @@ def _buffered(kind: Any, raw: io.FileIO, position: int | None) -> Any:
 def reduce_text(file: Any) -> tuple[Any, ...]:
     if file.closed:
         return _closed, (file.name, file.mode)
+    if not isinstance(file.buffer, (*BINARY, io.BytesIO)):  # Even to flush it may change what it reads or writes.
+        raise pickle.PicklingError(f"it has text open in a {type(file.buffer).__name__}")
     position = _position_in(file) if file.readable() else None
     file.flush()
     # Its own `newline` is not shown. It is the only string of that kind that the file refers to.
@@ -169,6 +182,8 @@ class Mapping(NamedTuple):
     offset: int
     is_writable: bool
     is_shared: bool
+    identity: tuple[int, int]
+    """The file's device and inode."""
 
 
 _mappings: weakref.WeakKeyDictionary[mmap.mmap, Mapping] = weakref.WeakKeyDictionary()
@@ -179,14 +194,24 @@ def mapping_of(memory: mmap.mmap) -> Mapping:
         address = address_of(memory)
         with io.FileIO("/proc/self/maps") as regions:
             for line in os.fsdecode(regions.readall()).splitlines():
-                span, permissions, offset, _, inode, *path = line.split(maxsplit=5)
+                span, permissions, offset, device, inode, *path = line.split(maxsplit=5)
                 start, end = (int(bound, 16) for bound in span.split("-"))
                 if start <= address < end:
                     name = path[0] if inode != "0" else None
                     place = int(offset, 16) + address - start
-                    _mappings[memory] = Mapping(name, place, "w" in permissions, "s" in permissions)
+                    identity = os.makedev(*(int(part, 16) for part in device.split(":"))), int(inode)
+                    _mappings[memory] = Mapping(name, place, "w" in permissions, "s" in permissions, identity)
     found = _mappings[memory]
-    return found if found.path and os.path.isfile(found.path) else found._replace(path=None)
+    return found if found.path and _leads_to(found.path, *found.identity) else found._replace(path=None)
+
+
+def _leads_to(path: str, device: int, inode: int) -> bool:
+    """Some layered filesystems show a mapping under another inode than its path has, but then on another device too."""
+    try:
+        status = os.stat(path)
+    except OSError:
+        return False
+    return stat.S_ISREG(status.st_mode) and (status.st_ino == inode or status.st_dev != device)
 
 
 def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
@@ -195,7 +220,19 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     mapping = mapping_of(memory)
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
-    return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory) if mapping.is_writable else b"")
+    if not mapping.is_writable:
+        with io.FileIO(mapping.path) as file:
+            return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
+    memory.flush()
+    return _map, (mapping, len(memory), memory.tell(), _fingerprint(memory))
+
+
+def _read_map(mapping: Mapping, size_bytes: int, position: int, read: contents.Contents) -> mmap.mmap:
+    assert mapping.path is not None
+    with io.FileIO(contents.reopen(mapping.path, read, os.O_RDONLY)) as file:
+        memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_READ, offset=mapping.offset)
+    memory.seek(position)
+    return memory
 
 
 def _fingerprint(memory: mmap.mmap) -> bytes | None:
@@ -208,18 +245,17 @@ overwritten: list[str] = []
 
 def _map(mapping: Mapping, size_bytes: int, position: int, fingerprint: bytes | None) -> mmap.mmap:
     assert mapping.path is not None
-    with io.FileIO(mapping.path, "r+" if mapping.is_writable else "r") as file:
-        access = mmap.ACCESS_WRITE if mapping.is_writable else mmap.ACCESS_READ
-        memory = mmap.mmap(file.fileno(), size_bytes, access=access, offset=mapping.offset)
-    if mapping.is_writable and (fingerprint is None or fingerprint != _fingerprint(memory)):
+    with io.FileIO(mapping.path, "r+") as file:
+        memory = mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_WRITE, offset=mapping.offset)
+    if fingerprint is None or fingerprint != _fingerprint(memory):
         overwritten.append(mapping.path)
     memory.seek(position)
     return memory
 
 
-def _copied_map(contents: Any, position: int) -> mmap.mmap:
-    memory = mmap.mmap(-1, len(contents))
-    memory.write(contents)
+def _copied_map(data: Any, position: int) -> mmap.mmap:
+    memory = mmap.mmap(-1, len(data))
+    memory.write(data)
     memory.seek(position)
     return memory
 

@@ -1,6 +1,7 @@
 """Notes the files and folders that a worker's steps make.
 
 A replay from the beginning would make them again on another machine, but a restored image would only miss them.
+And after a checkpoint nothing would make them again, so they are synced ahead of it.
 """
 
 from __future__ import annotations
@@ -17,12 +18,17 @@ _MAX_PATHS = 8
 
 _latest: dict[str, dict[str, bytes | None]] = {}
 """By folder, each with the task that made it."""
+_unsynced: dict[bytes | None, set[str]] = {}
+"""By task, of which only the latest matters."""
 
 
 def note(path: Any) -> None:
     with contextlib.suppress(OSError, TypeError, KeyError):  # Another thread may be here too.
         path = os.path.abspath(os.fsdecode(path))
         if "/.cache/" not in path and "/__pycache__" not in path:
+            if _task() not in _unsynced:
+                _unsynced.clear()
+            _unsynced.setdefault(_task(), set()).add(path)
             paths = _latest.setdefault(os.path.dirname(path), {})
             paths[path] = _task()
             for noted, limit in (paths, _MAX_PATHS), (_latest, _MAX_FOLDERS):
@@ -34,9 +40,34 @@ def by_this_job() -> list[str]:
     """But for the files that are still open, and their folders, which an image takes along."""
     task = _task()
     made = [path for paths in list(_latest.values()) for path, maker in list(paths.items()) if maker == task]
-    descriptors = os.listdir("/proc/self/fd") if made else []
-    opened = [os.path.realpath(f"/proc/self/fd/{descriptor}") + os.sep for descriptor in descriptors]
+    opened = [path + os.sep for path in _open_paths()] if made else []
     return [path for path in made if not any(each.startswith(os.path.realpath(path) + os.sep) for each in opened)]
+
+
+def _open_paths() -> set[str]:
+    return {os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")}
+
+
+def unsynced() -> set[str]:
+    return set(_unsynced.get(_task(), ()))
+
+
+def sync(paths: set[str]) -> None:
+    """With their folders. A file that is still open may be written to again, so it is not crossed off."""
+    if not paths:
+        return
+    opened = _open_paths()
+    for noted in list(_unsynced.values()):
+        noted -= {path for path in paths if os.path.realpath(path) not in opened}
+    for path in paths | set(map(os.path.dirname, paths)):
+        # To close a file gives up the process's locks on it. The checkpoint itself syncs those that are open.
+        if os.path.realpath(path) not in opened and (os.path.isfile(path) or os.path.isdir(path)):
+            with contextlib.suppress(OSError):  # It may have gone since.
+                descriptor = os.open(path, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
 
 
 def _task() -> bytes | None:

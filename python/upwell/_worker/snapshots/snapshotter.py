@@ -18,8 +18,9 @@ from upwell import _native
 from upwell._native import Capturer, Performer, Recorder, SessionLost
 from upwell._process import attached, process, thread
 from upwell._recording import unrecorded
+from upwell._worker.checkpoints.contents import NO_STEP
 from upwell._worker.inputs import made
-from upwell._worker.snapshots import memory, moments, restoring
+from upwell._worker.snapshots import memory, moments, restoring, signals
 from upwell._worker.snapshots.machines import Needs
 from upwell._worker.snapshots.pace import VARIABLE, Pace, chosen_interval_s
 from upwell._worker.snapshots.writing import Declined, Header, Writing
@@ -39,8 +40,6 @@ _GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
 """What the session reads for its own sake, and opens again."""
 _STORE_MAPPINGS = ["/memfd:upwell"]
 _TURNED_OFF = "snapshots are turned off"
-_NO_STEP = bytes(24)
-"""An ID that no step has."""
 
 
 class Snapshotter:
@@ -120,10 +119,15 @@ class Snapshotter:
                 self._pace, self._made = Pace(), self.capturer.made
                 self._pace.restart()
         is_chosen = actor is not None and actor.settings.checkpoint == "snapshot"
-        with unrecorded():
+        with signals.deferred(), unrecorded():
             is_due = self._is_due(0 if is_chosen else _FIRST_IN_A_STEP_S, has_history=self.capturer.made != self._made)
         if is_due:
-            moments.at_next(sys._getframe().f_back, lambda: thread.run is run and self._take(run))
+            moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
+
+    def _interrupt(self, run: Run) -> None:
+        if thread.run is run:
+            with signals.deferred():
+                self._take(run)
 
     def _is_busy(self) -> bool:
         return self._busy_thread in sys._current_frames() or self.capturer.is_under_way()
@@ -156,6 +160,7 @@ class Snapshotter:
         if obstacle := self.obstacle():
             raise Declined(obstacle)
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
+        timers = signals.save_timers()
         left = [descriptor for hook in process.snapshot_hooks for descriptor in hook.before_snapshot()]
         outcome = None
         try:
@@ -169,6 +174,7 @@ class Snapshotter:
             self._writing = Writing(self._session, self.capturer)
             restoring.come_back(self._session, self.capturer, outcome, clocks, (run, cursor) if run else None)
             self._streams = _standard_streams()
+            signals.restore_timers(timers)
         elif is_rehearsal:
             os.close(outcome[1])
             del outcome  # That ends the writer.
@@ -176,7 +182,7 @@ class Snapshotter:
         else:
             self.capturer.begin(is_in_step=run is not None)
             resources = process.actor.resources if process.actor else run.resources if run else {}
-            work = self._writing, *outcome, _header(subject), Needs(resources, made.by_this_job()), run
+            work = self._writing, *outcome, _header(subject), Needs(resources, made.by_this_job()), made.unsynced(), run
             self._busy_thread = _thread.start_new_thread(self._write, work)
         self._pace.restart()
         self._made = self.capturer.made
@@ -224,12 +230,14 @@ class Snapshotter:
         holdings: Holdings,
         header: Header,
         needs: Needs,
+        unsynced: set[str],
         run: Run | None,
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
-        self._performer.act_for(_NO_STEP)  # So its requests enter no history.
+        self._performer.act_for(NO_STEP)  # So its requests enter no history.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
+            made.sync(unsynced)
             cost_s, is_whole = writing.finish(writer, file, header, refs, needs)
             self._pace.note_cost(cost_s + time.thread_time(), is_whole=is_whole)
         except SessionLost:

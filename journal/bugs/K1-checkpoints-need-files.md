@@ -1,0 +1,17 @@
+# K1: history was dropped for a checkpoint that needs a file or folder which can change
+
+**How it showed.** A log was rotated, an input removed or a scratch folder left, and then a node died. The actor waited for ever, or died. With a
+mapped file that had been replaced, it silently read the new one.
+
+**Cause.** An image refused any file that differed from the one that it had known. A pickle had only paths.
+
+**Fix.** Both kinds carry each data file of up to 64 MB that is open for reading or mapped: an image among its pages, a pickle as one stored value that
+later pickles share. A restore uses the file at the path if it is the same file, since the process would have seen a change in place, or if it begins with the
+same bytes. Otherwise the copy stands in, from memory, and later checkpoints carry that. A file that is only written goes on in whatever has its path, with no
+hole. A working folder that has gone is made again. Whatever else fails has [the history to fall back on](K2-snapshot-fits-no-machine.md).
+
+**Tests.** The six programs for K1 in `tests/bugs/checkpoints`, and `crates/snapshot/tests/images`.
+
+**Cost.** Each such file once more on every copy. An image's writer reads it again each time. Not measured. Images have a new format, and older ones are refused.
+
+**What is left.** A file of over 64 MB is needed in place.

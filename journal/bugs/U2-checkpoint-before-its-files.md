@@ -1,0 +1,14 @@
+# U2: a checkpoint was saved before the files that it leads to
+
+**How it showed.** After a power cut an actor counted 300 rows in its `np.memmap`, and they were zeros. Another, with a log open, never answered again.
+
+**Cause.** Nothing synced a file that an actor had written, and the calls that would have written it again were dropped.
+
+**Fix.** A pickle syncs each open file and map as it meets it, and an image's writer does the same. The files that Python code has opened for writing since the last checkpoint,
+and their folders, are synced too (`_worker/inputs/made.py`).
+
+**Tests.** `power_cut_rewinds_mapped_file.py`, `power_cut_strands_snapshot.py`.
+
+**Cost.** A sync for each file that has changed, with each checkpoint, and so with each reply of an actor that writes to a map. Not measured.
+
+**What is left.** A file that C code has written and closed is not noticed.
