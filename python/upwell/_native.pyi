@@ -303,6 +303,10 @@ class Restore:
     def resources(self) -> dict[str, float]: ...
     @property
     def gpus(self) -> list[int]: ...
+    @property
+    def has_fallback(self) -> bool:
+        """Whether the job would be replayed from further back, were its checkpoint not to load."""
+
     def open(self) -> Incoming:
         """The checkpoint, once. Its refs are held on the lease."""
 
@@ -452,6 +456,9 @@ class Caller:
         """Returns a ticket, which `next_arrivals` gives back with the value."""
 
     def next_arrivals(self) -> list[tuple[int, Incoming | BaseException]]: ...
+
+def replace_signal_handler(number: int, handler: Callable[..., object]) -> None:
+    """As `signal.signal`, but it leaves the kernel's action as it is."""
 
 @final
 class Capturer:

@@ -1,10 +1,13 @@
 """What cannot be pickled, or stays in one long step, comes back from where it had got to."""
 
+import contextlib
 import ctypes
 import gc
 import os
 import random
+import shutil
 import socket
+import sys
 import tempfile
 import time
 
@@ -114,12 +117,12 @@ def step_until_imaged(testbed, simulator):
     return replies
 
 
-def check_loop(ledger, result, folder):
+def check_loop(ledger, result, folder, runs=1):
     ledger.close.remote()
     told, old = upwell.get(result)
     assert upwell.get(ledger.all.remote()) == told
     assert [(entry[0], entry[3], entry[4]) for entry in told] == [(step, True, step) for step in range(len(told))]
-    assert (old, beginnings(folder)) == (7, 1)
+    assert (old, beginnings(folder)) == (7, runs)
 
 
 def test_an_actor_that_cannot_be_pickled_comes_back_from_a_snapshot(testbed, tmp_path):
@@ -330,27 +333,62 @@ def test_what_no_snapshot_can_hold_is_named(testbed):
     assert testbed.listed("Listener")[0]["restores_from"] == "pickle"
 
 
-def test_a_snapshot_that_fits_no_machine_is_kept_until_one_that_it_fits_is_there(testbed, tmp_path):
-    (table := tmp_path / "table").write_bytes(b"needed")
+def library_in(folder):
+    """Its path. An image carries no library."""
+    shutil.copy(sys.executable, path := folder / "library.so")
+    return path
+
+
+def test_a_snapshot_that_fits_no_machine_and_has_no_history_is_kept_until_one_that_it_fits_is_there(testbed, tmp_path):
+    library = library_in(tmp_path)
 
     @upwell.remote(num_cpus=0)
     class Simulator(globals()["Simulator"].__ray_actor_class__):
-        def __init__(self):
+        def __init__(self, _too_much_to_keep):
             super().__init__(tmp_path)
             with upwell.unrecorded():
-                self.table = os.open(table, os.O_RDONLY)
+                self.library = os.open(library, os.O_RDONLY)
 
-    simulator = Simulator.remote()
+    simulator = Simulator.remote(bytes(20 << 20))
     replies = step_until_imaged(testbed, simulator)
-    table.rename(tmp_path / "away")
+    library.rename(tmp_path / "away")
     testbed.kill_node_of("Simulator")
     waiting = simulator.step.remote()
     (warning,) = until(lambda: [each for each in testbed.warnings() if "cannot be restored" in each])
-    assert str(table) in warning
-    (tmp_path / "away").rename(table)
+    assert str(library) in warning
+    (tmp_path / "away").rename(library)
     testbed.restart_nodes()
     assert [*replies, upwell.get(waiting)] == twin_steps(len(replies) + 1)
     assert beginnings(tmp_path) == 1
+
+
+def test_a_task_whose_savepoints_fit_no_machine_is_replayed_from_its_beginning(testbed, tmp_path):
+    library = library_in(tmp_path)
+
+    @upwell.remote
+    def tied(ledger):
+        with upwell.unrecorded(), contextlib.suppress(FileNotFoundError):
+            os.open(library, os.O_RDONLY)
+        return loop(ledger, tmp_path)
+
+    ledger = Ledger.remote()
+    result = tied.remote(ledger)
+    for kill in testbed.kill_worker_of, lambda name: (library.unlink(), testbed.kill_node_of(name)):
+        until(lambda: any(row["has_savepoint"] for row in testbed.listed("tied")))
+        kill("tied")
+        await_more(ledger)
+    check_loop(ledger, result, tmp_path, runs=2)
+
+
+def test_the_history_behind_a_checkpoint_keeps_no_actor_alive(testbed):
+    @upwell.remote(num_cpus=0)
+    class Visitor:
+        def visit(self, ledger):
+            return upwell.get(ledger.count.remote())
+
+    visitor = Visitor.remote()
+    assert upwell.get(visitor.visit.remote(Ledger.remote())) == 0
+    until(lambda: not testbed.listed("Ledger"))
 
 
 def test_a_history_is_not_given_up_for_a_snapshot_that_other_machines_could_not_use(testbed, tmp_path):

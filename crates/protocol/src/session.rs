@@ -168,7 +168,8 @@ pub enum Op {
     /// Follows each [`Op::BeginCheckpoint`], with `None` if it has come to nothing. Answered by [`Reply::Checkpointed`].
     EndCheckpoint(Option<Box<Capture>>),
     /// This machine lacks something that the image in its [`Reply::Restore`] needs. If the job may run elsewhere the
-    /// worker is ended, and this life of the node is not tried again.
+    /// worker is ended, and this life of the node is not tried again. With no node left to try, the job falls back on
+    /// the history behind its image, if that has been kept.
     Unfit,
     /// The actor cannot be saved, but its process has no handle to it.
     /// So those in its finished calls need not keep it alive.
@@ -180,7 +181,8 @@ pub enum Op {
     },
     /// Answers [`Reply::Restore`].
     Restored,
-    /// The actor that this worker hosts ends for good, say because its constructor raised.
+    /// The actor that this worker hosts ends for good, say because its constructor raised. Before
+    /// [`Op::Restored`] it is the checkpoint that has failed, and a job that has the history behind that goes on.
     Exit {
         reason: String,
     },
@@ -445,6 +447,8 @@ pub enum Reply {
         spec: Arc<Spec>,
         checkpoint: Value,
         gpus: Vec<u32>,
+        /// The history behind the checkpoint has been kept, so the job does not depend on it.
+        has_fallback: bool,
     },
     Checkpoint,
     /// Says whether the [`Capture`] has taken the place of the history before it, and its base has been made.

@@ -21,8 +21,9 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             let (finished, replaying) = (run.finished.into(), run.replaying.into());
             Run { client: client.clone(), run, position, finished, replaying, code, unopened }.into_bound_py_any(py)
         }
-        Order::Restore { spec, checkpoint, gpus } => {
-            Restore { client: client.clone(), spec, gpus, unopened: Mutex::new(Some(checkpoint)) }.into_bound_py_any(py)
+        Order::Restore { spec, checkpoint, gpus, has_fallback } => {
+            let unopened = Mutex::new(Some(checkpoint));
+            Restore { client: client.clone(), spec, gpus, has_fallback, unopened }.into_bound_py_any(py)
         }
         Order::Checkpoint => Checkpoint.into_bound_py_any(py),
         Order::Turns { pieces, skipped } => {
@@ -154,6 +155,8 @@ pub struct Restore {
     spec: Arc<Spec>,
     #[pyo3(get)]
     gpus: Vec<u32>,
+    #[pyo3(get)]
+    has_fallback: bool,
     unopened: Mutex<Option<Delivery>>,
 }
 

@@ -45,8 +45,8 @@ impl<I: RecordedInputs> Session<I> {
             Reply::CaughtUp { task, has_diverged } => self.inputs.handle_caught_up(task, has_diverged),
             Reply::Differed => self.inputs.handle_difference(),
             Reply::Bundle(runs) => self.work.push_bundle(now, runs, deliveries),
-            Reply::Restore { spec, gpus, .. } => {
-                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus })
+            Reply::Restore { spec, gpus, has_fallback, .. } => {
+                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus, has_fallback })
             }
             Reply::Checkpoint => self.work.push(Order::Checkpoint),
             Reply::Checkpointed { is_kept: true } => self.capture = CaptureStage::Kept,

@@ -21,6 +21,7 @@ pub enum Order {
         spec: Arc<Spec>,
         checkpoint: Delivery,
         gpus: Vec<u32>,
+        has_fallback: bool,
     },
     Checkpoint,
     Turns {

@@ -1,4 +1,4 @@
-# Bug K3: open.
+# Bug K3: fixed.
 """A library's record loads only once it has been filled in. Only the first one is ever tried, so a later checkpoint
 cannot be loaded, and the actor dies for good. It should come back with its records."""
 

@@ -1,4 +1,4 @@
-# Bug K2: open.
+# Bug K2: fixed.
 """An actor that is saved by snapshots has loaded a shared library, and a routine update replaces that file with a
 compatible build. No node can then restore the actor, and its calls are gone, so it waits for ever. It should come
 back."""

@@ -1,4 +1,4 @@
-# Bug K3: open.
+# Bug K3: fixed.
 """An actor keeps a time in its own `tzinfo` class. That pickles but cannot be unpickled, and the calls before the
 checkpoint are gone, so the actor dies for good at its first recovery. It should come back with its count."""
 

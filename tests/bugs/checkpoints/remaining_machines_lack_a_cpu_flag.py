@@ -1,4 +1,4 @@
-# Bug K2: open.
+# Bug K2: fixed.
 """An actor has a snapshot, and the other machines are then replaced by ones without AVX2, which a mount over
 /proc/cpuinfo stands for. When its own machine dies it waits for ever, although it is pure Python. It should come
 back."""

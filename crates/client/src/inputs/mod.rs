@@ -100,20 +100,26 @@ impl RecordedInputs for Inputs {
     }
 
     fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {
-        if self.steps.is_empty() || !op.is_output() {
+        // The history behind a savepoint may yet be replayed.
+        if self.steps.is_empty() || !(op.is_output() || matches!(op, Op::BeginCheckpoint)) {
             return Vec::new();
         }
         match (op, within) {
-            // Such a step is never run again.
-            (Op::Finish(finish), _) if !self.is_actor || finish.checkpoint.is_some() => return Vec::new(),
+            // Such a step is never run again. A constructor, which has no results, is if its checkpoint does not load.
+            (Op::Finish(finish), _)
+                if !self.is_actor || (finish.checkpoint.is_some() && !finish.results.is_empty()) =>
+            {
+                return Vec::new();
+            }
             (Op::Yield(_), Some(step)) => {
                 self.advance(step, |inputs| inputs.yielded = inputs.yielded.saturating_sub(1))
             }
             _ => {}
         }
         // Other branches race with the main one, so a count of theirs would mark no fixed point.
-        if let Some(outputs) =
-            within.filter(|_| branch() == Branch::MAIN).and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut())
+        if let Some(outputs) = within
+            .filter(|_| op.is_output() && branch() == Branch::MAIN)
+            .and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut())
         {
             *outputs += 1;
             stint::end();

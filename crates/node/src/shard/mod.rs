@@ -293,6 +293,7 @@ impl Shard {
         self.collect(cx);
         self.poll_suspension(cx);
         if cx.disks.shortage(cx.view, self.ledger.shard, 0, Need::Upkeep).is_some() {
+            self.executor.give_up_fallbacks(cx, &mut self.ledger);
             self.executor.give_up_a_checkpoint(cx, &mut self.ledger, &mut self.keeper);
         }
         for session in self.quota_timer.poll(cx.now, &self.callers) {

@@ -13,6 +13,8 @@ use crate::context::Context;
 const ABANDON_PERCENT: usize = 10;
 const NEW_BASE_PERCENT: usize = 40;
 const UNFIT_PERCENT: usize = 20;
+/// Of the checkpoints that have the history behind them.
+pub const UNLOADABLE_PERCENT: usize = 25;
 
 /// All that a checkpoint of any kind holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]

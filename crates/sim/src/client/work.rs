@@ -5,7 +5,7 @@ use upwell_protocol::{CallerId, Failure, Kind, NodeId, Spec, TaskId, Time, Value
 use upwell_session::{Delivery, Order};
 
 use super::caller::Caller;
-use super::captures::{Captures, Midway, Saved, is_unfit};
+use super::captures::{Captures, Midway, Saved, UNLOADABLE_PERCENT, is_unfit};
 use super::memory::{ActorState, Memory};
 use super::thread::{Frame, Thread};
 use super::turns::Turns;
@@ -70,7 +70,7 @@ impl Work {
                 }
                 self.begin(run, parent, Ok(&values), life, cx)
             }
-            Order::Restore { spec, checkpoint, .. } => {
+            Order::Restore { spec, checkpoint, has_fallback, .. } => {
                 self.program_ahead = spec.program_ahead();
                 let saved = checkpoint.body.as_ref().ok().and_then(|bytes| Some(codec::decode_first(bytes).ok()?.0));
                 let Some(Saved { actor, midway, is_capture }) = saved else {
@@ -80,6 +80,11 @@ impl Work {
                 };
                 if is_capture && is_unfit(&spec, cx) {
                     return self.give_way(Op::Unfit);
+                }
+                let is_repeatable = !actor.as_ref().is_some_and(|actor| cx.library[actor.class].is_unseeded());
+                if has_fallback && is_repeatable && cx.library.has_unlike_machines && cx.rng.percent(UNLOADABLE_PERCENT)
+                {
+                    return self.give_way(Op::Exit { reason: "its checkpoint does not load".into() });
                 }
                 (self.actor, self.midway) = (actor, midway);
                 self.caller.session.tell(None, Op::Restored);

@@ -142,7 +142,7 @@ pub struct Library {
     pub crashes_on_channels: bool,
     /// How often a worker takes a savepoint as a step begins to compute, or an image of an actor that has no pickle.
     pub capture_percent: usize,
-    /// A worker may find that it cannot restore those.
+    /// A worker may find that it cannot restore those, or any checkpoint that has the history behind it.
     pub has_unlike_machines: bool,
     /// Added to every argument list and small value, to make logs grow.
     pub padding_bytes: usize,

@@ -7,6 +7,7 @@ use upwell_protocol::{Cancel, Digest};
 
 use super::background::Background;
 use super::crashes::Deaths;
+use super::fallback::Fallback;
 use super::savepoints::Savepoint;
 
 /// Each map goes by the index of a step.
@@ -18,6 +19,7 @@ pub struct Annex {
     /// How often in a row the actor has ended its own process before it was back where it had been.
     pub(super) failed_recoveries: u32,
     pub(super) savepoints: BTreeMap<u64, Savepoint>,
+    pub(super) fallback: Option<Box<Fallback>>,
     pub(super) restarts: u32,
     /// A run of this task that was lost with its node may have read results of its children that were not saved.
     pub(super) has_unsure_children: bool,

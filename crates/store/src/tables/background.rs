@@ -4,9 +4,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ObjectId, Spec, TaskId};
+use upwell_protocol::{Spec, TaskId};
 
-use super::job::{Step, StepId};
+use super::fallback::Cut;
+use super::job::{Front, Step, StepId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Background {
@@ -42,10 +43,9 @@ impl Background {
         Extent { turns: self.turns.len(), history: self.step.history.len(), held: self.step.held.len() }
     }
 
-    /// Returns the holds that are no longer needed.
-    pub(super) fn cut(&mut self, covered: Extent) -> Vec<ObjectId> {
-        self.turns.drain(..covered.turns);
-        self.step.history.drain(..covered.history);
-        self.step.held.drain(..covered.held).collect()
+    pub(super) fn cut(&mut self, covered: Extent) -> [Cut; 2] {
+        let history = self.step.history.drain(..covered.history).collect();
+        let front = Front { history, held: self.step.held.drain(..covered.held).collect(), ..Front::default() };
+        [Cut::Turns(self.turns.drain(..covered.turns).collect()), Cut::Front { index: StepId::BACKGROUND, front }]
     }
 }

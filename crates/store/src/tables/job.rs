@@ -12,6 +12,7 @@ use super::actor::{Actor, Call};
 use super::annex::Annex;
 use super::background::{Background, Extent};
 use super::exclusive::Partner;
+use super::fallback::Cut;
 use super::record::{MoveReason, Place, Slot};
 use super::savepoints::Prefix;
 
@@ -73,6 +74,14 @@ pub struct Step {
     /// Once the log is saved this far, the step is sure to be run, and at this place in its actor's order.
     #[serde(skip)]
     pub rests_on: Lsn,
+}
+
+/// The part of a step's history that a cut has taken off.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Front {
+    pub history: Vec<Event>,
+    pub inputs: Vec<u8>,
+    pub held: Vec<ObjectId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,6 +266,7 @@ impl Job {
             .flat_map(Step::holds)
             .chain(self.background().into_iter().flat_map(|background| background.step.held.iter().copied()))
             .chain(self.annex.iter().flat_map(|annex| annex.savepoints.values()).flat_map(|it| it.state.holds()))
+            .chain(self.held_by_fallback())
             .chain(unlogged.flat_map(|spec| spec.holds()))
             .chain(self.barriers.values().copied())
             .chain(living.flat_map(|actor| actor.holds()))
@@ -293,7 +303,7 @@ impl Job {
         let mut freed = self.cut_before(index, Some(state));
         self.actor.as_mut().expect("only actors have checkpoints").is_image = is_image;
         if background != Extent::default() {
-            freed.extend(self.background_mut().cut(background));
+            self.background_mut().cut(background).into_iter().for_each(|cut| freed.extend(self.put_aside(cut)));
         }
         freed
     }
@@ -302,16 +312,24 @@ impl Job {
     pub(super) fn cut_before(&mut self, index: u64, state: Option<Value>) -> Vec<ObjectId> {
         let actor = self.actor.as_mut().expect("only actors have checkpoints");
         let mut freed: Vec<_> = std::mem::replace(&mut actor.checkpoint, state).iter().flat_map(Value::holds).collect();
-        for step in self.steps.drain(..(index - self.cut) as usize) {
-            assert_ne!(step.progress, Progress::Open, "a checkpoint follows the results that it covers");
-            freed.extend(step.holds());
-        }
+        let steps: Vec<_> = self.steps.drain(..(index - self.cut) as usize).collect();
+        assert!(
+            steps.iter().all(|it| it.progress != Progress::Open),
+            "a checkpoint follows the results that it covers"
+        );
+        freed.extend(self.put_aside(Cut::Steps(steps)));
         self.cut = index;
         if let Some(annex) = &mut self.annex {
             let covered = annex.savepoints.extract_if(..index, |_, _| true);
             covered.for_each(|(_, savepoint)| freed.extend(savepoint.state.holds()));
         }
         freed
+    }
+
+    /// Undoes the last cut of its steps.
+    pub(super) fn prepend(&mut self, steps: Vec<Step>) {
+        self.cut -= steps.len() as u64;
+        steps.into_iter().rev().for_each(|step| self.steps.push_front(step));
     }
 
     /// For an actor that keeps no history, once this step has finished. Returns the holds that are no longer needed.
@@ -401,7 +419,7 @@ impl Step {
         }
     }
 
-    fn holds(&self) -> impl Iterator<Item = ObjectId> {
+    pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
         let disowned = self.spec.callee().filter(|_| self.is_disowned);
         self.spec.holds().filter(move |id| Some(*id) != disowned.map(ActorId::object)).chain(self.held.iter().copied())
     }
@@ -447,12 +465,24 @@ impl Step {
         self.inputs.truncate(self.provisional_from.take().unwrap_or(usize::MAX));
     }
 
-    /// Forgets this much of its history and its inputs. Returns the answers that were among it.
-    pub(super) fn cut(&mut self, covered: Prefix) -> impl Iterator<Item = Answer> {
-        self.inputs.drain(..covered.inputs);
+    /// Takes off this much of its history and its inputs, but none of its holds.
+    pub(super) fn cut(&mut self, covered: Prefix) -> Front {
         self.provisional_from = self.provisional_from.map(|from| from.saturating_sub(covered.inputs));
         self.is_cut = true;
-        self.history.drain(..covered.history).map(|event| event.answer)
+        Front {
+            history: self.history.drain(..covered.history).collect(),
+            inputs: self.inputs.drain(..covered.inputs).collect(),
+            held: Vec::new(),
+        }
+    }
+
+    /// Undoes its last cut. It is run from its beginning, so every earlier one must be undone too.
+    pub(super) fn rejoin(&mut self, Front { history, inputs, held }: Front) {
+        self.provisional_from = self.provisional_from.map(|from| from + inputs.len());
+        self.is_cut = false;
+        self.history.splice(..0, history);
+        self.inputs.splice(..0, inputs);
+        self.held.splice(..0, held);
     }
 
     /// Its next attempt draws its inputs afresh.

@@ -20,6 +20,7 @@ mod dependencies;
 mod errands;
 pub mod estates;
 mod exclusive;
+mod fallback;
 mod groups;
 mod invariants;
 mod job;

@@ -11,7 +11,7 @@ use super::loss::Leg;
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{Letter, MoveReason};
 use super::submissions::admit_copied;
-use super::{Tables, cancel, chains, errands, exclusive, luggage, streams};
+use super::{Tables, cancel, chains, errands, exclusive, fallback, luggage, streams};
 
 pub(super) fn finish_step(
     d: &mut Delivery,
@@ -69,6 +69,12 @@ pub(super) fn finish_step(
         }
         Some(state) => {
             let background = d.tables.jobs.named(id.job).background_extent();
+            // A call brings a checkpoint because it could not be replayed. A constructor brings one in any case.
+            if id.index == 0 {
+                fallback::begin(d.tables, id.job)
+            } else {
+                fallback::give_up(d.tables, id.job)
+            }
             checkpoint(d.tables, StepId { index: id.index + 1, ..id }, background, state, false)
         }
         None => {}

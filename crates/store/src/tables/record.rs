@@ -127,6 +127,10 @@ pub enum Record {
         covered: Prefix,
         state: Value,
     },
+    /// The job cannot be restored from its checkpoint or its savepoint, so it goes back to its fallback.
+    FallBack(TaskId),
+    /// The history behind the job's checkpoints is no longer worth keeping.
+    DropFallback(TaskId),
     /// The job's image cannot be restored on that node.
     Unfit {
         job: TaskId,

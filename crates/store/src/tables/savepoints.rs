@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Conditions, Kind, ObjectId, Peer, TaskId, Value};
 
 use super::delivery::Delivery;
+use super::fallback::{self, Cut};
 use super::job::{Answer, Job, Progress, Step, StepId};
 use super::submissions::admit_copied;
 use super::{Effect, Tables};
@@ -55,6 +56,7 @@ impl Job {
 pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Value) {
     let blob = admit_copied(tables, &state);
     tables.objects.hold_all(state.holds());
+    fallback::begin(tables, id.job);
     let Tables { jobs, objects, .. } = &mut *tables;
     let job = jobs.named(id.job);
     let annex = job.annex.get_or_insert_default();
@@ -64,13 +66,15 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
 
     let step = job.step_mut(id.index);
     assert_ne!(step.progress, Progress::Skipped, "a skipped call has no part in its actor's state");
-    let made = step.cut(covered).filter_map(|answer| if let Answer::Made(task) = answer { Some(task) } else { None });
+    let mut front = step.cut(covered);
+    let made = front.history.iter().filter_map(|it| if let Answer::Made(task) = it.answer { Some(task) } else { None });
     let mut unfinished: Vec<_> = earlier.into_iter().flat_map(|earlier| earlier.unfinished).chain(made).collect();
     unfinished.retain(|task| objects.is_pending(task.result(0)));
     unfinished.sort_unstable();
     // The end of a task finds the streams that wait for it by its holds on their first links.
     let is_open_stream = |id: ObjectId| id == id.task.link(0) && unfinished.binary_search(&id.task).is_ok();
-    freed.extend(step.held.extract_if(..covered.held, |id| !is_open_stream(*id)));
+    front.held = step.held.extract_if(..covered.held, |id| !is_open_stream(*id)).collect();
+    freed.extend(job.put_aside(Cut::Front { index: id.index, front }));
 
     let savepoint = Savepoint { state, yielded: covered.yielded, unfinished };
     job.annex.get_or_insert_default().savepoints.insert(id.index, savepoint);

@@ -9,8 +9,8 @@ use super::job::Answer;
 use super::objects::{Custody, Marks};
 use super::record::{By, Letter, Record};
 use super::{
-    Effect, absences, cancel, crashes, estates, exclusive, groups, loss, progress, restarts, savepoints, streams,
-    submissions, succession,
+    Effect, absences, cancel, crashes, estates, exclusive, fallback, groups, loss, progress, restarts, savepoints,
+    streams, submissions, succession,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -68,9 +68,12 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
         Record::Turns { job, piece } => tables.jobs.named(job).background_mut().turns.push(piece),
         Record::Checkpoint { step, background, state, is_image } => {
+            fallback::begin(tables, step.job);
             progress::checkpoint(tables, step, background, state, is_image)
         }
         Record::Savepoint { step, covered, state } => savepoints::save(tables, step, covered, state),
+        Record::FallBack(job) => fallback::fall_back(d, job),
+        Record::DropFallback(job) => fallback::give_up(tables, job),
         Record::Unfit { job, node } => savepoints::shun(d, job, node),
         Record::Disown { job, steps } => {
             let freed = d.tables.jobs.named(job).disown(steps);

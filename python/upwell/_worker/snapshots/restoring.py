@@ -69,7 +69,8 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             f"{', '.join(lacks)}. Other nodes are tried. If none has all that it needs, the snapshot is kept, and it "
             "waits for you to start or restart one that has."
         )
-        session.warn_once(order.driver, f"unfit:{header.subject}", warning)
+        if not order.has_fallback:
+            session.warn_once(order.driver, f"unfit:{header.subject}", warning)
         capturer.report_unfit()
         time.sleep(_RECHECK_S)
 

@@ -6,7 +6,7 @@ use upwell_protocol::session::{Reply, Warning};
 use upwell_protocol::{BlobId, Body, Duration, Failure, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
 
-use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency};
+use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
 use super::exclusive::channel::Channel;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
@@ -184,6 +184,10 @@ impl Host {
         let sight = Sight::of_arguments(job.spec(), &step.spec);
         let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, sight);
         self.stalled = values.is_err();
+        if self.stalled {
+            // The arguments of a step that was in a fallback have not travelled with it.
+            ledger.ask_for(cx, needs);
+        }
         let (id, values) = (StepId { job: self.job, index }, values.ok()?);
         if end_if_replay_is_lost(cx, ledger, id, &values) {
             return None;
@@ -239,16 +243,22 @@ impl Host {
             return Some(0);
         };
         self.is_from_capture = job.is_captured();
-        let (state, actor) = (state.clone(), actor.clone());
+        let (state, actor, has_fallback) = (state.clone(), actor.clone(), job.has_fallback());
         let fetched = ledger.fetch(cx, Waiter::Job(self.job), vec![state]);
         self.stalled = fetched.is_err();
         let checkpoint = fetched.ok()?.remove(0);
         if let Body::Failure(failure) = &checkpoint.body {
-            ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
+            self.stalled = true;
+            if !fallbacks::fall_back(cx, ledger, self.job) {
+                ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
+            }
             return None;
         }
         let cost = cost_of(Some(&checkpoint).filter(|_| !self.is_from_capture), Duration::ZERO);
-        cx.reply(self.session, Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone() });
+        cx.reply(
+            self.session,
+            Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone(), has_fallback },
+        );
         (self.covered, self.is_restoring) = (first, true);
         self.schedule.note_checkpoint(cx.now, cost);
         self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
@@ -401,6 +411,7 @@ impl Host {
                 cx,
                 Record::Checkpoint { step, background: *background, state: state.clone(), is_image: false },
             );
+            fallbacks::trim(cx, ledger, self.job, pacer.crowding.actors);
         }
         if let Some(blob) = self.drop_checkpoint() {
             keeper.let_go(ledger, blob);

@@ -40,6 +40,10 @@ impl Testimony {
         self.dying.entry(worker).or_insert(within);
     }
 
+    pub(super) fn is_dying(&self, worker: SessionId) -> bool {
+        self.dying.contains_key(&worker)
+    }
+
     pub(super) fn take(&mut self, worker: SessionId) -> Death {
         let (is_silent, last_words) = (self.silent.remove(&worker), self.dying.remove(&worker));
         let is_own_doing = last_words.is_some();

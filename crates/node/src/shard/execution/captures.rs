@@ -5,12 +5,15 @@ use upwell_protocol::{Body, Placement, Purpose, SessionId, TaskId};
 use upwell_store::tables::{Job, Prefix, Record, StepId};
 
 use super::bundle;
-use super::checkpoints::Point;
+use super::checkpoints::{Point, fallbacks};
 use super::executor::Executor;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Ledger, Waiter};
 use crate::shard::upkeep::Keeper;
+
+/// So many workers in a row may die in loading a checkpoint before it is blamed.
+const DOUBTFUL_DEATHS: u32 = 2;
 
 pub(crate) fn begin(cx: &Context, ledger: &Ledger, executor: &mut Executor, worker: SessionId, task: Option<TaskId>) {
     let point = match task {
@@ -54,6 +57,7 @@ pub(crate) fn advance(
     let Some(Point { step, covered, at }) = executor.drafts.advance(cx, ledger, keeper, worker, purpose) else {
         return;
     };
+    fallbacks::trim(cx, ledger, step.job, executor.hosts.len() + executor.drafts.count());
     let task = ledger.tables().step(step).map(|step| step.spec.id);
     if let Some(attempt) = executor.attempt(worker, task).filter(|_| covered.is_some()) {
         attempt.forget_history();
@@ -69,12 +73,16 @@ pub(crate) fn advance(
 pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId) -> bool {
     let job = ledger.tables().job(id).expect("it is being staffed");
     let (spec, state) = (job.spec().without_arguments(), job.savepoint().expect("it has one").1.state.clone());
+    let has_fallback = job.has_fallback();
     let Ok(mut fetched) = ledger.fetch(cx, Waiter::Job(id), vec![state]) else {
         executor.staffing.release(id);
         return true;
     };
     let checkpoint = fetched.remove(0);
     if let Body::Failure(failure) = checkpoint.body {
+        if fallbacks::fall_back(cx, ledger, id) {
+            return false;
+        }
         executor.staffing.release(id);
         ledger.commit(cx, Record::Fail { job: id, failure });
         return true;
@@ -82,7 +90,10 @@ pub(super) fn restore_task(cx: &mut Context, ledger: &mut Ledger, executor: &mut
     let Some(worker) = executor.staffing.claim_for_capture() else { return false };
     executor.restoring.insert(worker, id);
     executor.testimony.hand_over(worker);
-    cx.reply(worker, Reply::Restore { spec: spec.into(), checkpoint, gpus: executor.staffing.local.gpus_of(id) });
+    cx.reply(
+        worker,
+        Reply::Restore { spec: spec.into(), checkpoint, gpus: executor.staffing.local.gpus_of(id), has_fallback },
+    );
     true
 }
 
@@ -109,14 +120,36 @@ pub(crate) fn handle_restored(
     executor.begin_task(cx.now, ledger, id, worker, Default::default());
 }
 
-/// A job that may run only here stays, and its worker waits for the machine to be put right.
-pub(crate) fn handle_unfit(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, worker: SessionId) {
+/// The job whose checkpoint or savepoint the worker is loading.
+fn being_restored(executor: &mut Executor, worker: SessionId) -> Option<TaskId> {
     let actor = executor.host_on(worker).filter(|host| host.is_restoring).map(|host| host.job);
-    let job = actor.or(executor.restoring.get(&worker).copied()).and_then(|id| ledger.tables().job(id));
-    let may_move = |job: &&Job| {
-        job.spec().group().is_none() && !matches!(job.demand().placement, Placement::Node { soft: false, .. })
-    };
-    if let Some((job, me)) = job.filter(may_move).zip(cx.view.living(cx.me())) {
-        ledger.commit(cx, Record::Unfit { job: job.spec().id, node: me.peer });
+    actor.or(executor.restoring.get(&worker).copied())
+}
+
+/// The worker has given up. Returns whether that was in loading a checkpoint, and its job can do without that.
+pub(crate) fn handle_failure(
+    cx: &mut Context,
+    ledger: &mut Ledger,
+    executor: &mut Executor,
+    worker: SessionId,
+) -> bool {
+    being_restored(executor, worker).is_some_and(|job| fallbacks::fall_back(cx, ledger, job))
+}
+
+/// The same for a worker that has died. One that has not said so may have been killed from outside.
+pub(super) fn handle_crash(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, worker: SessionId) -> bool {
+    let job = being_restored(executor, worker).and_then(|job| ledger.tables().job(job));
+    let is_to_blame = executor.testimony.is_dying(worker) || job.is_some_and(|job| job.crashes() >= DOUBTFUL_DEATHS);
+    is_to_blame && handle_failure(cx, ledger, executor, worker)
+}
+
+/// A job that may run only here falls back. If it cannot, its worker waits for the machine to be put right.
+pub(crate) fn handle_unfit(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, worker: SessionId) {
+    let Some(job) = being_restored(executor, worker).and_then(|id| ledger.tables().job(id)) else { return };
+    let id = job.spec().id;
+    if job.spec().group().is_some() || matches!(job.demand().placement, Placement::Node { soft: false, .. }) {
+        fallbacks::fall_back(cx, ledger, id);
+    } else if let Some(me) = cx.view.living(cx.me()) {
+        ledger.commit(cx, Record::Unfit { job: id, node: me.peer });
     }
 }

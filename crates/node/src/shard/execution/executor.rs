@@ -10,7 +10,7 @@ use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Record, Ste
 use super::actor::Host;
 use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
-use super::checkpoints::{Drafts, Effort, Pacer};
+use super::checkpoints::{Drafts, Effort, Pacer, fallbacks};
 use super::divergence::Replay;
 use super::exclusive::channel;
 use super::exclusive::recovery::{self, RECOVERY_PATIENCE};
@@ -377,6 +377,13 @@ impl Executor {
         }
     }
 
+    /// Room is needed.
+    pub fn give_up_fallbacks(&self, cx: &mut Context, ledger: &mut Ledger) {
+        let running = self.hosts.keys().chain(self.attempts.values().map(|attempt| &attempt.step.job));
+        let spare = running.filter(|job| !ledger.tables().is_fallback_within(**job, 0)).copied();
+        spare.collect::<BTreeSet<_>>().into_iter().for_each(|job| ledger.commit(cx, Record::DropFallback(job)));
+    }
+
     /// Several checkpoints may have been let in for the same room, and each would wait for the others for ever.
     pub fn give_up_a_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
         if self.drafts.give_up_one(cx, ledger, keeper) {
@@ -420,7 +427,11 @@ impl Executor {
             self.pooling.start(task.caller.shard);
         }
         let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job) };
+        let has_checkpoint = finish.checkpoint.is_some();
         outcome::record(cx, ledger, replay, finish);
+        if has_checkpoint {
+            fallbacks::trim(cx, ledger, id.job, self.hosts.len());
+        }
         self.pump(cx, ledger, keeper, id.job);
     }
 
@@ -474,6 +485,7 @@ impl Executor {
         session: SessionId,
         crashed: bool,
     ) {
+        let crashed = crashed && !captures::handle_crash(cx, ledger, self, session);
         self.staffing.withhold(session);
         self.redone.remove(&session);
         self.drafts.drop(ledger, keeper, session);

@@ -22,6 +22,7 @@ mod vitals;
 
 pub(crate) use self::actor::{Host, end_if_replay_is_lost};
 pub(crate) use self::attempt::Verdict;
+pub(crate) use self::checkpoints::fallbacks;
 pub(crate) use self::divergence::{Asks, Question, judge_background};
 pub(crate) use self::exclusive::channel::Standing;
 pub(crate) use self::executor::Executor;

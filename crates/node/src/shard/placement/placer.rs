@@ -15,7 +15,7 @@ use super::demand::{MAX_MOVES, mobility_of, shape_of};
 use super::starvation::Starvation;
 use super::ticket::Ticket;
 use crate::context::Context;
-use crate::shard::execution::Executor;
+use crate::shard::execution::{Executor, fallbacks};
 use crate::shard::log::Ledger;
 
 /// A job that may run only on a dead node waits this long for it to return, since it may be restarting.
@@ -115,6 +115,7 @@ impl Placer {
     }
 
     fn place_since(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: TaskId, since: Time) {
+        fallbacks::fall_back_if_unfit(cx, ledger, id);
         let Some(job) = ledger.tables().job(id) else { return };
         if job.actor.is_some() && job.group().is_none() {
             self.starvation.watch(cx.now, id);
@@ -240,7 +241,8 @@ impl Placer {
             self.place_since(cx, ledger, executor, job, since);
         }
         // A global scheduler never tells a task to stay, but its selector may have fallen back on this node.
-        self.reconsider(cx, ledger, executor, |shape| shape.terms.selectors.len() > 1);
+        // And the last node that might have restored an image may have gone.
+        self.reconsider(cx, ledger, executor, |shape| shape.terms.selectors.len() > 1 || !shape.terms.unfit.is_empty());
     }
 
     /// A bundle of the group has opened here, or the group has ended.

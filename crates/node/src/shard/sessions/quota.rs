@@ -56,6 +56,7 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     if caller.short_since.is_none() {
         desk.ledger.snapshots.want_room(cx.now);
     }
+    desk.executor.give_up_fallbacks(cx, desk.ledger);
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
     if !is_routine && cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE {

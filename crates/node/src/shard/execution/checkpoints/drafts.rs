@@ -51,6 +51,10 @@ impl Drafts {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_under_way(&self, worker: SessionId) -> bool {
         self.0.contains_key(&worker)
     }

@@ -1,8 +1,9 @@
 //! When actors take checkpoints. Each actor's [`Schedule`] weighs a checkpoint against the replay that it would save,
 //! and the shard's [`Pacer`] fits those that have to be copied into the bandwidth at hand. [`Drafts`] are the
-//! checkpoints that workers begin by themselves.
+//! checkpoints that workers begin by themselves, and [`fallbacks`] the histories that are kept behind them.
 
 mod drafts;
+pub(crate) mod fallbacks;
 mod pacer;
 mod schedule;
 

@@ -78,7 +78,12 @@ impl Player {
             replies.push(Reply::Turns { pieces: turns, skipped: skipped.iter().map(|step| step.spec.id).collect() });
         }
         let is_restored = restore.is_some();
-        replies.extend(restore.map(|(spec, checkpoint)| Reply::Restore { spec, checkpoint, gpus: Vec::new() }));
+        replies.extend(restore.map(|(spec, checkpoint)| Reply::Restore {
+            spec,
+            checkpoint,
+            gpus: Vec::new(),
+            has_fallback: false,
+        }));
         let first_step = if is_restored { replies.len() } else { usize::MAX };
         let mut cursors = Map::from_iter(background.map(|step| (caller.background(), Cursor::new(step, false))));
         for mut step in steps {

@@ -1,0 +1,14 @@
+# K3: a checkpoint saved but could not be loaded, and its actor died for good
+
+**How it showed.** The state had a `tzinfo` whose constructor takes an argument, or a library's object that loads only with some values. The first recovery gave `ActorDiedError`.
+
+**Cause.** No whole pickle is ever loaded on trial, and the calls before it were gone.
+
+**Fix.** A worker that cannot load a checkpoint, or that crashes in loading it, has its job [fall back](K2-snapshot-fits-no-machine.md) on the history behind it.
+That includes the constructor, whose inputs are now logged.
+
+**Tests.** `own_class_does_not_load.py`, `later_instance_does_not_load.py`.
+
+**Cost.** As for K2.
+
+**What is left.** A pickle that does not load is still fatal if it went with a call's reply, or if the fallback begins at another such pickle.
