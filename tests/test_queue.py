@@ -62,3 +62,17 @@ def test_every_item_is_given_once_although_the_queues_node_is_killed(own_cluster
             kill_node_of(own_cluster, shared.actor)
     first, second = upwell.get(taken)
     assert sorted(first + second) == list(range(200)) and first == sorted(first)
+
+
+def test_a_read_that_is_cancelled_at_any_moment_loses_nothing(on_cluster):
+    shared = Queue()
+    shared.put_nowait_batch(range(3))
+
+    async def read_all():
+        reading = asyncio.ensure_future(shared.get_async())
+        await asyncio.sleep(0)  # It has asked, and has not heard.
+        reading.cancel()
+        await asyncio.wait([reading])
+        return [await shared.get_async(block=False) for _ in range(3)]
+
+    assert asyncio.run(read_all()) == [0, 1, 2]

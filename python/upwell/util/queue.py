@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import collections
 import contextlib
 import queue
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
 from typing import Any
 
+from upwell._cancel import cancel
 from upwell._decorator import remote
 from upwell._objects import get, wait
 from upwell.actor import kill
@@ -43,19 +46,49 @@ class Queue:
     def full(self) -> bool:
         return 0 < self.maxsize <= self.qsize()
 
+    # A call that waits in the actor may outlive its caller. So it only waits, and another call then puts or takes.
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Waits for room, for at most `timeout` seconds or not at all, and then raises `Full`."""
-        _check_room(get(self.actor.put.remote(item, _patience_s(block, timeout))))
+        patience = _Patience(block, timeout)
+        while not get(self.actor.offer.remote(item)):
+            if patience.is_over() or not get(self.actor.await_room.remote(patience.left_s())):
+                raise Full
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        _check_room(await self.actor.put.remote(item, _patience_s(block, timeout)))
+        patience = _Patience(block, timeout)
+        while not await self.actor.offer.remote(item):
+            if patience.is_over() or not await _or_cancel(self.actor.await_room.remote(patience.left_s())):
+                raise Full
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Waits for an item, for at most `timeout` seconds or not at all, and then raises `Empty`."""
-        return _only(get(self.actor.get.remote(_patience_s(block, timeout))))
+        patience = _Patience(block, timeout)
+        while True:
+            with self._taking() as taking:
+                if taken := get(taking):
+                    return taken[0]
+            if patience.is_over() or not get(self.actor.await_item.remote(patience.left_s())):
+                raise Empty
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
-        return _only(await self.actor.get.remote(_patience_s(block, timeout)))
+        patience = _Patience(block, timeout)
+        while True:
+            with self._taking() as taking:
+                if taken := await taking:
+                    return taken[0]
+            if patience.is_over() or not await _or_cancel(self.actor.await_item.remote(patience.left_s())):
+                raise Empty
+
+    @contextlib.contextmanager
+    def _taking(self) -> Iterator[Any]:
+        """A ref to a list of the first item, or of none. That goes back if its reader is interrupted."""
+        taking = self.actor.take.remote()
+        try:
+            yield taking
+        except (asyncio.CancelledError, KeyboardInterrupt):
+            # Even a coroutine blocks for this, since the reader's next call would otherwise overtake it.
+            wait([self.actor.give_back.remote(taking)])
+            raise
 
     def put_nowait(self, item: Any) -> None:
         self.put(item, block=False)
@@ -84,54 +117,80 @@ class Queue:
             kill(actor)
 
 
-def _patience_s(block: bool, timeout: float | None) -> float | None:
-    if block and timeout is not None and timeout < 0:
-        raise ValueError("'timeout' must be a non-negative number")
-    return timeout if block else 0
+class _Patience:
+    def __init__(self, block: bool, timeout: float | None) -> None:
+        if block and timeout is not None and timeout < 0:
+            raise ValueError("'timeout' must be a non-negative number")
+        self._timeout_s = timeout if block else 0
+        self._began = time.monotonic() if self._timeout_s else 0
+
+    def is_over(self) -> bool:
+        return self.left_s() == 0
+
+    def left_s(self) -> float | None:
+        return self._timeout_s and max(0, self._began + self._timeout_s - time.monotonic())
 
 
-def _check_room(was_put: bool) -> None:
-    if not was_put:
-        raise Full
-
-
-def _only(taken: list[Any]) -> Any:
-    if not taken:
-        raise Empty
-    return taken[0]
+async def _or_cancel(waiting: Any) -> Any:
+    """Waits that were given up would in the end fill all of the actor's concurrency."""
+    try:
+        return await waiting
+    except asyncio.CancelledError:
+        cancel(waiting)
+        raise
 
 
 class _QueueActor:
     def __init__(self, maxsize: int) -> None:
-        self._items: asyncio.Queue[Any] = asyncio.Queue(maxsize)
+        self._items: collections.deque[Any] = collections.deque()
+        self._maxsize = maxsize
+        self._has_item, self._has_room = asyncio.Event(), asyncio.Event()
+        self._announce()
+
+    def _fits(self, count: int) -> bool:
+        return not 0 < self._maxsize < len(self._items) + count
+
+    def _announce(self) -> None:
+        for event, is_so in (self._has_item, bool(self._items)), (self._has_room, self._fits(1)):
+            event.set() if is_so else event.clear()
 
     async def qsize(self) -> int:
-        return self._items.qsize()
+        return len(self._items)
 
-    async def put(self, item: Any, timeout: float | None = None) -> bool:
-        with contextlib.suppress(asyncio.QueueFull, asyncio.TimeoutError):
-            if self._items.full() and timeout != 0:
-                await asyncio.wait_for(self._items.put(item), timeout)
-            else:
-                self._items.put_nowait(item)
-            return True
-        return False
+    async def await_item(self, timeout: float | None) -> bool:
+        return await _comes(self._has_item, timeout)
 
-    async def get(self, timeout: float | None = None) -> list[Any]:
-        with contextlib.suppress(asyncio.QueueEmpty, asyncio.TimeoutError):
-            if self._items.empty() and timeout != 0:
-                return [await asyncio.wait_for(self._items.get(), timeout)]
-            return [self._items.get_nowait()]
-        return []
+    async def await_room(self, timeout: float | None) -> bool:
+        return await _comes(self._has_room, timeout)
+
+    async def offer(self, item: Any) -> bool:
+        if fits := self._fits(1):
+            await self.put_nowait_batch([item])
+        return fits
+
+    async def take(self) -> list[Any]:
+        return await self.get_nowait_batch(1 if self._items else 0)
+
+    async def give_back(self, taken: list[Any]) -> None:
+        self._items.extendleft(taken)
+        self._announce()
 
     async def put_nowait_batch(self, items: list[Any]) -> None:
-        size, maxsize = self._items.qsize(), self._items.maxsize
-        if 0 < maxsize < size + len(items):
-            raise Full(f"Cannot add {len(items)} items to queue of size {size} and maxsize {maxsize}.")
-        for item in items:
-            self._items.put_nowait(item)
+        if not self._fits(len(items)):
+            size = len(self._items)
+            raise Full(f"Cannot add {len(items)} items to queue of size {size} and maxsize {self._maxsize}.")
+        self._items.extend(items)
+        self._announce()
 
     async def get_nowait_batch(self, count: int) -> list[Any]:
-        if count > self._items.qsize():
-            raise Empty(f"Cannot get {count} items from queue of size {self._items.qsize()}.")
-        return [self._items.get_nowait() for _ in range(count)]
+        if count > len(self._items):
+            raise Empty(f"Cannot get {count} items from queue of size {len(self._items)}.")
+        taken = [self._items.popleft() for _ in range(count)]
+        self._announce()
+        return taken
+
+
+async def _comes(event: asyncio.Event, timeout: float | None) -> bool:
+    with contextlib.suppress(asyncio.TimeoutError):
+        return event.is_set() or await asyncio.wait_for(event.wait(), timeout)
+    return False

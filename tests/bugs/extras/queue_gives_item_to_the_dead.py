@@ -1,4 +1,4 @@
-# Bug G2: open.
+# Bug G2: fixed.
 """A script that waits in `Queue.get` is killed. An item that is put five seconds later is given to it, and is lost.
 The next reader should get that item."""
 

@@ -1,4 +1,4 @@
-# Bug G2: open.
+# Bug G2: fixed.
 """A coroutine polls a queue with `asyncio.wait_for(queue.get_async(), ...)`. Each wait that timed out swallows a
 later item. Every item should be read. No fault needed."""
 
