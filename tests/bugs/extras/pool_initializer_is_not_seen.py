@@ -1,4 +1,4 @@
-# Bug G6: open.
+# Bug G6: fixed.
 """A `Pool`'s initialiser sets a global of the script, and the mapped function reads it. The function sees the
 driver's value, and gives [0, 1, 2] in silence. It should give what the standard library does. No fault needed."""
 

@@ -18,6 +18,7 @@ from upwell._errors import user_traceback
 from upwell._objects import get, put, wait
 from upwell._submission import batch
 from upwell.actor import kill
+from upwell.util.multiprocessing import scopes
 from upwell.util.multiprocessing.results import AsyncResult, OrderedIMapIterator, UnorderedIMapIterator
 from upwell.util.multiprocessing.results import PoolTaskError as PoolTaskError
 
@@ -35,13 +36,18 @@ class PoolActor:
 
     def __init__(self, setup: list[ObjectRef[tuple[Function | None, tuple[Any, ...]]]]) -> None:
         initializer, initargs = get(setup[0])
+        self._scopes: scopes.Scopes | None = None
         if initializer:
+            self._scopes = {}
+            initializer, initargs = scopes.within(self._scopes, (initializer, initargs))
             initializer(*initargs)
 
     def __reduce__(self) -> NoReturn:
         raise pickle.PicklingError("what a pool's initialiser sets up is in no instance")
 
     def run(self, func: Function, calls: list[Iterable[Any]], kwargs: dict[str, Any]) -> list[Any]:
+        if self._scopes is not None:
+            func, calls, kwargs = scopes.within(self._scopes, (func, calls, kwargs))
         outcomes = []
         for args in calls:
             try:

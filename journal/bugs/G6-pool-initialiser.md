@@ -1,0 +1,12 @@
+# G6: what a `Pool`'s initialiser set was not seen by its functions
+
+**How it showed.** With `global scale` in the script, `map` gave [0, 1, 2] for the standard library's [0, 10, 20].
+
+**Cause.** Each pickle had its own copy of the script's globals.
+
+**Fix.** In a pool that has an initialiser, each process has one dict of globals for each such module. A later pickle adds the
+names that it lacks, and replaces only the module's own functions.
+
+**Tests.** `tests/bugs/extras/pool_initializer_is_not_seen.py`.
+
+**Cost.** Such a pool pickles each chunk once more, in the process. Not measured.
