@@ -126,7 +126,7 @@ def error_behind(payload: Incoming) -> Outgoing | None:
 
 def root_cause(error: BaseException) -> BaseException:
     """What user code first raised, however many tasks it has passed through since."""
-    return error.cause if isinstance(error, RayTaskError) else error
+    return getattr(error, "_upwell_report", error).cause if isinstance(error, RayTaskError) else error
 
 
 def user_traceback(error: BaseException) -> str:

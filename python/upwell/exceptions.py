@@ -45,7 +45,7 @@ class RayTaskError(RayError):
 
     def as_instanceof_cause(self) -> RayTaskError:
         """An equivalent that `except` also catches by the cause's class, or itself if that cannot be subclassed."""
-        if isinstance(self, type(self.cause)):
+        if isinstance(self, (_Blended, type(self.cause))):
             return self
         try:
             return _blend(self)
@@ -54,18 +54,25 @@ class RayTaskError(RayError):
 
 
 class _Blended(RayTaskError):
-    """The first base of a class whose second is that of the cause."""
+    """The first base of a class whose second is that of the cause. Where both have a field, the cause's wins."""
+
+    _upwell_report: RayTaskError
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(object.__getattribute__(self, "cause"), name)
+        report = object.__getattribute__(self, "_upwell_report")
+        return getattr(report if name in vars(report) and not hasattr(report.cause, name) else report.cause, name)
+
+    def __str__(self) -> str:
+        return str(self._upwell_report)
 
     def __bool__(self) -> bool:
         """A `Future` takes a falsy exception for none, and would give None as the value."""
         return True
 
     def __reduce__(self) -> tuple[Any, ...]:
-        where: dict[str, Any] = {"pid": self.pid, "actor_repr": self.actor_repr, "hint": self._hint}
-        return _blend, (RayTaskError(self.function_name, self.traceback_str, self.cause, **where),)
+        report = self._upwell_report
+        where: dict[str, Any] = {"pid": report.pid, "actor_repr": report.actor_repr, "hint": report._hint}
+        return _blend, (RayTaskError(report.function_name, report.traceback_str, report.cause, **where),)
 
 
 def _blend(error: RayTaskError) -> RayTaskError:
@@ -76,7 +83,7 @@ def _blend(error: RayTaskError) -> RayTaskError:
     while builtin.__module__ != "builtins":
         builtin = builtin.__base__  # The base whose layout it has, since no other may allocate it.
     blended: RayTaskError = builtin.__new__(both, *cause.args)
-    vars(blended).update(vars(cause), **vars(error))
+    vars(blended).update(vars(cause), _upwell_report=error)
     BaseException.__init__(blended, *cause.args)
     # Fields such as OSError's errno are found on the class, so they never reach __getattr__.
     for base in kind.__mro__:

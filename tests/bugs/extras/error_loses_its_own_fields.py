@@ -1,4 +1,4 @@
-# Bug G7: open.
+# Bug G7: fixed.
 """A task raises an error with a field called `pid` or `ip`. The caller that catches it reads the PID of the worker,
 or None. It should read what the task put there. No fault needed."""
 
