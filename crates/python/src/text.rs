@@ -8,6 +8,8 @@ use upwell_protocol::session::{Notice, Warning};
 use upwell_protocol::{BadId, Resources, UNIT};
 
 const CPU: &str = "CPU";
+/// A float such as 0.29 is a little less than it says.
+const SLACK_UNITS: f64 = 1e-3;
 
 pub type Amounts = BTreeMap<String, f64>;
 
@@ -16,8 +18,8 @@ pub fn parse_id<T: FromStr<Err = BadId>>(text: &str) -> PyResult<T> {
 }
 
 pub fn resources_from(amounts: Amounts) -> Resources {
-    // A demand too small to count still asks for something.
-    let units = |amount: f64| ((amount * UNIT as f64).round() as i64).max(1);
+    // Rounding down lets six sixths fit in one. A demand too small to count still asks for something.
+    let units = |amount: f64| ((amount * UNIT as f64 + SLACK_UNITS) as i64).max(1);
     let wanted = amounts.into_iter().filter(|(_, amount)| *amount > 0.0);
     let mut other: BTreeMap<_, _> = wanted.map(|(name, amount)| (name, units(amount))).collect();
     Resources { cpu: other.remove(CPU).unwrap_or(0), other }

@@ -1,4 +1,4 @@
-# Bug C15: open.
+# Bug C15: fixed.
 """Six actors each ask for a sixth of the one GPU. No fault. Each share is rounded up, so the last actor never
 starts. All six should fit."""
 
