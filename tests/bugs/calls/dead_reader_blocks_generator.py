@@ -1,4 +1,4 @@
-# Bug C13: open.
+# Bug C13: fixed.
 """An actor reads another actor's generator, which has backpressure, and is killed part way. The producer waits for
 ever for its reader, so it never takes another call. It should go on, as it does when a reader drops the generator."""
 

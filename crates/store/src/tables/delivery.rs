@@ -246,6 +246,7 @@ impl Delivery<'_> {
                 Chore::Want(id, lender) => self.send(lender, Letter::Want(id)),
                 Chore::Release(ids, lender) => self.send(lender, Letter::Release(ids)),
                 Chore::EndActor(actor, host) => self.send(host, Letter::ToActor { actor, errand: Errand::End }),
+                Chore::Unwanted(task) => streams::stop_pacing_if_unread(self, task),
                 Chore::FreeBlob(blob) => self.effects.push(Effect::BlobFreed(blob)),
                 Chore::Sealed(id, waiters) => {
                     self.effects.push(Effect::Sealed(id));

@@ -100,6 +100,8 @@ pub(super) enum Chore {
     Sealed(ObjectId, ThinVec<Waiter>),
     EndActor(ActorId, ShardId),
     FreeBlob(BlobId),
+    /// Only the work that is to seal it still holds this, which is a part of that task's stream if it has one.
+    Unwanted(TaskId),
 }
 
 impl Marks {
@@ -327,6 +329,9 @@ impl Objects {
     fn release_one(&mut self, id: ObjectId, inner: &mut Vec<ObjectId>) {
         let hash_map::Entry::Occupied(mut entry) = self.entries.entry(id) else { panic!("{id:?} is not held") };
         entry.get_mut().holds -= 1;
+        if let Entry { holds: 1, lender: None, state: State::Pending { .. } } = entry.get() {
+            self.chores.push_back(Chore::Unwanted(id.task));
+        }
         if entry.get().holds > 0 {
             return;
         }

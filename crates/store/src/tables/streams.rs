@@ -176,6 +176,13 @@ pub(super) fn consume(d: &mut Delivery, task: TaskId, count: u32) {
     stream.consumed = stream.consumed.max(count);
 }
 
+/// A reader holds some link, and through it all that follow. Saved work goes on without one, however it went.
+pub(super) fn stop_pacing_if_unread(d: &mut Delivery, task: TaskId) {
+    if d.tables.streams.get(&task).is_some_and(|stream| d.tables.objects.holds_on(task.link(stream.delivered)) == 1) {
+        consume(d, task, u32::MAX);
+    }
+}
+
 /// A driver's saved work goes on without it.
 pub(super) fn stop_pacing_for(d: &mut Delivery, driver: CallerId) {
     let own: Vec<_> = d.tables.streams.keys().copied().filter(|task| task.caller == driver).collect();
