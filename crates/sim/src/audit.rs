@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use upwell_protocol::{ActorId, Counts, Duration, Failure, ObjectId, Time};
 
+use crate::Fault;
 use crate::context::DriverId;
 use crate::nemesis::RECOVERY_LIMIT;
 use crate::oracle::{Promise, Violation};
@@ -12,6 +13,7 @@ use crate::workload::{Function, Instruction::*};
 
 /// Far more than any workload needs.
 pub const WORK_LIMIT: Duration = Duration::from_secs(300);
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 /// From the end of one task to the start of its successor, on a healthy cluster.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
 /// An ID is not read unless this much of its retention is certainly left.
@@ -74,13 +76,22 @@ pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
         sim.living_drivers().is_empty() && sim.oracle().outstanding().next().is_none() && !runs_unconfirmed_work(sim)
     };
     loop {
-        sim.require(Promise::Completion, WORK_LIMIT, is_done)?;
+        await_completion(sim, is_done)?;
         // Nobody hears that a program which runs ahead has saved a task, so between two of a chain all looks done.
         let starts = sim.oracle().starts();
         if sim.setup.ahead_percent == 0 || !sim.run_until(LONGEST_HANDOVER, |sim| sim.oracle().starts() > starts)? {
             return Ok(());
         }
     }
+}
+
+/// Work that is pinned to a node that stays dead waits for an operator, who forgets that node and no other.
+pub(crate) fn await_completion(sim: &mut Simulation, is_done: impl Fn(&Simulation) -> bool) -> Result<(), Violation> {
+    let limit = sim.now() + WORK_LIMIT;
+    while sim.now() + OPERATOR_PATIENCE < limit && !sim.wait_for(OPERATOR_PATIENCE, &is_done)? {
+        sim.awaited_in_vain().into_iter().for_each(|host| sim.strike(Fault::Forget(host)));
+    }
+    sim.require(Promise::Completion, limit - sim.now(), is_done)
 }
 
 /// Such as the last submission of a driver that was killed before it heard of the save.

@@ -4,7 +4,7 @@
 
 use upwell_protocol::{Duration, ShardId, Time};
 
-use crate::audit::{self, WORK_LIMIT};
+use crate::audit;
 use crate::cluster::{Damage, Noise};
 use crate::context::HostId;
 use crate::fault::{Death, Fault};
@@ -70,10 +70,10 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
     sim.accept_loss(&[shard]);
 
     let drivers_are_done = |sim: &Simulation| sim.living_drivers().is_empty();
-    sim.require(Promise::Completion, WORK_LIMIT, drivers_are_done)?;
+    audit::await_completion(sim, drivers_are_done)?;
     let written_down = sim.oracle().notebook.since(Time(0));
     let afterwards = [audit::read(&written_down), audit::kill(Default::default(), sim.oracle().names())];
     let afterwards = afterwards.map(|script| sim.add_script(script));
     afterwards.into_iter().chain([rng.pick(scripts)]).for_each(|script| _ = sim.start_driver(script, home));
-    sim.require(Promise::Completion, WORK_LIMIT, drivers_are_done)
+    audit::await_completion(sim, drivers_are_done)
 }

@@ -64,6 +64,8 @@ pub enum Fault {
     Join(HostId),
     /// An operator asks every node to give up on the shard of this one.
     DeclareLost(HostId),
+    /// An operator says that this dead node will not return.
+    Forget(HostId),
     PlantPanic(Plant),
     FixPanics,
     /// An operator asks every node to run the quarantined shard of this one again.

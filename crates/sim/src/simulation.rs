@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt::Write, rc::Rc, sync::Arc};
 
-use upwell_protocol::{Command, Duration, Peer, ShardConfig, ShardId, Status, Time, View};
+use upwell_protocol::{Command, Duration, NodeId, Peer, Placement, ShardConfig, ShardId, Status, Time, View};
 
 use crate::client::Driver;
 use crate::cluster::Host;
@@ -172,6 +172,16 @@ impl Simulation {
         }
     }
 
+    /// The dead nodes that any work was pinned to. It waits for an operator to forget them.
+    pub(crate) fn awaited_in_vain(&self) -> BTreeSet<HostId> {
+        let pins = self.cx.oracle.submissions().filter_map(|spec| match spec.demand()?.placement {
+            Placement::Node { node, soft: false } => Some(node.0 as HostId),
+            _ => None,
+        });
+        let view = self.view();
+        pins.filter(|host| view.as_ref().is_some_and(|view| view.living(NodeId(*host as u32)).is_none())).collect()
+    }
+
     /// `promise` is broken unless `done` comes true within `span`.
     pub fn require(&mut self, promise: Promise, span: Duration, done: impl Fn(&Self) -> bool) -> Result<(), Violation> {
         if self.wait_for(span, done)? { Ok(()) } else { promise.broken(format!("after {span:?}{}", self.describe())) }
@@ -263,6 +273,9 @@ impl Simulation {
             Fault::DeclareLost(home) => {
                 let command = Command::DeclareLost(ShardId(home as u32));
                 self.hosts.iter_mut().for_each(|host| host.command(command, cx));
+            }
+            Fault::Forget(node) => {
+                self.hosts.iter_mut().for_each(|host| host.command(Command::Forget(NodeId(node as u32)), cx));
             }
             Fault::PlantPanic(plant) => cx.tripwire.plant(plant),
             Fault::FixPanics => cx.tripwire.clear(),

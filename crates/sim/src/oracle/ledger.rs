@@ -134,6 +134,10 @@ impl Ledger {
         self.entries.values().filter(|entry| !entry.products.is_empty())
     }
 
+    pub fn specs(&self) -> impl Iterator<Item = &Spec> {
+        self.entries.values().flat_map(|entry| &entry.spec)
+    }
+
     pub fn saved_but_unfinished(&self) -> impl Iterator<Item = &Spec> {
         self.entries.values().filter(|entry| entry.is_saved && entry.products.is_empty()).flat_map(|entry| &entry.spec)
     }

@@ -149,6 +149,10 @@ impl Oracle {
         self.violation = self.violation.take().or(verdict.err());
     }
 
+    pub(crate) fn submissions(&self) -> impl Iterator<Item = &Spec> {
+        self.ledger.specs()
+    }
+
     pub(crate) fn accept_loss(&mut self) {
         self.has_loss = true;
     }
@@ -613,12 +617,7 @@ impl Oracle {
                 !has_hard_affinity(&spec.kind) && !self.has_doomed_group(&spec.kind) && !self.crashes(spec.id)
             }
             Kind::Call(actor) => !self.actors.is_doomed(*actor) && !self.crashes(spec.id),
-            Kind::Actor(..)
-            | Kind::Kill { .. }
-            | Kind::Lookup(_)
-            | Kind::LookupOrClaim(_)
-            | Kind::ListNames(_)
-            | Kind::ListWarnings(_) => false,
+            Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => false,
         })
     }
 }

@@ -31,7 +31,7 @@ fn a_task_that_always_crashes_fails_after_its_retries_with_its_name() {
 }
 
 #[test]
-fn a_chain_that_is_pinned_to_a_dead_node_waits_for_it_once_and_not_at_every_link() {
+fn a_chain_that_is_pinned_to_a_dead_node_waits_until_that_is_forgotten_and_then_fails_at_once() {
     const LINKS: usize = 30;
     let pinned = Placement::Node { node: NodeId(AWAY as u32), soft: false };
     stage(
@@ -39,6 +39,9 @@ fn a_chain_that_is_pinned_to_a_dead_node_waits_for_it_once_and_not_at_every_link
         |sim, link| {
             run_until_started(sim, link, 1)?;
             sim.strike(destroy(AWAY));
+            sim.run_for(2 * PATIENCE)?;
+            assert!(sim.oracle().failures_shown().is_empty());
+            sim.strike(Fault::Forget(AWAY));
             sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
             assert!(matches!(sim.oracle().failures_shown(), [Failure::Unschedulable { .. }]));
             Ok(())

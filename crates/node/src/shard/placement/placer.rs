@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use upwell_protocol::session::Notice;
 use upwell_protocol::{
     BlobId, CallerId, Demand, Duration, Duty, Failure, GroupId, NodeId, NodeInfo, Peer, Placement, PlacementMessage,
-    Resources, Shape, ShardId, TaskId, Time, Want, WhenBusy, earliest,
+    Resources, Shape, ShardId, Spec, TaskId, Time, Want, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, Reach, Reporter, Schedulers};
 use upwell_store::tables::{Job, MoveReason, Record, Tables};
@@ -18,9 +18,9 @@ use crate::context::Context;
 use crate::shard::execution::{Executor, fallbacks};
 use crate::shard::log::Ledger;
 
-/// A job that may run only on a dead node waits this long for it to return, since it may be restarting.
-const AFFINITY_GRACE: Duration = Duration::from_secs(10);
-/// One that has never been heard of gets only the time that news of its joining could take.
+/// An actor that has left recovery to its user waits only this long for the one node that it may run on.
+const RESTART_GRACE: Duration = Duration::from_secs(10);
+/// A node that has never been heard of gets only the time that news of its joining could take.
 const STRANGER_GRACE: Duration = Duration::from_secs(1);
 /// Moving a task is cheaper than moving an argument of this size.
 const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
@@ -34,6 +34,10 @@ pub(crate) struct Placer {
     outbound: BTreeMap<Shape, VecDeque<TaskId>>,
     /// Jobs that wait for one particular node: until when, and since when.
     stranded: BTreeSet<(Time, Time, TaskId)>,
+    /// Those that wait for it without a limit, in the order in which they came.
+    patient: Vec<TaskId>,
+    /// The drivers that have been told so, since that node was last here.
+    told_of: BTreeSet<(NodeId, CallerId)>,
     /// Since when each such node has been waited for. Otherwise every link of a chain would wait in its turn.
     awaited: BTreeMap<NodeId, Time>,
     asker: Asker,
@@ -68,11 +72,14 @@ fn is_absent(cx: &Context, node: NodeId) -> bool {
     cx.view.members.get(&node).is_some_and(|member| !member.alive)
 }
 
-/// How long a job waits for the one node that it may run on.
-fn grace(cx: &Context, job: &Job) -> Duration {
+/// How long a job waits for the one node that it may run on. `None` is until that returns, is forgotten or is lost.
+fn grace(cx: &Context, job: &Job) -> Option<Duration> {
     match job.demand().placement {
-        Placement::Node { node, .. } if !cx.view.members.contains_key(&node) => STRANGER_GRACE,
-        _ => AFFINITY_GRACE,
+        Placement::Node { node, .. } if !cx.view.members.contains_key(&node) => Some(STRANGER_GRACE),
+        Placement::Node { node, .. } if cx.view.duty(node) == Duty::Forgotten || cx.view.is_lost(node.shard()) => {
+            Some(Duration::ZERO)
+        }
+        _ => job.spec().keeps_no_history().then_some(RESTART_GRACE),
     }
 }
 
@@ -129,8 +136,12 @@ impl Placer {
                 ledger.commit(cx, Record::Move { job: id, to: node.shard(), reason });
             }
             Destination::Node(_) if at_home => executor.enqueue(cx.now, job, mobility_of(job, ledger.shard)),
+            Destination::Stranded if let Some(grace) = grace(cx, job) => {
+                _ = self.stranded.insert((since + grace, since, id))
+            }
             Destination::Node(_) | Destination::Stranded => {
-                _ = self.stranded.insert((since + grace(cx, job), since, id))
+                self.warn_if_node_is_absent(cx, job);
+                self.patient.push(id);
             }
             Destination::Outbound => {
                 self.warn_if_too_large(cx, job);
@@ -182,7 +193,7 @@ impl Placer {
                     Some(info) => {
                         Destination::Nowhere(format!("it needs {needs}, and node {node} has {}", info.resources))
                     }
-                    None if cx.now - since < grace(cx, job) => Destination::Stranded,
+                    None if grace(cx, job).is_none_or(|grace| cx.now - since < grace) => Destination::Stranded,
                     None => Destination::Nowhere(format!("it may run only on node {node}, which is not alive")),
                 };
             }
@@ -219,6 +230,20 @@ impl Placer {
         cx.view.primary(largest.id.owner()).map(|primary| primary.node)
     }
 
+    fn warn_if_node_is_absent(&mut self, cx: &mut Context, job: &Job) {
+        let Spec { driver, label, .. } = job.spec();
+        if let Placement::Node { node, .. } = job.demand().placement
+            && is_absent(cx, node)
+            && self.told_of.insert((node, *driver))
+        {
+            let text = format!(
+                "{label} may run only on node {node}, and waits for it to return. If it never will, `upwell forget {node}` \
+                 makes all such work fail."
+            );
+            cx.notify(*driver, Notice::Warning(text));
+        }
+    }
+
     fn warn_if_too_large(&mut self, cx: &mut Context, job: &Job) {
         let (spec, Demand { resources: needs, terms, .. }) = (job.spec(), job.demand());
         let suits = terms.filter(cx.view, needs);
@@ -237,6 +262,10 @@ impl Placer {
         self.reporter.reset();
         self.asker.hurry();
         self.awaited.retain(|node, _| is_absent(cx, *node));
+        self.told_of.retain(|(node, _)| is_absent(cx, *node));
+        for job in std::mem::take(&mut self.patient) {
+            self.place(cx, ledger, executor, job);
+        }
         for (_, since, job) in std::mem::take(&mut self.stranded) {
             self.place_since(cx, ledger, executor, job, since);
         }
