@@ -5,6 +5,8 @@ import os
 import signal
 import subprocess
 
+import pytest
+
 import upwell
 from support import PATIENCE_S, Counter, script, until
 from upwell.util import placement_group
@@ -47,8 +49,8 @@ def second_run():
     seat = PlacementGroupSchedulingStrategy(placement_group([{"arm": 1}] * NODES))
     options = {"num_cpus": 0, "resources": {"rig": 1}}
     counters = [
-        Counter.options(name="tally 0", **options).remote(10),
-        Counter.options(name="tally 1", get_if_exists=True, **options).remote(10),
+        Counter.options(**options).remote(10),
+        Counter.options(**options).remote(10),
         Counter.options(**options).remote(10),
         Counter.options(num_cpus=0, resources={"arm": 1}, scheduling_strategy=seat).remote(10),
     ]
@@ -68,6 +70,9 @@ def test_a_driver_that_vanishes_with_its_node_gives_way_and_finds_its_actors_int
             until(lambda: states_of_actors(own_cluster).count("suspended") >= NODES)
 
             with upwell.init(own_cluster.address, namespace="lab"):
+                with pytest.raises(upwell.exceptions.ActorAlreadyExistsError, match="upwell stop"):
+                    Counter.options(name="tally 0").remote()
+                assert Counter.options(name="tally 1", get_if_exists=True).remote() == upwell.get_actor("tally 1")
                 assert second_run() == [11] * 4
 
             first.send_signal(signal.SIGCONT)
@@ -75,4 +80,3 @@ def test_a_driver_that_vanishes_with_its_node_gives_way_and_finds_its_actors_int
         finally:
             first.kill()
     assert printed.strip() == "[2, 2, 2, 2]", warned
-    assert warned.count("another program took the name") == 2

@@ -6,7 +6,7 @@ import signal
 import time
 
 import upwell
-from support import Counter, echo, on_node, until
+from support import Counter, echo, is_running, on_node, until
 from upwell import get, remote
 
 # Long enough for an actor to move and for holds to be given back, and too short for a node to be taken for dead.
@@ -68,3 +68,16 @@ def test_a_detached_actor_outlives_a_move_to_a_node_that_was_passed_its_handle_w
     os.kill(pids[seeker], signal.SIGCONT)
     (tmp_path / "end").touch()
     assert get(upwell.get_actor("it").add.remote()) == 2
+
+
+def test_a_handle_in_a_finished_tasks_garbage_does_not_keep_its_actor(on_cluster):
+    @remote
+    def litter(counter):
+        cycle = [counter]
+        cycle.append(cycle)
+
+    counter = Counter.remote()
+    pid = get(counter.pid.remote())
+    get(litter.remote(counter))
+    del counter
+    until(lambda: not is_running(pid))

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import threading
 
 import numpy
@@ -254,3 +255,37 @@ def test_workers_import_from_the_code_search_path(tmp_path):
         upwell.init(job_config=upwell.job_config.JobConfig(code_search_path=[{str(tmp_path)!r}]))
         assert upwell.get(upwell.remote(lambda: __import__("elsewhere").ANSWER).remote()) == 42
     """)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_child_process_joins_its_parents_cluster(tmp_path, method):
+    source = """
+import multiprocessing, sys
+import upwell
+
+@upwell.remote
+class Box:
+    def swap(self, value):
+        old, self.value = getattr(self, "value", None), value
+        return old
+
+@upwell.remote
+def read():
+    return open("note.txt").read()
+
+def child():
+    note = upwell.get(read.remote()) if sys.argv[1] == "fork" else "hello"
+    upwell.get(upwell.get_actor("box").swap.remote(note))
+
+if __name__ == "__main__":
+    upwell.init(num_cpus=1, runtime_env={"working_dir": sys.argv[2]})
+    box = Box.options(name="box").remote()
+    process = multiprocessing.get_context(sys.argv[1]).Process(target=child)
+    process.start()
+    process.join()
+    print(upwell.get(box.swap.remote(None)))
+"""
+    (tmp_path / "note.txt").write_text("hello")
+    (tmp_path / "program.py").write_text(source)
+    command = [sys.executable, tmp_path / "program.py", method, tmp_path]
+    assert subprocess.check_output(command, text=True).strip() == "hello"

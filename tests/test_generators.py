@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 
+import numpy as np
 import pytest
 
 import upwell
@@ -187,3 +188,20 @@ def test_with_a_fixed_number_of_returns_what_came_before_an_error_stands():
 def test_a_stream_cannot_be_passed_on():
     with pytest.raises(TypeError, match="generator"):
         echo.remote(count.remote(1))
+
+
+def test_a_generator_that_raises_stop_async_iteration_fails():
+    def fail():
+        raise StopAsyncIteration
+
+    with pytest.raises(StopAsyncIteration):
+        [get(ref) for ref in count.remote(2, fail)]
+
+
+def test_an_iterator_that_is_returned_may_reuse_its_array():
+    @remote(num_returns=3)
+    def frames():
+        frame = np.zeros(4)
+        return (np.add(frame, 1, out=frame) for _ in range(3))
+
+    assert [frame[0] for frame in get(frames.remote())] == [1, 2, 3]

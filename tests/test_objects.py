@@ -9,6 +9,7 @@ import pytest
 
 from support import echo, once_exists
 from upwell import ObjectRef, _native, batch, get, put, remote, wait
+from upwell._serialization import loads
 from upwell.exceptions import GetTimeoutError, ObjectExpiredError
 
 pytestmark = pytest.mark.usefixtures("engine")
@@ -168,7 +169,7 @@ def test_simple_values_are_pickled_as_python_would():
     for value in [*EDGES, *SCALARS, (), (1,), ("a", None), (1, 2.0, b"c"), (1, 2, 3, 4), ((1,),), signal.SIGINT]:
         theirs = pickle.dumps(value, 5)
         ours = _native.pickle_simple(value) or theirs
-        copies = [pickle.loads(ours), _native.unpickle(ours), _native.unpickle(theirs)]
+        copies = [pickle.loads(ours), loads(ours), loads(theirs)]
         assert [repr(copy) for copy in copies] == 3 * [repr(value)]
         assert _native.digest(ours) == _native.digest(theirs)
 

@@ -1,4 +1,7 @@
-"""Large results that only lineage can bring back: on each node a deep chain, and a hoard of costly independent ones."""
+"""Large declared results: on each node a deep chain, and a hoard of costly independent ones.
+
+They are left to lineage only if this package is installed. From a checkout, which could be edited, they are copied.
+"""
 
 import functools
 import random

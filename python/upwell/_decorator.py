@@ -6,7 +6,6 @@ import functools
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, overload
 
-from upwell._as_ray import has_own_recovery
 from upwell._code import Code
 from upwell._options import ACTOR, TASK
 from upwell.actor import ActorClass, ActorHandle
@@ -79,8 +78,7 @@ def remote(*targets: Any, **options: Any) -> Any:
 
 def _make_remote(target: Any, options: dict[str, Any]) -> RemoteFunction | ActorClass:
     if isinstance(target, type):
-        defaults = {"recovery": "restart"} if has_own_recovery(target) else {}
-        return ActorClass(Code(target), ACTOR.merge(defaults, options))
+        return ActorClass(Code(target), ACTOR.merge({}, options))
     if callable(target) and not isinstance(target, RemoteFunction | ActorClass):
         return RemoteFunction(Code(target), TASK.merge({}, options))
     raise _MisuseError(f"The @remote decorator must be applied to either a function or a class, not {target!r}.")

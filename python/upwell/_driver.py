@@ -12,9 +12,9 @@ from typing import Any
 
 from upwell import _environments, _options
 from upwell._embedded import EmbeddedNode, Size
-from upwell._native import Session, running_here
+from upwell._native import ObjectRef, Session, running_here
 from upwell._printing import Printer
-from upwell._process import Attachment, Environment, Program, attached, process
+from upwell._process import Attachment, Environment, Package, Program, attached, process
 from upwell.exceptions import SessionLost
 from upwell.job_config import JobConfig
 
@@ -204,6 +204,8 @@ def init(
     if process.is_script:
         return _connect_script(namespace, runtime_env, on_divergence, run_ahead)
     run_ahead = _is_run_ahead_configured() if run_ahead is None else run_ahead
+    # A child's normal end is `os._exit`, or its pool's signal. Neither lets it save what is provisional.
+    run_ahead = run_ahead and not process.parents and not _is_multiprocessing_child()
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
@@ -226,9 +228,49 @@ def init(
             raise
         program = program.changed(environment=environment, on_divergence=on_divergence)
         _driver, process.attachment = driver, Attachment(session, program)
+        process.address = driver["address"]
+        _for_spawned_children()["upwell"] = process.address, program.namespace
         for hook in after_init:
             hook()
         return _driver
+
+
+def init_at_first_use() -> None:
+    """A child of a connected process joins its parent's cluster. A private node would end with it, work and all."""
+    with _lock:
+        if is_initialized():
+            return
+        if process.parents:
+            address, parents = process.parents
+            init(address, namespace=parents.namespace, on_divergence=parents.on_divergence)
+            session, program = attached()
+            process.attachment = Attachment(session, program.changed(environment=_inherited(parents.environment)))
+        elif _is_multiprocessing_child() and "upwell" in _for_spawned_children():
+            address, namespace = _for_spawned_children()["upwell"]
+            init(address, namespace=namespace)
+        else:
+            init()
+
+
+def _inherited(environment: Environment) -> Environment:
+    """With this session's refs to the files, which the parent is holding."""
+
+    def held(package: Package) -> Package:
+        return package._replace(archive=ObjectRef.from_hex(repr(package.archive).removeprefix("ObjectRef(")[:-1]))
+
+    working_dir = environment.working_dir and held(environment.working_dir)
+    return environment._replace(key=0, working_dir=working_dir, modules=tuple(map(held, environment.modules)))
+
+
+def _is_multiprocessing_child() -> bool:
+    return "multiprocessing" in sys.modules and sys.modules["multiprocessing"].parent_process() is not None
+
+
+def _for_spawned_children() -> Any:
+    """`multiprocessing` passes this on, however it starts them."""
+    import multiprocessing
+
+    return vars(multiprocessing.current_process())["_config"]
 
 
 def program_name(script: str) -> str:
@@ -264,7 +306,8 @@ def shutdown(_exiting_interpreter: bool = False) -> None:
     with _lock:
         driver, _driver = _driver, None
         if driver:
-            process.attachment = None
+            process.attachment = process.address = None
+            _for_spawned_children().pop("upwell", None)
             driver._close()
 
 

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
+import logging
+import operator
 import threading
 import time
 import weakref
@@ -55,15 +56,25 @@ def on_completed(ref: ObjectRef[Any], callback: Callable[[Any], None]) -> None:
     future_of(ref).add_done_callback(lambda future: callback(future.exception() or future.result()))
 
 
+class SureCondition(threading.Condition):
+    """`with` runs no Python code of its own, in which a `KeyboardInterrupt` could land and leave the lock held."""
+
+    __enter__: Any = property(operator.attrgetter("_lock.__enter__"))
+    __exit__: Any = property(operator.attrgetter("_lock.__exit__"))
+
+
 class _Resolver:
+    """`begin` may be interrupted anywhere. That may cost it its own future, but never another."""
+
     def __init__(self, session: Session) -> None:
         self._caller = process.engine.Caller(session)
-        self._changed = threading.Condition()
+        self._changed = SureCondition()
         self._open: dict[int, Callable[[Incoming | BaseException], None]] = {}
         self._has_thread = False
 
     def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T]) -> Future[T]:
         future: Future[T] = Future()
+        future._condition = SureCondition()
         settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
         # An actor whose calls overlap records the order of its turns instead.
         if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
@@ -74,15 +85,19 @@ class _Resolver:
         with self._changed:
             self._open[self._caller.begin_get(ref)] = settle
             self._changed.notify()
-            if not self._has_thread:
-                self._has_thread = True
-                threading.Thread(target=self._serve, name="upwell-futures", daemon=True).start()
+            needs_thread = not self._has_thread
+        if needs_thread:
+            threading.Thread(target=self._serve, name="upwell-futures", daemon=True).start()
         return future
 
     def is_busy(self) -> bool:
         return bool(self._open)
 
     def _serve(self) -> None:
+        with self._changed:
+            if self._has_thread:
+                return
+            self._has_thread = True
         # While nothing is awaited this thread keeps off the socket, so that a plain get reads its own answer.
         while self._has_work():
             try:
@@ -100,13 +115,14 @@ class _Resolver:
     def _settle_all(self, arrivals: list[tuple[int, Incoming | BaseException]]) -> None:
         for ticket, payload in arrivals:
             with self._changed:
-                settle = self._open.pop(ticket)
-            settle(payload)
+                settle = self._open.pop(ticket, None)
+            if settle:
+                settle(payload)
 
 
 def _settle(future: Future[T], convert: Callable[[Incoming], T], _ref: object, payload: Any) -> None:
     """The ref is here so that it stays held."""
-    with contextlib.suppress(InvalidStateError):  # Its owner has cancelled the future.
+    try:
         try:
             if isinstance(payload, BaseException):
                 raise TaskCancelledError() if isinstance(payload, KeyboardInterrupt) else payload
@@ -116,6 +132,10 @@ def _settle(future: Future[T], convert: Callable[[Incoming], T], _ref: object, p
             future.set_exception(RuntimeError(error) if isinstance(error, StopIteration) else error)
         else:
             future.set_result(value)
+    except InvalidStateError:  # Its owner has cancelled the future.
+        pass
+    except BaseException:  # A future catches only an `Exception` of its callbacks, and others still need this thread.
+        logging.getLogger("concurrent.futures").exception("exception calling callback for %r", future)
 
 
 class _Sequence:

@@ -18,9 +18,9 @@ def key(kind: str, name: str, namespace: str | None = None) -> str:
     return f"{kind}:{len(namespace)}:{namespace}/{name}"
 
 
-def look_up(key: str, will_claim: bool = False) -> tuple[ObjectRef[Any], Any] | None:
+def look_up(key: str) -> tuple[ObjectRef[Any], Any] | None:
     """What has the name, and the listing that it was given with it."""
-    found = attached().session.lookup(key, will_claim)
+    found = attached().session.lookup(key)
     if not isinstance(found, Failure):
         return found[0], pickle.loads(found[1])
     if found.kind == "NameUnknown":

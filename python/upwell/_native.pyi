@@ -91,8 +91,8 @@ def pickle_simple(value: object) -> bytes | None:
 def unpickle_all(payloads: list[Incoming]) -> list[Any] | None:
     """None unless every one is as `pickle_simple` makes them."""
 
-def unpickle(stream: bytes) -> Any:
-    """As `pickle.loads`, but quicker for what `pickle_simple` makes."""
+def unpickle_simple(stream: bytes) -> Any:
+    """`NotImplemented` unless it is as `pickle_simple` makes them."""
 
 def adopt(id: bytes) -> ObjectRef[Any]:
     """The ref with this `_id`, for unpickling: it shares the hold of any living ref to the object, and takes none.
@@ -135,6 +135,10 @@ class ObjectRef(Generic[_T_co]):
     def __reduce__(self) -> tuple[Any, ...]:
         """`(ObjectRef._from_any_hex, (self.hex(),))`, for users' own pickles. Ours use `adopt`."""
 
+    @property
+    def _task_id(self) -> bytes: ...
+
+    # These are written in Python, in `_objects`, except `is_nil` and those from `__copy__` on.
     def task_id(self) -> TaskID:
         """What `get_task_id()` says in the task or call that makes this."""
 
@@ -150,6 +154,13 @@ class ObjectRef(Generic[_T_co]):
     def __class_getitem__(cls, item: object) -> Any: ...
     def __hash__(self) -> int: ...
     def __eq__(self, other: object) -> bool: ...
+
+class Batch:
+    """Calls the session's `begin_batch` and `end_batch`. No interruption can come between either and the block."""
+
+    def __init__(self, session: Session) -> None: ...
+    def __enter__(self) -> None: ...
+    def __exit__(self, *_exception: object) -> None: ...
 
 @final
 class Failure:
@@ -542,6 +553,9 @@ class Performer:
         """Tells the node that the calling thread is about to end the process."""
     def report_restored(self) -> None: ...
     def report_unsure(self) -> None: ...
+    def report_unrepeatable(self) -> None:
+        """Has the results of the thread's task copied, however cheap they would be to recompute."""
+
     def report_divergence(self, reason: str) -> None:
         """Says that the replay of this thread's step is not faithful. `reason` is a clause: "data.csv has changed"."""
 
@@ -615,6 +629,9 @@ class Session:
     def put_code(self, payload: Outgoing) -> ObjectRef[Any]:
         """Puts on the lease, whatever the current step, and does not wait: what uses it comes later in the log."""
 
+    def lend_to_child(self) -> int | None:
+        """Call before a fork. What is on loan now stays so until every copy of this descriptor is closed."""
+
     def begin_batch(self) -> None:
         """Until the matching `end_batch`, this thread's submissions and puts stream out without awaiting a save."""
 
@@ -636,11 +653,8 @@ class Session:
     def kill(self, actor: ObjectRef[Any], restart: bool) -> ObjectRef[Any]:
         """Submits a kill, and returns its result."""
 
-    def lookup(self, key: str, will_claim: bool) -> tuple[ObjectRef[Any], bytes] | Failure:
-        """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle.
-
-        If the caller `will_claim` a name that is unknown, one that it may take from an absent driver counts as unknown.
-        """
+    def lookup(self, key: str) -> tuple[ObjectRef[Any], bytes] | Failure:
+        """Submits a lookup, gets its result and holds the actor. Returns the actor and its name's handle."""
 
     def list_names(self, prefix: str) -> list[str] | Failure: ...
     def group_layout(self, group: ObjectRef[Any]) -> list[str | None] | Failure:

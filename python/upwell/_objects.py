@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 from upwell._errors import exception_of, is_error
 from upwell._generators import ObjectRefGenerator
-from upwell._native import ObjectRef, unpickle, unpickle_all
+from upwell._ids import TaskID
+from upwell._native import ObjectRef, unpickle_all
 from upwell._process import attached
 from upwell._serialization import dumps, loads, unpicklable
 from upwell.exceptions import GetTimeoutError, RaySystemError
@@ -96,7 +97,7 @@ def value_of(payload: Incoming) -> Any:
     if type(payload) is not bytes and is_error(payload):
         raise exception_of(payload)
     try:
-        return unpickle(payload) if type(payload) is bytes else loads(payload)
+        return loads(payload)
     except Exception as error:
         raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
 
@@ -105,3 +106,34 @@ def _seconds(timeout: float) -> float | None:
     if not timeout >= 0:
         raise ValueError(f"The 'timeout' argument must be nonnegative. Received {timeout}.")
     return None if timeout == math.inf else timeout
+
+
+class _RefMethods:
+    """Python ends a daemon thread by unwinding it, which aborts the process if a native method is under this code."""
+
+    def task_id(self: Any) -> TaskID:
+        return TaskID(self._task_id)
+
+    def future(self: Any) -> Any:
+        from upwell import _futures  # It imports this module.
+
+        return _futures.future_of(self)
+
+    def as_future(self: Any) -> Any:
+        from upwell import _futures
+
+        return _futures.awaitable_of(self)
+
+    def __await__(self: Any) -> Any:
+        return self.as_future().__await__()
+
+    def _on_completed(self: Any, callback: Any) -> None:
+        from upwell import _futures
+
+        _futures.on_completed(self, callback)
+
+
+for _name, _method in vars(_RefMethods).items():
+    if callable(_method):
+        _method.__qualname__ = f"ObjectRef.{_name}"
+        setattr(ObjectRef, _name, _method)

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from upwell import _environments, _labels
 from upwell._code import name_of
 from upwell._labels import Constraint
-from upwell._process import Attachment, Membership, attached
+from upwell._process import Attachment, Membership, attached, process
 from upwell._recording import is_own
 from upwell.util.placement_group import PlacementGroup
 from upwell.util.scheduling_strategies import (
@@ -76,7 +76,8 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     resources = {name: float(amount) for name, amount in (asked | options.get("resources", {})).items() if amount}
     program, cores = attachment.program, max(1, int(resources.get("CPU", 1)))
     if _OPTIONS.isdisjoint(options) and not program.group and not program.environment.key and cores == program.cores:
-        return Placed(attachment, resources, None)
+        unpinned = attachment._replace(program=program.changed(is_pinned=False)) if program.is_pinned else attachment
+        return Placed(unpinned, resources, None)
 
     strategy = _strategy(options, program.group)
     group, bundle = _seat(strategy, program.group)
@@ -87,11 +88,12 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         resources[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE
     environment = _environments.extend(program.environment, options.get("runtime_env", {}), attachment)
     affinity = strategy if isinstance(strategy, NodeAffinitySchedulingStrategy) else None
+    is_pinned = bool(affinity and not affinity.soft and not _follows_its_maker(affinity, attachment))
     wishes = Wishes(
         spread=strategy == "SPREAD",
         # An ID as long as Ray's is of no node here, and nor are its first digits likely to be.
         node=_present(affinity.node_id)[:_NODE_ID_DIGITS] if affinity else None,
-        soft=bool(affinity and affinity.soft),
+        soft=bool(affinity) and not is_pinned,
         impatient=bool(affinity and (affinity._spill_on_unavailable or affinity._fail_on_unavailable)),
         group=group.id.hex() if group else None,
         bundle=bundle,
@@ -99,8 +101,14 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         priority=options.get("priority", 0),
         environment=environment.key,
     )
-    program = program.changed(environment=environment, group=group, cores=cores)
+    program = program.changed(environment=environment, group=group, cores=cores, is_pinned=is_pinned)
     return Placed(Attachment(attachment.session, program), resources, wishes)
+
+
+def _follows_its_maker(affinity: NodeAffinitySchedulingStrategy, attachment: Attachment) -> bool:
+    """A job that names `get_node_id()` wants its child beside it. If that node dies, both must go on elsewhere."""
+    may_move = process.is_worker and not attachment.program.is_pinned
+    return may_move and is_own("node_id", affinity.node_id) and not affinity._fail_on_unavailable
 
 
 def tell_launch_hook(hook: Callable[..., None], target: Any, placed: Placed) -> None:

@@ -65,14 +65,15 @@ class Program(NamedTuple):
     """How many threads a numerical library should start."""
     on_divergence: str | None = None
     """For the functions and classes that do not say."""
+    is_pinned: bool = False
+    """The job may run on one node only."""
     token: str = ""
     """Tells this from any other, and is the same on a replay."""
 
     def changed(self, **fields: Any) -> Program:
-        job, namespace, _, environment, group, cores, on_divergence, _ = program = self._replace(**fields)
-        return program._replace(
-            token=repr((job, namespace, environment.key, cores, on_divergence, group and (group.id, group.captures)))
-        )
+        job, namespace, _, environment, group, cores, on_divergence, is_pinned, _ = program = self._replace(**fields)
+        seat = group and (group.id, group.captures)
+        return program._replace(token=repr((job, namespace, environment.key, cores, on_divergence, is_pinned, seat)))
 
 
 class Attachment(NamedTuple):
@@ -101,10 +102,14 @@ class Process:
     engine = Engine
 
     def __init__(self) -> None:
+        self.parents: tuple[str, Program] | None = None
+        """The address and the program of the process that this was forked from, if that was connected."""
         self.forget()
 
     def forget(self) -> None:
         self.attachment: Attachment | None = None
+        self.address: str | None = None
+        """A driver's."""
         self.is_worker = False
         self.is_script = False
         """This worker runs a submitted script, whose `init()` finds it connected already."""
@@ -121,8 +126,6 @@ class Thread(threading.local):
     label = ""
     function: Any = None
     classes_named: Counter[str] | None = None
-    returning = False
-    """The step's own code is over, and its results are being pickled."""
 
 
 process = Process()
@@ -135,15 +138,37 @@ def attached() -> Attachment:
 
 
 def _attach() -> Attachment:
-    from upwell._driver import init  # It imports this module.
+    from upwell._driver import init_at_first_use  # It imports this module.
 
-    init(ignore_reinit_error=True)
+    init_at_first_use()
     return attached()
 
 
+class _Forking(threading.local):
+    loans: int | None = None
+    """A descriptor. While the child has it, the arrays that it inherits stay where they are in the node's memory."""
+
+
+_forking = _Forking()
+
+
+def _before_fork() -> None:
+    if process.attachment:
+        _forking.loans = process.attachment.session.lend_to_child()
+
+
+def _after_fork() -> None:
+    loans, _forking.loans = _forking.loans, None
+    if loans is not None:
+        os.close(loans)
+
+
 def _forget_parent() -> None:
+    if attachment := thread.attachment or process.attachment:
+        process.parents = process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}", attachment.program
+    _forking.loans = None
     process.forget()
     vars(thread).clear()
 
 
-os.register_at_fork(after_in_child=_forget_parent)
+os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_forget_parent)

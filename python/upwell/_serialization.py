@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import cloudpickle
 
 from upwell import _canonical
-from upwell._native import ObjectRef, adopt, pickle_simple, stand_in, unpickle
+from upwell._native import ObjectRef, adopt, pickle_simple, stand_in, unpickle_simple
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
@@ -105,7 +105,8 @@ def dumps(value: Any) -> Outgoing:
 def loads(payload: Any) -> Any:
     """Unpickles any payload but a `Failure`."""
     if type(payload) is bytes:
-        return unpickle(payload)
+        value = unpickle_simple(payload)
+        return pickle.loads(payload) if value is NotImplemented else value
     return pickle.loads(payload[1], buffers=payload[2])
 
 
@@ -123,6 +124,11 @@ def received(payload: Any) -> Any:
         return payload
     tag, pieces, buffers, refs = payload
     return tag, b"".join(pieces), list(map(bytes, buffers)), list(refs)
+
+
+def detached(payload: Any) -> Any:
+    """An outgoing payload that no longer points into the value that it was made from."""
+    return forwarded(received(payload))
 
 
 def unpicklable(what: str, error: Exception) -> TypeError:

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell._native import ObjectRef, pickle_simple, unpickle
+from upwell._native import Batch, ObjectRef, pickle_simple
 from upwell._process import attached, process
 from upwell._serialization import dumps, loads, unpicklable
 from upwell.exceptions import RaySystemError
@@ -44,7 +44,7 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
 
 def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
     try:
-        call = unpickle(payload) if type(payload) is bytes else loads(payload)
+        call = loads(payload)
         if type(call) is tuple:
             for value in call:  # For a few arguments, a loop takes a third of the time of a `map`.
                 if type(value) is FunctionType and process.actor:
@@ -62,19 +62,17 @@ def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, An
     return values[:positional], dict(zip(keywords, values[positional:], strict=True))
 
 
-@contextlib.contextmanager
-def batch() -> Iterator[None]:
+class _Batch(Batch, contextlib.ContextDecorator):
+    pass
+
+
+def batch() -> _Batch:
     """Lets this thread's submissions share one wait for the log, at the end of the block.
 
     Inside, `remote()` and `put()` return at once and their work starts, but their refs are provisional: they are sure
     to survive a failure only after the block, or after `ref.hex()`. `get` and `wait` work as usual.
     """
-    session = attached().session
-    session.begin_batch()
-    try:
-        yield
-    finally:
-        session.end_batch()
+    return _Batch(attached().session)
 
 
 class Remote:

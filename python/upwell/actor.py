@@ -20,6 +20,7 @@ from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
 from upwell import _extras, _names, _options, _placement
+from upwell._as_ray import has_own_recovery, is_library_calling
 from upwell._code import Code
 from upwell._ids import ActorID
 from upwell._interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
@@ -81,6 +82,8 @@ class ActorClass(Remote, Generic[_Instance]):
 
     def _create(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> ActorHandle:
         attachment, options = attached(), self._options
+        if "recovery" not in options and has_own_recovery(self._code.target) and is_library_calling():
+            options = options | {"recovery": "restart"}
         name, deterministic = options.get("name"), options.get("deterministic", False)
         concurrency = _extras.concurrency_of(options, decode(self._interface).is_async)
         interface = decode(self._interface).encode_for(options, concurrency)
@@ -109,7 +112,8 @@ class ActorClass(Remote, Generic[_Instance]):
         if claim is not None and not _names.is_won(claim):
             raise ActorAlreadyExistsError(
                 f"The name {name} (namespace={options.get('namespace')}) is already taken. "
-                "Use another, or get the existing actor with get_actor()."
+                "Use another, or get the existing actor with get_actor(). If the program that made it has died with "
+                "its machine, `upwell list actors` shows it and `upwell stop ID` ends it."
             )
         return ActorHandle(actor, interface, deterministic)
 
@@ -270,7 +274,7 @@ def exit_actor() -> NoReturn:
 
 
 def _look_up(name: str, namespace: str | None, will_claim: bool = False) -> ActorHandle | None:
-    found = _names.look_up(_names.key(_names.ACTOR, name, namespace), will_claim)
+    found = _names.look_up(_names.key(_names.ACTOR, name, namespace))
     if not found:
         return None
     actor, (interface, deterministic, is_detached) = found

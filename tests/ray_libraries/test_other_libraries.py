@@ -92,9 +92,15 @@ def test_only_the_libraries_own_actors_forget_their_state_and_they_say_so(tmp_pa
         for actor in plain, inherited:
             assert ray.get(actor.add.remote()) == 1
             ray.kill(actor, no_restart=False)
+        assert ray.get([plain.add.remote(), inherited.add.remote()]) == [2, 2]
+
+        library = dict(__name__="ray.tune.maker", cls=ray.remote(max_restarts=1)(Inherited))
+        looked_after = eval("cls.remote()", library)
+        assert ray.get(looked_after.add.remote()) == 1
+        ray.kill(looked_after, no_restart=False)
         with pytest.raises(ray.exceptions.ActorUnavailableError):
-            ray.get(inherited.add.remote())
-        assert ray.get([plain.add.remote(), inherited.add.remote()]) == [2, 1]
+            ray.get(looked_after.add.remote())
+        assert ray.get(looked_after.add.remote()) == 1
     """
     run(source, tmp_path)
 

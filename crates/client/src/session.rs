@@ -1,6 +1,7 @@
 //! What drivers and workers can both ask for.
 
 use std::collections::BTreeSet;
+use std::os::fd::OwnedFd;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -65,7 +66,7 @@ impl Session {
 
     pub(crate) fn new(Dialled { role, connection, roaming, alarm }: Dialled) -> Result<Self, Error> {
         let (birthplace, Welcome { caller, saves, .. }) = (Birthplace::here(), connection.welcome);
-        let lease = Lease::new(alarm.clone(), birthplace, role == upwell_session::Role::Worker);
+        let lease = Lease::new(alarm.clone(), birthplace);
         let state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
         let has_unshown_warning = state.has_unshown_warning.clone();
         let exchange = Exchange::new(state, alarm, birthplace);
@@ -286,13 +287,8 @@ impl Session {
     }
 
     /// A named actor, and its name's handle.
-    pub fn lookup(
-        &self,
-        host: &impl Host,
-        key: String,
-        will_claim: bool,
-    ) -> Result<Result<(Ref, Bytes), Failure>, Error> {
-        let bytes = match self.inquire(host, &Recipe::lookup(key, will_claim))? {
+    pub fn lookup(&self, host: &impl Host, key: String) -> Result<Result<(Ref, Bytes), Failure>, Error> {
+        let bytes = match self.inquire(host, &Recipe::lookup(key))? {
             Ok(bytes) => bytes,
             Err(failure) => return Ok(Err(failure)),
         };
@@ -313,6 +309,12 @@ impl Session {
             Ok(bytes) => Incoming::parse(bytes, self.hold_all(&refs, false)?).map(Ok),
             Err(failure) => Ok(Err(failure)),
         }
+    }
+
+    /// As [`Session::open`], for a function or a class that is about to run.
+    pub fn open_code(&self, code: Delivery) -> Result<Outcome, Error> {
+        let refs = code.refs.clone();
+        self.open(code).inspect(|_| self.lease.leave_to_code(&refs))
     }
 
     /// Takes a hold on an object whose ID came from outside the engine.
@@ -341,6 +343,12 @@ impl Session {
     /// A ref to an object that something else keeps alive for now. It shares any hold that the lease has.
     pub fn adopt(&self, object: ObjectId) -> Ref {
         self.lease.share(object)
+    }
+
+    /// Call before a fork. The child is to keep the descriptor, if there is one, and the parent is to close it.
+    pub fn lend_to_child(&self) -> Result<Option<OwnedFd>, Error> {
+        let memory = self.author.exchange.lock()?.memory();
+        Ok(memory.map(|memory| memory.lend_to_child()).transpose()?.flatten())
     }
 
     /// Makes an ID safe to write down: once this returns, the object is saved, and is kept for the retention period.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use upwell_link::{Spinner, cores};
 use upwell_protocol::exclusive::Response;
-use upwell_protocol::session::Request;
+use upwell_protocol::session::{Op, Request};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, Time};
 use upwell_session::{self as session, ChannelId, Fault, Output, Role, Signal, Staged, Urgency};
@@ -136,6 +136,23 @@ impl State {
             memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
         }
         self.session.release(self.lease.releases());
+    }
+
+    /// Call before anything that ends a step's holds, since the process may have kept any of its refs.
+    pub fn inherit_holds(&mut self) {
+        let objects = self.lease.inherit();
+        if !objects.is_empty() {
+            self.speak().queue(None, Op::Hold(objects));
+        }
+    }
+
+    /// All that this process may have loans from.
+    pub fn memories(&self) -> impl Iterator<Item = Arc<Memory>> {
+        self.memory().into_iter().chain(self.former_memories.iter().filter_map(Weak::upgrade))
+    }
+
+    pub fn memory(&self) -> Option<Arc<Memory>> {
+        self.connection.as_ref()?.memory.clone()
     }
 
     /// Asks for room in the node's shared memory, if this process has it. Also returns the connection's number.

@@ -14,6 +14,8 @@ use crate::{
 
 /// No [`Reply::Values`] has more, so that none is too large for a frame.
 pub const VALUES_PER_REPLY: usize = 8192;
+/// Lets a `get` with no time to wait fetch a large value that is ready on another node.
+pub const FETCH_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// Whether one of these may fail while another is still to come. One task's results come together.
 pub fn is_race(objects: &[ObjectId]) -> bool {
@@ -111,6 +113,9 @@ pub enum Op {
         timeout: Option<Duration>,
         /// For a wait for all. If they are not all ready, the answer is one that is an error, or else none.
         until_error: bool,
+        /// For a wait for all. They count as ready only once their blobs are on this node, for which it is given at least
+        /// [`FETCH_ALLOWANCE`].
+        fetches: bool,
     },
     /// Answered by an empty [`Reply::Ready`] once fewer than this many of the shard's submissions are unfinished, or
     /// else after a while, since they may be waiting for this very caller. A step gives up its CPU meanwhile.
@@ -149,6 +154,8 @@ pub enum Op {
     Turns(Bytes),
     /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that differs.
     Unsure,
+    /// This declared task's results rest on something that its lineage lacks, so they are to be copied.
+    Unrepeatable,
     /// This worker wants no more tasks, and is to be ended once it has finished those that it has.
     Retire,
     /// This worker has loaded code that its latest order must not run with. It is ended at once, and what it was given
@@ -271,6 +278,7 @@ impl Op {
             | Op::Begin
             | Op::Dying
             | Op::Unsure
+            | Op::Unrepeatable
             | Op::Retire
             | Op::Outdated
             | Op::Release(_)

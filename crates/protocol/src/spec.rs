@@ -43,9 +43,6 @@ pub enum Kind {
     },
     /// Its one result is the actor's [`Name::handle`], or [`crate::Failure::NameUnknown`].
     Lookup(String),
-    /// The same, by one who will claim the name if it is unknown. One that can be taken from an absent driver
-    /// counts as unknown.
-    LookupOrClaim(String),
     /// Its one result is the keys of living actors that begin with this, encoded.
     ListNames(String),
     /// Its one result is the [warnings](crate::session::Warning) that this driver's program has had, encoded.
@@ -76,7 +73,7 @@ pub enum Placement {
     #[default]
     Anywhere,
     Spread,
-    /// A soft affinity gives way when the node is dead or too small; a hard one then fails.
+    /// A soft affinity gives way when the node is dead or too small; a hard one waits for a dead node.
     Node {
         node: NodeId,
         soft: bool,
@@ -174,12 +171,7 @@ impl Spec {
     pub fn demand(&self) -> Option<&Demand> {
         match &self.kind {
             Kind::Task(demand) | Kind::Actor(demand, _) => Some(demand),
-            Kind::Call(_)
-            | Kind::Kill { .. }
-            | Kind::Lookup(_)
-            | Kind::LookupOrClaim(_)
-            | Kind::ListNames(_)
-            | Kind::ListWarnings(_) => None,
+            Kind::Call(_) | Kind::Kill { .. } | Kind::Lookup(_) | Kind::ListNames(_) | Kind::ListWarnings(_) => None,
         }
     }
 }

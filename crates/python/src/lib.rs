@@ -1,5 +1,6 @@
 //! `upwell._native`. Its contract, and the documentation of each call, is `python/upwell/_native.pyi`.
 
+mod batch;
 mod caller;
 mod capturer;
 mod children;
@@ -36,6 +37,7 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
+        batch::Batch,
         caller::Caller,
         capturer::{Capturer, Holdings},
         host::{SessionLost, ShardQuarantinedError},
@@ -51,7 +53,7 @@ mod _native {
         refs::{ObjectRef, adopt},
         session::Session,
         sets::{lay_out_set, set_layout},
-        simple::{pickle_simple, unpickle, unpickle_all},
+        simple::{pickle_simple, unpickle_all, unpickle_simple},
         spotter::{Spotter, address_of, past_scalars},
         tracing::Tracer,
     };

@@ -139,7 +139,7 @@ impl Run {
     }
 
     fn code<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        open(py, &self.client, self.code.clone().ok_or_else(no_code)?)
+        payload::to_python(py, self.client.open_code(self.code.clone().ok_or_else(no_code)?).or_raise()?)
     }
 
     fn open<'py>(&self, py: Python<'py>) -> PyResult<Opened<'py>> {

@@ -130,6 +130,10 @@ impl Performer {
         self.client().report_outdated().or_raise()
     }
 
+    fn report_unrepeatable(&self) -> PyResult<()> {
+        self.client().report_unrepeatable().or_raise()
+    }
+
     fn retire(&self) -> PyResult<()> {
         self.client().retire().or_raise()
     }

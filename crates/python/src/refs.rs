@@ -61,28 +61,13 @@ impl ObjectRef {
         Ok((PyType::new::<Self>(py).getattr("_from_any_hex")?, (self.hex(py)?,)))
     }
 
-    fn task_id<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        py.import("upwell._ids")?.call_method1("TaskID", (id_bytes(py, self.0.id().task.result(0)),))
+    #[getter]
+    fn _task_id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        id_bytes(py, self.0.id().task.result(0))
     }
 
     fn is_nil(&self) -> bool {
         false
-    }
-
-    fn future<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        this.py().import("upwell._futures")?.call_method1("future_of", (this,))
-    }
-
-    fn as_future<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        this.py().import("upwell._futures")?.call_method1("awaitable_of", (this,))
-    }
-
-    fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        Self::as_future(this)?.call_method0("__await__")
-    }
-
-    fn _on_completed(this: &Bound<Self>, callback: &Bound<PyAny>) -> PyResult<()> {
-        this.py().import("upwell._futures")?.call_method1("on_completed", (this, callback)).map(drop)
     }
 
     fn __copy__(this: Py<Self>) -> Py<Self> {

@@ -1,5 +1,6 @@
 //! A process's one session, as a driver or as a worker.
 
+use std::os::fd::{IntoRawFd, RawFd};
 use std::{env, sync::Arc};
 
 use parking_lot::Mutex;
@@ -131,6 +132,10 @@ impl Session {
         self.client.put_code(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
     }
 
+    fn lend_to_child(&self) -> PyResult<Option<RawFd>> {
+        Ok(self.client.lend_to_child().or_raise()?.map(IntoRawFd::into_raw_fd))
+    }
+
     fn begin_batch(&self) {
         self.client.begin_batch();
     }
@@ -185,8 +190,8 @@ impl Session {
         Ok(ObjectRef(self.client.submit(&self.host(py), &recipe, &Outgoing::default(), &[]).or_raise()?.remove(0)))
     }
 
-    fn lookup<'py>(&self, py: Python<'py>, key: String, will_claim: bool) -> PyResult<Bound<'py, PyAny>> {
-        match self.client.lookup(&self.host(py), key, will_claim).or_raise()? {
+    fn lookup<'py>(&self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyAny>> {
+        match self.client.lookup(&self.host(py), key).or_raise()? {
             Ok((actor, handle)) => (ObjectRef(actor), PyBytes::new(py, &handle)).into_bound_py_any(py),
             Err(failure) => Failure(failure).into_bound_py_any(py),
         }
@@ -215,7 +220,13 @@ impl Session {
 
     fn next_order<'py>(&self, py: Python<'py>, timeout_s: Option<f64>) -> PyResult<Option<Bound<'py, PyAny>>> {
         title::follow(None);
-        let order = Worker(&self.client).next_order(&self.host(py), timeout_from(timeout_s)).or_raise()?;
+        let (worker, host) = (Worker(&self.client), self.host(py));
+        let order = match timeout_from(timeout_s) {
+            // SAFETY: the interpreter's lock is held.
+            None => worker.await_order(&host, || _ = unsafe { pyo3::ffi::PyGC_Collect() }),
+            timeout => worker.next_order(&host, timeout),
+        };
+        let order = order.or_raise()?;
         title::follow(order.as_ref());
         order.map(|order| order::to_python(py, &self.client, order)).transpose()
     }

@@ -4,7 +4,6 @@
 //! or a tuple of up to three of those. The opcodes are those that `pickle` would choose, so either side can read the
 //! other's work, and digests agree.
 
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyList, PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, ffi, prelude::*};
 use upwell_client::pickle_opcodes as op;
@@ -70,12 +69,11 @@ fn write_counted(opcode: u8, bytes: &[u8], stream: &mut Vec<u8>) -> Option<()> {
     Some(())
 }
 
-/// As `pickle.loads`.
+/// Any other stream is left to the caller. Python ends a daemon thread by unwinding it, which no frame of ours survives.
 #[pyfunction]
-pub fn unpickle<'py>(stream: &Bound<'py, PyBytes>) -> PyResult<Bound<'py, PyAny>> {
-    static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+pub fn unpickle_simple<'py>(stream: &Bound<'py, PyBytes>) -> Bound<'py, PyAny> {
     let py = stream.py();
-    read_simple(py, stream.as_bytes()).map_or_else(|| LOADS.import(py, "pickle", "loads")?.call1((stream,)), Ok)
+    read_simple(py, stream.as_bytes()).unwrap_or_else(|| py.NotImplemented().into_bound(py))
 }
 
 #[pyfunction]

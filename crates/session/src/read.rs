@@ -6,7 +6,7 @@
 
 use std::mem;
 
-use upwell_protocol::session::{Op, VALUES_PER_REPLY, is_race};
+use upwell_protocol::session::{FETCH_ALLOWANCE, Op, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{Duration, ObjectId, Set, Time};
 
 use crate::operation::ready;
@@ -43,17 +43,23 @@ impl Wait {
         objects: &[ObjectId],
         count: usize,
         timeout: Option<Duration>,
-        until_error: bool,
+        is_for_get: bool,
     ) -> Self {
+        let (until_error, fetches) = (is_for_get && is_race(objects), is_for_get && timeout.is_some());
         // A step's waits are choices in its history, so a worker leaves them all to its node.
         let (count, is_driver) = (count.min(objects.len()), session.role != Role::Worker);
-        if is_driver && let Some(indices) = session.readiness.answer(now, objects, count) {
+        let must_ask = fetches && objects.iter().any(|id| session.readiness.preview(*id).is_none());
+        if is_driver
+            && !must_ask
+            && let Some(indices) = session.readiness.answer(now, objects, count)
+        {
             return Wait(Waiting::Known(indices));
         }
         let step = session.speak_for(context).map(|step| step.id);
-        let op = Op::Wait { objects: objects.to_vec(), count: count as u32, timeout, until_error };
+        let op = Op::Wait { objects: objects.to_vec(), count: count as u32, timeout, until_error, fetches };
         // A step's timeout is a choice too, so only the node may call it.
-        let deadline = timeout.filter(|_| step.is_none()).map(|timeout| now + timeout + TIMEOUT_GRACE);
+        let least = if fetches { FETCH_ALLOWANCE } else { Duration::ZERO };
+        let deadline = timeout.filter(|_| step.is_none()).map(|timeout| now + timeout.max(least) + TIMEOUT_GRACE);
         let question = Question { deadline, ..Question::new(now, session, step, op) };
         let objects = if is_driver { objects.to_vec() } else { Vec::new() };
         Wait(Waiting::Asked { question, objects, count, until_error })
@@ -125,7 +131,7 @@ impl<O: AsRef<[ObjectId]>> Get<O> {
     fn wait(&self, now: Time, session: &mut Session<impl RecordedInputs>) -> Stage {
         let (objects, mut seen) = (self.objects.as_ref(), Set::default());
         let distinct: Vec<_> = objects.iter().copied().filter(|id| seen.insert(*id)).collect();
-        let wait = Wait::new(now, session, self.context, &distinct, distinct.len(), self.timeout, is_race(objects));
+        let wait = Wait::new(now, session, self.context, &distinct, distinct.len(), self.timeout, true);
         Stage::Waiting(wait, distinct)
     }
 }

@@ -5,6 +5,7 @@ any Python that the program starts. `modules` decides where each `ray.NAME` come
 """
 
 import os
+import sys
 
 _WITHIN_PACKAGE = os.path.join("_as_ray", "path")
 _WITH_OWN_RECOVERY = frozenset({"air", "rllib", "train", "tune"})
@@ -24,5 +25,17 @@ def localised(path: list[str]) -> list[str]:
 
 def has_own_recovery(cls: type) -> bool:
     """Whether a class is, or inherits from, one of a library that restores its actors itself."""
-    packages = (str(base.__module__).split(".")[:2] for base in cls.__mro__)
-    return any(package[0] == "ray" and package[-1] in _WITH_OWN_RECOVERY for package in packages)
+    return any(_is_of_library(base.__module__) for base in cls.__mro__)
+
+
+def is_library_calling() -> bool:
+    """Whether it was such a library's own code that called us. It looks after no actor that it did not make."""
+    frame = sys._getframe()
+    while frame.f_back and str(frame.f_globals.get("__name__")).startswith("upwell."):
+        frame = frame.f_back
+    return _is_of_library(frame.f_globals.get("__name__"))
+
+
+def _is_of_library(module: object) -> bool:
+    package = str(module).split(".")[:2]
+    return package[0] == "ray" and package[-1] in _WITH_OWN_RECOVERY

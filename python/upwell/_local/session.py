@@ -106,8 +106,8 @@ class LocalSession:
             self._actors[actor].die("it was killed")
         return self.put(dumps(None))
 
-    def lookup(self, key: str, will_claim: bool) -> Any:
-        return self._living_names().get(key) or self._real.lookup(key, will_claim)
+    def lookup(self, key: str) -> Any:
+        return self._living_names().get(key) or self._real.lookup(key)
 
     def list_names(self, prefix: str) -> Any:
         return [key for key in self._living_names() if key.startswith(prefix)] or self._real.list_names(prefix)

@@ -30,9 +30,7 @@ def _id_of(cls: Any) -> Any:
     if thread.classes_named is None:
         thread.classes_named = collections.Counter()
     thread.classes_named[cls.__name__] += 1
-    # A lost result is recomputed by a task with another ID. One that is over cannot mistake a twin's class for its own.
-    step = None if thread.returning and thread.run.kind == "task" else thread.run.id
-    origin = attached().program.token, step, cls.__name__, thread.classes_named[cls.__name__]
+    origin = attached().program.token, thread.run.id, cls.__name__, thread.classes_named[cls.__name__]
     _ids[cls] = digest(dumps(origin)).hex()
     # The ID covers the class's contents too, since a step that is not deterministic may define another in its place.
     _ids[cls] = digest(Pickler().payload(cls)).hex()

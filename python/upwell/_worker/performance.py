@@ -14,7 +14,7 @@ from upwell import _errors
 from upwell._extras import Manner
 from upwell._generators import DynamicObjectRefGenerator
 from upwell._process import process
-from upwell._serialization import dumps
+from upwell._serialization import detached, dumps
 from upwell._submission import unpack
 from upwell._worker import failures
 from upwell._worker.results import FAILED, results_of
@@ -95,14 +95,16 @@ class Performance:
         if self.manner.yields == "streaming":
             return await self._stream(self._items(returned))
         if self.manner.yields == "dynamic":
-            async for item in self._items(returned):
+            items = self._items(returned)
+            while item := await items.take():
                 self._yielded.append(self._session.put(item))
             return [dumps(DynamicObjectRefGenerator(self._yielded))]
         if self.manner.yields == "fixed":
-            async for item in self._items(returned):
+            items = self._items(returned)
+            while item := await items.take():
                 if len(self._yielded) == self._returns:
                     raise ValueError(f"{self.label} yielded more than num_returns={self._returns} values.")
-                self._yielded.append(item)
+                self._yielded.append(detached(item))
             if len(self._yielded) < self._returns:
                 raise ValueError(f"{self.label} yielded {len(self._yielded)} values, but num_returns={self._returns}.")
             return self._yielded
@@ -120,7 +122,7 @@ class Performance:
 
     async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
         count, so_far, backpressure = 0, None, self.manner.backpressure
-        async for item in items:
+        while item := await items.take():
             so_far = self._performer.yield_item(count, item, so_far)
             count += 1
             if self._stops_here(items):
@@ -167,16 +169,16 @@ class _Items:
     def close(self) -> None:
         self._generator.close()
 
-    def __aiter__(self) -> _Items:
-        return self
-
-    async def __anext__(self) -> Any:
+    async def take(self) -> Any:
+        """None at the end."""
         if self._is_async:
             import asyncio
 
             await asyncio.sleep(0)  # A generator that never awaits would keep other calls out, and its cancellation.
-        try:
-            value = await anext(self._generator) if inspect.isasyncgen(self._generator) else next(self._generator)
-        except StopIteration:
-            raise StopAsyncIteration from None
+        if inspect.isasyncgen(self._generator):
+            value = await anext(self._generator, self)
+        else:
+            value = next(self._generator, self)
+        if value is self:
+            return None
         return results_of(self._label, 1, value)[0]

@@ -1,4 +1,4 @@
-# Bug C2: open.
+# Bug C2: fixed.
 """A task makes a helper actor once for each worker, and keeps the handle in a global. No fault. The actor is ended
 with the first task, so the next gets ActorDiedError. It should live while a handle to it does."""
 

@@ -1,4 +1,4 @@
-# Bug C9: open.
+# Bug C9: fixed.
 """A driver gets a batch, hands it to a `multiprocessing.Process`, and goes on to the next. No fault. The store
 reuses the memory while the child still reads it, so children see another batch's numbers. Each should see its own."""
 

@@ -1,4 +1,4 @@
-# Bug C4: open.
+# Bug C4: fixed.
 """A task that is making futures from refs is cancelled. No fault. Now and then that blocks its worker's thread for
 futures, and every later task there hangs in its first future or `await`. Later tasks should not be affected."""
 

@@ -1,4 +1,4 @@
-# Bug C18: open.
+# Bug C18: fixed.
 """A script has a daemon thread that prefetches batches, and reaches its end. No fault. The process dies of SIGABRT
 as it exits, so its job counts as failed. It should exit with 0."""
 

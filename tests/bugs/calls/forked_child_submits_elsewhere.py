@@ -1,4 +1,4 @@
-# Bug C3: open.
+# Bug C3: fixed.
 """A driver that is connected to a cluster submits from a `multiprocessing` child. No fault. `remote()` returns an
 ID, but the child has silently started a private node, which ends with it. The task should run, or else `remote()`
 should refuse."""

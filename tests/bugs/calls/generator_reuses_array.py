@@ -1,4 +1,4 @@
-# Bug C8: open.
+# Bug C8: fixed.
 """A generator with num_returns=3 fills one array and yields it three times. No fault. All three refs give the last
 contents. Each should give what the array held when it was yielded, as a streaming generator's do."""
 

@@ -1,4 +1,4 @@
-# Bug C17: open.
+# Bug C17: fixed.
 """Large results are ready on other nodes, and those freeze for 20 s. `get(timeout=2)` waits for all of that time. It
 should give the values or raise GetTimeoutError within a few seconds."""
 

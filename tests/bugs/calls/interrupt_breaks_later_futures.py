@@ -1,4 +1,4 @@
-# Bug C4: open.
+# Bug C4: fixed.
 """A user presses Ctrl-C while a loop makes futures from refs, as in a notebook, and goes on. No fault. One such
 interrupt kills the thread that completes futures, so no later future or `await` of any ref finishes. They should."""
 

@@ -1,4 +1,4 @@
-# Bug C4: open.
+# Bug C4: fixed.
 """A driver is interrupted in a loop of `batch()` blocks, catches that, makes 200 plain calls and is killed. A batch
 has stayed open, so those calls returned before they were saved, and some are lost. All 200 should take effect."""
 

@@ -1,4 +1,4 @@
-# Bug C2: open.
+# Bug C2: fixed.
 """A task puts a table once for each worker, and keeps the ref in a global for later tasks. No fault. The next task
 on that worker gets ObjectExpiredError. A ref that is still held should stay readable."""
 

@@ -1,4 +1,4 @@
-# Bug C2: open.
+# Bug C2: fixed.
 """An actor keeps a ref in a cache that its `__upwell_save__` leaves out, since it can be made again. No fault. After
 the first checkpoint the living actor's own ref raises ObjectExpiredError. It should stay readable while the actor
 has it."""

@@ -1,4 +1,4 @@
-# Bug C10: open.
+# Bug C10: fixed.
 """Two tasks each return an instance of a local class, whose `columns` have the same names in another order. No
 fault. The classes get one ID, so reading the second result changes the first. Each should keep its own order."""
 

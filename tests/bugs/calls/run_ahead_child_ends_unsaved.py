@@ -1,4 +1,4 @@
-# Bug C3: open.
+# Bug C3: fixed.
 """`multiprocessing` children connect with run_ahead=True, make 200 calls each and end normally. No fault. Their last
 calls are lost, since such a child runs no `atexit` handler. Only a driver that dies may lose any."""
 

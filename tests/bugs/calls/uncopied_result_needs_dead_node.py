@@ -1,4 +1,4 @@
-# Bug C1: open.
+# Bug C1: fixed.
 """A quick `deterministic=True` task needs a resource that one node has. Its large result is ready, and then that
 node dies. The result was never copied and no other node can make it, so `get` waits for ever. It should survive the
 loss of any one machine."""

@@ -1,4 +1,4 @@
-# Bug G1: open.
+# Bug G1: fixed.
 """An actor is pinned to a node with `soft=False`. The machine freezes for 16 s and comes back, and the actor is dead
 for good, with its acknowledged state. Its calls should wait for the node, and then find that state."""
 

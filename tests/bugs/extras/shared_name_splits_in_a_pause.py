@@ -1,4 +1,4 @@
-# Bug G3: open.
+# Bug G3: fixed.
 """Two programs share a counter of IDs through `get_if_exists`. The machine of the first freezes for 16 s. The second
 is silently given a new counter, and the same IDs are handed out again. Both should keep the one actor."""
 

@@ -1,4 +1,4 @@
-# Bug G11: open.
+# Bug G11: fixed.
 """A program makes an actor of its own, whose class inherits from RLlib's `ReplayBuffer`. No library looks after it.
 Its node dies, and it is dead for good. It should be recovered, as any other actor is. Needs Ray's libraries."""
 

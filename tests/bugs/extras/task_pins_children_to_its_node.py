@@ -1,4 +1,4 @@
-# Bug G1: open.
+# Bug G1: fixed.
 """A task keeps its subtasks on its own node, with `get_node_id()` and `soft=False`. The node dies, and the task runs
 again elsewhere, but fails with TaskUnschedulableError. It should finish."""
 

@@ -1,12 +1,11 @@
 //! Counts a process's refs, so that its lease holds each object once and lets go with the last of them.
 
-use std::collections::hash_map::Entry;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
-use upwell_protocol::{Map, ObjectId, Spec};
+use upwell_protocol::{Map, ObjectId, Set, Spec};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::Birthplace;
@@ -19,29 +18,25 @@ pub struct Lease {
     own_refs: AtomicUsize,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
-    /// An image of a worker must hold all that it has any ref to.
-    lists_refs: bool,
 }
 
 #[derive(Default)]
 struct Holds {
-    /// All that the node believes the lease to hold. A count of zero awaits its release, and may yet rise again.
-    counts: Map<ObjectId, usize>,
+    /// Each object that has a ref. One that is held stays at a count of zero until its release, and may yet rise again.
+    counts: Map<ObjectId, Count>,
     dropped: Vec<ObjectId>,
-    /// The object of each ref, held or not, and the places that are free among them.
-    listed: Vec<Option<ObjectId>>,
-    vacant: Vec<u32>,
+    has_inherited: bool,
+    /// Those that have refs, and that only a step holds.
+    borrowed: Set<ObjectId>,
 }
 
-impl Holds {
-    fn list(&mut self, id: ObjectId) -> u32 {
-        let place = self.vacant.pop().unwrap_or_else(|| {
-            self.listed.push(None);
-            self.listed.len() as u32 - 1
-        });
-        self.listed[place as usize] = Some(id);
-        place
-    }
+#[derive(Default)]
+struct Count {
+    refs: usize,
+    /// The node believes the lease to hold it.
+    is_held: bool,
+    /// It was inherited, and nobody has looked since whether its refs are only in garbage.
+    is_unswept: bool,
 }
 
 /// An object's ID, and a share in the lease's hold on it, unless a step holds it instead.
@@ -49,17 +44,15 @@ pub struct Ref {
     id: ObjectId,
     lease: Arc<Lease>,
     counted: bool,
-    /// Its place in the lease's list.
-    place: Option<u32>,
     is_own_actor: bool,
     /// A kept child's result lasts while any ref shares its spec.
     kept: Option<Arc<Spec>>,
 }
 
 impl Lease {
-    pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace, lists_refs: bool) -> Arc<Self> {
+    pub fn new(alarm: Arc<Alarm>, birthplace: Birthplace) -> Arc<Self> {
         let (holds, own_actor, own_refs) = Default::default();
-        Arc::new(Lease { holds, own_actor, own_refs, alarm, birthplace, lists_refs })
+        Arc::new(Lease { holds, own_actor, own_refs, alarm, birthplace })
     }
 
     pub fn become_actor(&self, actor: ObjectId) {
@@ -70,55 +63,91 @@ impl Lease {
         self.own_refs.load(SeqCst) > 0
     }
 
-    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool, place: Option<u32>, kept: Option<Arc<Spec>>) -> Ref {
+    fn new_ref(self: &Arc<Self>, id: ObjectId, counted: bool, kept: Option<Arc<Spec>>) -> Ref {
         let is_own_actor = self.own_actor.get() == Some(&id);
         if is_own_actor {
             self.own_refs.fetch_add(1, SeqCst);
         }
-        Ref { id, lease: self.clone(), counted, place, is_own_actor, kept }
+        Ref { id, lease: self.clone(), counted, is_own_actor, kept }
     }
 
     /// A counted ref, and whether the hold is a new one.
     pub fn take(self: &Arc<Self>, id: ObjectId) -> (Ref, bool) {
         let mut holds = self.holds.lock();
-        let entry = holds.counts.entry(id);
-        let is_new = matches!(entry, Entry::Vacant(_));
-        *entry.or_default() += 1;
-        (self.new_ref(id, true, self.lists_refs.then(|| holds.list(id)), None), is_new)
+        holds.borrowed.remove(&id);
+        let count = holds.counts.entry(id).or_default();
+        count.refs += 1;
+        (self.new_ref(id, true, None), !mem::replace(&mut count.is_held, true))
     }
 
     /// A ref that shares the hold on its object if there is one, and takes none.
     pub fn share(self: &Arc<Self>, id: ObjectId) -> Ref {
         if !self.birthplace.is_here() {
-            return self.new_ref(id, false, None, None);
+            return self.new_ref(id, false, None);
         }
         let mut holds = self.holds.lock();
-        let counted = holds.counts.get_mut(&id).map(|count| *count += 1).is_some();
-        self.new_ref(id, counted, self.lists_refs.then(|| holds.list(id)), None)
+        if !holds.counts.contains_key(&id) {
+            holds.borrowed.insert(id);
+        }
+        holds.counts.entry(id).or_default().refs += 1;
+        self.new_ref(id, true, None)
     }
 
     pub fn of_kept(self: &Arc<Self>, id: ObjectId, spec: Arc<Spec>) -> Ref {
-        self.new_ref(id, false, None, Some(spec))
+        self.new_ref(id, false, Some(spec))
     }
 
     /// One more to each object that a worker has any ref to.
     pub fn all_refs(self: &Arc<Self>) -> Vec<Ref> {
-        let mut objects: Vec<_> = self.holds.lock().listed.iter().flatten().copied().collect();
+        let mut objects: Vec<_> =
+            self.holds.lock().counts.iter().filter(|(_, count)| count.refs > 0).map(|(id, _)| *id).collect();
         objects.sort_unstable();
-        objects.dedup();
         objects.into_iter().map(|id| self.share(id)).collect()
+    }
+
+    /// These are part of some code, which holds them whenever it runs. A worker's cache of it must not keep them.
+    pub fn leave_to_code(&self, objects: &[ObjectId]) {
+        let mut holds = self.holds.lock();
+        objects.iter().for_each(|id| _ = holds.borrowed.remove(id));
+    }
+
+    /// Takes over what only steps hold, and returns it. No actor keeps itself alive.
+    pub fn inherit(&self) -> Vec<ObjectId> {
+        let Holds { counts, borrowed, has_inherited, .. } = &mut *self.holds.lock();
+        let mut objects: Vec<_> =
+            mem::take(borrowed).into_iter().filter(|id| self.own_actor.get() != Some(id)).collect();
+        objects.sort_unstable();
+        for id in &objects {
+            let count = counts.get_mut(id).expect("it has a ref");
+            (count.is_held, count.is_unswept, *has_inherited) = (true, true, true);
+        }
+        objects
+    }
+
+    /// Since the last [`Lease::begin_sweep`].
+    pub fn has_inherited(&self) -> bool {
+        self.holds.lock().has_inherited
+    }
+
+    /// Returns whether anything that was inherited since the last time still has a ref.
+    pub fn begin_sweep(&self) -> bool {
+        let Holds { counts, has_inherited, .. } = &mut *self.holds.lock();
+        *has_inherited = false;
+        counts.values_mut().map(|count| usize::from(mem::take(&mut count.is_unswept)) * count.refs).sum::<usize>() > 0
     }
 
     /// All that the node believes it to hold.
     pub fn held(&self) -> Vec<ObjectId> {
-        self.holds.lock().counts.keys().copied().collect()
+        self.holds.lock().counts.iter().filter(|(_, count)| count.is_held).map(|(id, _)| *id).collect()
     }
 
     /// Forgets the objects that have no refs left. Their release must be sent before any later hold.
     pub fn releases(&self) -> Vec<ObjectId> {
         let mut holds = self.holds.lock();
         let mut dropped = mem::take(&mut holds.dropped);
-        dropped.retain(|id| holds.counts.get(id) == Some(&0) && holds.counts.remove(id).is_some());
+        dropped.retain(|id| {
+            holds.counts.get(id).is_some_and(|count| count.refs == 0) && holds.counts.remove(id).is_some()
+        });
         dropped
     }
 }
@@ -144,20 +173,16 @@ impl Drop for Ref {
         if self.is_own_actor {
             self.lease.own_refs.fetch_sub(1, SeqCst);
         }
-        if (!self.counted && self.place.is_none()) || !self.lease.birthplace.is_here() {
+        if !self.counted || !self.lease.birthplace.is_here() {
             return;
         }
         let mut holds = self.lease.holds.lock();
-        if let Some(place) = self.place {
-            holds.listed[place as usize] = None;
-            holds.vacant.push(place);
-        }
-        if !self.counted {
-            return;
-        }
         let count = holds.counts.get_mut(&self.id).expect("a count above zero is never removed");
-        *count -= 1;
-        if *count == 0 {
+        count.refs -= 1;
+        if count.refs == 0 && !count.is_held {
+            holds.counts.remove(&self.id);
+            holds.borrowed.remove(&self.id);
+        } else if count.refs == 0 {
             holds.dropped.push(self.id);
             if holds.dropped.len() == 1 {
                 self.lease.alarm.ring_within(CHORE_DELAY);

@@ -74,7 +74,9 @@ impl Capturer<'_> {
     /// The state has just been captured: in the middle of the thread's step, or else between an actor's calls.
     pub fn begin(self, is_in_step: bool) -> Result<(), Error> {
         let step = self.0.author.contexts.get().step.filter(|_| is_in_step);
-        self.0.author.exchange.open()?.speak().begin_capture(step);
+        let mut state = self.0.author.exchange.open()?;
+        state.inherit_holds();
+        state.speak().begin_capture(step);
         Ok(())
     }
 
@@ -152,6 +154,7 @@ impl Capturer<'_> {
         descriptors.extend(state.former_memories.iter().filter_map(|it| it.upgrade()).flat_map(|it| it.descriptors()));
         let (connection, memory) = local(&state);
         descriptors.extend(connection.descriptors().chain(state.channels.descriptors()));
+        descriptors.extend(state.memories().flat_map(|memory| memory.pipes_to_children()));
         Ok(Holdings { refs: self.0.lease.all_refs(), descriptors, ranges: memory.pin(), memory })
     }
 

@@ -33,6 +33,7 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const INLINE_RESULTS_BYTES: usize = 32 << 20;
 /// ...but for those that take hardly more room than a blob's name would.
 const ALWAYS_INLINE_BYTES: usize = 128;
+const SWEEP_DELAY: Duration = Duration::from_millis(250);
 
 /// The worker's side of a [`Session`].
 #[derive(Clone, Copy)]
@@ -73,6 +74,20 @@ impl Worker<'_> {
                 return Ok(order);
             }
         }
+    }
+
+    /// As [`Worker::next_order`] with no timeout. An idle process makes no garbage, and so would never collect that in
+    /// which its tasks have left refs. So `collect` is called if it has been idle for a moment with such refs.
+    pub fn await_order(self, host: &impl Host, collect: impl Fn()) -> Result<Option<Order>, Error> {
+        if self.0.lease.has_inherited() {
+            if let order @ Some(_) = self.next_order(host, Some(SWEEP_DELAY))? {
+                return Ok(order);
+            }
+            if self.0.lease.begin_sweep() {
+                collect();
+            }
+        }
+        self.next_order(host, None)
     }
 
     /// Continues if the order was a step that has been withdrawn.
@@ -153,6 +168,9 @@ impl Worker<'_> {
         let work_us = if step.is_task { 0 } else { pool.work_of_call_us(session.work(), took_us) };
         pool.bearing.handle_call(took_us, session.is_direct_call(own));
         pool.vigil.handle_finish(pool.bearing.is_sharing());
+        if step.is_task || checkpoint.is_some() {
+            state.inherit_holds();
+        }
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
         let is_plain = results.iter().all(|result| result.as_ref().is_ok_and(|payload| payload.tag == 0));
         state.speak().finish(now, own, finish, blobs, is_plain);
@@ -168,6 +186,9 @@ impl Worker<'_> {
         let State { session, pool, .. } = &mut *state;
         let took = pool.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
         let took_us = pool.work_of_call_us(session.work(), took.as_micros().try_into().unwrap_or(u32::MAX));
+        if value.is_some() {
+            state.inherit_holds();
+        }
         state.speak().checkpoint(value, blobs, took_us, self.0.lease.refers_to_own_actor());
         Ok(())
     }

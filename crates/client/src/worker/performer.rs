@@ -128,6 +128,13 @@ impl Performer<'_> {
         Ok(())
     }
 
+    /// Has the results of the thread's task copied, however cheap they would be to recompute.
+    pub fn report_unrepeatable(self) -> Result<(), Error> {
+        let step = self.0.author.contexts.get().step.ok_or(Error::NoStep)?;
+        self.0.author.exchange.open()?.speak().queue(Some(step), Op::Unrepeatable);
+        Ok(())
+    }
+
     pub fn retire(self) -> Result<(), Error> {
         self.say(Op::Retire)
     }

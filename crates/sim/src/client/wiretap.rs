@@ -166,7 +166,7 @@ fn makes(request: &Request, made: TaskId) -> bool {
 
 /// Whether `indices` is an answer that the wait allows.
 fn answers(indices: &[u32], wait: &Request) -> bool {
-    let Op::Wait { objects, count, timeout, until_error } = &wait.op else { return false };
+    let Op::Wait { objects, count, timeout, until_error, .. } = &wait.op else { return false };
     let is_enough = match indices.len().cmp(&(*count as usize)) {
         Ordering::Less => timeout.is_some() || (*until_error && indices.len() == 1),
         Ordering::Equal => true,

@@ -64,7 +64,7 @@ impl Actors {
             }
             Kind::Actor(_, options) => self.claims.extend(options.name.clone().map(|name| (spec.id.actor(), name.key))),
             Kind::Kill { actor, restart: false } => self.doom(*actor),
-            Kind::Lookup(name) | Kind::LookupOrClaim(name) => {
+            Kind::Lookup(name) => {
                 self.lookups.extend(self.winners.get(name).map(|winners| (spec.id, winners.clone())));
                 self.killed_before.insert(spec.id, self.killed.len());
             }

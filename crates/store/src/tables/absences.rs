@@ -2,14 +2,13 @@
 //!
 //! Such a driver may be dead, or only cut off. Its refs and its actors' state are kept for the retention period, in
 //! case it returns. But its actors and placement groups must not keep the next run of its script waiting. So while they
-//! are idle they are *suspended*: they keep their checkpoints and logs, and give up their workers and resources. And
-//! another program may take their names.
+//! are idle they are *suspended*: they keep their checkpoints and logs, and give up their workers and resources. Their
+//! names stay theirs, since one that another program had taken could never be given back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::Warning;
-use upwell_protocol::{ActorId, CallerId, GroupId, ShardId};
+use upwell_protocol::{CallerId, GroupId, ShardId};
 
 use super::delivery::Delivery;
 use super::job::Job;
@@ -23,7 +22,6 @@ pub struct Absences(BTreeMap<CallerId, Absence>);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Absence {
     groups: BTreeSet<GroupId>,
-    names: BTreeMap<String, ActorId>,
 }
 
 impl Absences {
@@ -46,22 +44,12 @@ impl Absences {
             && job.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
             && !job.indices().rev().any(|index| job.is_open(index))
     }
-
-    /// The absent driver and its actor, if that has a name which another driver's program may take.
-    pub(super) fn holder_of(&self, key: &str, claimant: CallerId) -> Option<(CallerId, ActorId)> {
-        let mut others = self.0.iter().filter(|(driver, _)| **driver != claimant);
-        others.find_map(|(driver, absence)| Some((*driver, *absence.names.get(key)?)))
-    }
 }
 
 /// At the driver's shard.
 pub(super) fn announce(d: &mut Delivery, driver: CallerId, is_absent: bool, shards: Vec<ShardId>) {
     let tables = &*d.tables;
-    let absence = is_absent.then(|| {
-        let names =
-            estates::actors(tables, driver).filter_map(|it| Some((tables.succession.name_of(it)?.to_owned(), it)));
-        Absence { groups: estates::groups(tables, driver).collect(), names: names.collect() }
-    });
+    let absence = is_absent.then(|| Absence { groups: estates::groups(tables, driver).collect() });
     shards.into_iter().for_each(|shard| d.send(shard, Letter::Absence(driver, absence.clone())));
 }
 
@@ -71,18 +59,6 @@ pub(super) fn hear(d: &mut Delivery, driver: CallerId, absence: Option<Absence>)
         None => d.tables.absences.0.remove(&driver),
     };
     d.effects.push(Effect::AbsencesChanged);
-}
-
-/// Frees a name that the claimant is about to ask for, if an absent driver's actor has it.
-pub(super) fn make_way(d: &mut Delivery, key: &str, claimant: CallerId) {
-    let Some((driver, actor)) = d.tables.absences.holder_of(key, claimant) else { return };
-    d.tables.absences.0.entry(driver).and_modify(|absence| _ = absence.names.remove(key));
-    d.send(d.tables.registry, Letter::Unname { actor, key: key.to_owned(), killer: None });
-    let text = format!(
-        "While this driver was out of touch, another program took the name {key:?}. The actor or placement group \
-         that had it can still be used by its handle."
-    );
-    d.send(driver.shard, Letter::Warn(driver, Warning { key: format!("name taken:{key}"), text }));
 }
 
 /// Nobody is left to say that these drivers have returned or gone.

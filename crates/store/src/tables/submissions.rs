@@ -12,7 +12,7 @@ use super::names::Asker;
 use super::objects::{Custody, Marks, Waiter};
 use super::record::{By, Errand, Kill, Letter};
 use super::streams::Stream;
-use super::{Effect, Tables, absences, errands, estates, exclusive, names};
+use super::{Effect, Tables, errands, estates, exclusive, names};
 
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
@@ -33,9 +33,6 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         Kind::Actor(_, options) => {
             if !options.detached {
                 estates::note_making(d, by, &spec, options.group.is_some());
-            }
-            if let Some(name) = &options.name {
-                absences::make_way(d, &name.key, spec.driver);
             }
             let claim = options.name.clone().map(|name| Letter::Claim { actor: id.actor(), name });
             // First, since the registry may be this shard, and answer at once.
@@ -72,10 +69,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             tables.expectations.expect(id, Leg { from: tables.shard, to: driver.shard, hops: 0 });
             d.send(driver.shard, Letter::ListWarnings { task: id, driver });
         }
-        Kind::LookupOrClaim(key) if tables.absences.holder_of(key, spec.driver).is_some() => {
-            d.answer(id, Failure::NameUnknown(key.clone()).into());
-        }
-        Kind::Lookup(key) | Kind::LookupOrClaim(key) => look_up(d, id, key),
+        Kind::Lookup(key) => look_up(d, id, key),
     }
 }
 

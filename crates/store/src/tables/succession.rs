@@ -37,10 +37,6 @@ impl Succession {
         self.won.keys().copied()
     }
 
-    pub fn name_of(&self, actor: ActorId) -> Option<&str> {
-        self.won.get(&actor).map(|name| &name.key[..])
-    }
-
     pub fn defer(&mut self, question: Letter) {
         self.questions.push(question);
     }

@@ -12,6 +12,8 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
+from upwell._futures import SureCondition
+
 
 def _reduce_lock(lock: Any) -> tuple[Any, ...]:
     """It has no owner: one call may take it, and leave it for another to release."""
@@ -64,6 +66,7 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
     _thread.LockType: _reduce_lock,
     _thread.RLock: _reduce_reentrant_lock,
     threading.Condition: _reduce_condition,
+    SureCondition: _reduce_condition,
     queue.SimpleQueue: _reduce_simple_queue,
     threading.local: _reduce_local,
 }

@@ -23,7 +23,7 @@ _ENTRIES = {
         ("_worker/serving.py", "_run"),
         ("_worker/actors.py", "construct"),
         ("_worker/performance.py", "perform"),
-        ("_worker/performance.py", "__anext__"),
+        ("_worker/performance.py", "take"),
         ("_script.py", "_execute"),
     )
 }

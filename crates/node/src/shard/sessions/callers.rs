@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use upwell_protocol::session::{Op, PutKind, Request};
-use upwell_protocol::{Blob, CallerId, Duration, Lsn, Map, ObjectId, SessionId, Time};
+use upwell_protocol::{Blob, CallerId, Duration, Lsn, Map, ObjectId, SessionId, TaskId, Time};
 
 use crate::shard::log::ProvisionalBlobs;
 
@@ -34,6 +34,8 @@ pub(crate) struct Caller {
     pub closed: Option<bool>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,
+    /// The last of its tasks whose results lineage would not be sure to bring back.
+    pub unrepeatable: Option<TaskId>,
 }
 
 impl Caller {
@@ -55,6 +57,7 @@ impl Caller {
             backlog: VecDeque::new(),
             closed: None,
             short_since: None,
+            unrepeatable: None,
         }
     }
 }

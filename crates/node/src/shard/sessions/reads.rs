@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::session::{Reply, VALUES_PER_REPLY, is_race};
+use upwell_protocol::session::{FETCH_ALLOWANCE, Reply, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{Digest, Duration, Lsn, ObjectId, SessionId, TaskId, Time, Value, codec, earliest};
 use upwell_store::tables::{Answer, Objects, Record};
 use xxhash_rust::xxh3::xxh3_128;
@@ -57,8 +57,8 @@ pub(crate) struct Reader {
 enum Kind {
     /// The objects before `sealed` are sealed.
     Get { sealed: usize },
-    /// Ends once `lacking` more objects are sealed.
-    Wait { lacking: usize, timeout_at: Option<Time>, outcome: Outcome },
+    /// Ends once `lacking` more objects are sealed. With `fetch_until`, their blobs must be here by then too.
+    Wait { lacking: usize, timeout_at: Option<Time>, fetch_until: Option<Time>, outcome: Outcome },
     /// Ends once fewer submissions are unfinished.
     Room { below: u64, timeout_at: Time },
 }
@@ -68,8 +68,19 @@ enum Outcome {
     First { count: usize, question: Option<Question<'static>> },
     /// All, or else one that is an error, or else none.
     AllOrError { question: Option<Question<'static>> },
+    /// None, since their blobs did not come in time.
+    Late { question: Option<Question<'static>> },
     /// As an earlier attempt chose. The read's objects are just the chosen ones.
     Replayed(Vec<u32>),
+}
+
+impl Outcome {
+    /// Makes the answer that none is ready.
+    fn give_up(&mut self) {
+        if let Outcome::First { question, .. } | Outcome::AllOrError { question } = *self {
+            *self = Outcome::Late { question };
+        }
+    }
 }
 
 impl Read {
@@ -107,7 +118,7 @@ impl Reads {
         reader: Reader,
         wait: Wait,
     ) {
-        let Wait { mut objects, mut count, mut timeout, until_error } = wait;
+        let Wait { mut objects, mut count, mut timeout, until_error, fetches } = wait;
         count = count.min(objects.len());
         let is_choice = reader.task.is_some() && (count < objects.len() || timeout.is_some() || until_error);
         let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
@@ -135,9 +146,12 @@ impl Reads {
             pending.into_iter().for_each(|object| ledger.park(object, Waiter::Read(id)));
         }
         let timeout_at = timeout.map(|timeout| cx.now + timeout);
+        let fetch_until = timeout_at.filter(|_| fetches).map(|at| at.max(cx.now + FETCH_ALLOWANCE));
         self.timeouts.extend(timeout_at.map(|at| (at, id)));
-        self.open
-            .insert(id, Read { objects, reader, blocked: false, kind: Kind::Wait { lacking, timeout_at, outcome } });
+        self.open.insert(
+            id,
+            Read { objects, reader, blocked: false, kind: Kind::Wait { lacking, timeout_at, fetch_until, outcome } },
+        );
         self.advance(cx, ledger, executor, id);
     }
 
@@ -202,6 +216,17 @@ impl Reads {
                     Err(Lack::Save) => return *sealed = read.objects.len(),
                 }
             }
+            Kind::Wait { lacking: 0, timeout_at, fetch_until: Some(until), outcome }
+                if !are_blobs_here(cx, ledger, id, &read.objects) =>
+            {
+                if *until <= cx.now {
+                    outcome.give_up();
+                    answer_wait(cx, ledger, executor, id, read);
+                    return self.close(cx.now, ledger, executor, id);
+                }
+                timeout_at.replace(*until).into_iter().for_each(|at| _ = self.timeouts.remove(&(at, id)));
+                self.timeouts.insert((*until, id));
+            }
             Kind::Wait { lacking, timeout_at, .. } if *lacking == 0 || timeout_at.is_some_and(|at| at <= cx.now) => {
                 answer_wait(cx, ledger, executor, id, read);
                 return self.close(cx.now, ledger, executor, id);
@@ -229,6 +254,7 @@ impl Reads {
         match read.kind {
             // It lacks no more than a blob or a save.
             Kind::Get { sealed } if sealed == read.objects.len() => return,
+            Kind::Wait { lacking: 0, .. } => return,
             Kind::Get { .. } => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
             Kind::Wait { .. } | Kind::Room { .. } => answer_wait(cx, ledger, executor, id, read),
         }
@@ -324,6 +350,7 @@ pub(crate) struct Wait {
     pub count: usize,
     pub timeout: Option<Duration>,
     pub until_error: bool,
+    pub fetches: bool,
 }
 
 /// What a history knows a wait by.
@@ -342,6 +369,13 @@ fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(O
     within_limit.collect()
 }
 
+/// If not, they are fetched, and the read is retried.
+fn are_blobs_here(cx: &mut Context, ledger: &mut Ledger, id: ReadId, objects: &[ObjectId]) -> bool {
+    let values = objects.iter().filter_map(|object| Some(ledger.tables().objects().value(*object)?.0));
+    let large = values.filter(|value| value.blob().is_some()).cloned().collect();
+    ledger.fetch(cx, Waiter::Read(id), large).is_ok()
+}
+
 fn all_or_error(table: &Objects, objects: &[ObjectId]) -> Vec<u32> {
     let indices = 0..objects.len() as u32;
     match objects.iter().any(|id| table.is_pending(*id)) {
@@ -356,6 +390,7 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
     let mut lsn = attempt.as_ref().filter(|attempt| attempt.replaying).map(|attempt| attempt.began).unwrap_or_default();
     let (indices, question) = match outcome {
         Outcome::Replayed(indices) => (indices.clone(), None),
+        Outcome::Late { question } => (Vec::new(), *question),
         Outcome::AllOrError { question } => {
             let indices = all_or_error(ledger.tables().objects(), &read.objects);
             let chosen = indices.iter().map(|index| read.objects[*index as usize]);

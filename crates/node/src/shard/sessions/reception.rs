@@ -146,6 +146,9 @@ impl Reception<'_> {
                 let number = request.number;
                 return self.refuse(cx, session, number, &invalid);
             }
+            if let Op::Unrepeatable = request.op {
+                caller.unrepeatable = request.within;
+            }
             let blobs = blobs_of(request);
             let objects = ledger.tables().objects();
             if blobs.iter().any(|blob| !cx.blobs.is_present(*blob) && !objects.contains(blob.object())) {
@@ -155,9 +158,10 @@ impl Reception<'_> {
             if let Op::Finish(finish) = &mut request.op
                 && !blobs.is_empty()
                 && !executor.is_draining
+                && caller.unrepeatable != request.within
                 && let Some(attempt) = executor.attempt(session, request.within)
             {
-                price(ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
+                price(cx.view, ledger, attempt.step, cx.now - attempt.started_at, &mut finish.results);
             }
             let refusal = match if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.desk, session, caller) }
             {

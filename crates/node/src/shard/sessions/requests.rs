@@ -159,6 +159,7 @@ impl Desk<'_> {
             Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
             Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
+            Op::Unrepeatable => {}
             Op::Flush | Op::Saw(_) => {}
 
             Op::Get(objects) => {
@@ -175,7 +176,7 @@ impl Desk<'_> {
                 let sight = if reader.sight.is_ahead() { reader.sight } else { offered.unwrap_or(sight) };
                 self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
             }
-            Op::Wait { objects, count, timeout, until_error } => {
+            Op::Wait { objects, count, timeout, until_error, fetches } => {
                 self.hold_strays(cx, by, &objects);
                 let sight = self.sight_ahead(asker).unwrap_or(reader.sight);
                 self.reads.wait(
@@ -184,7 +185,7 @@ impl Desk<'_> {
                     self.executor,
                     id,
                     Reader { sight, ..reader },
-                    Wait { objects, count: count as usize, timeout, until_error },
+                    Wait { objects, count: count as usize, timeout, until_error, fetches },
                 );
             }
             Op::AwaitRoom { below } => {
@@ -364,7 +365,7 @@ impl Desk<'_> {
                 self.executor.redone.insert(asker.id.session, proposed);
             }
         }
-        if matches!(spec.kind, Kind::Lookup(_) | Kind::LookupOrClaim(_)) {
+        if matches!(spec.kind, Kind::Lookup(_)) {
             name_route::review(cx, self.ledger);
         }
         let asked = spec.clone();

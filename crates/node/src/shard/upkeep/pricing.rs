@@ -1,6 +1,6 @@
 //! Decides which large results need no copies, because running their task again is cheap enough.
 
-use upwell_protocol::{Body, Duration, Spec, Value};
+use upwell_protocol::{Body, Duration, Spec, Value, View};
 use upwell_scheduler::Mobility;
 use upwell_store::tables::{Job, Objects, StepId};
 
@@ -19,20 +19,23 @@ pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
 }
 
 /// Marks the large results that lineage can bring back cheaply enough, which are then not copied.
-pub(crate) fn price(ledger: &Ledger, step: StepId, took: Duration, results: &mut [Value]) {
+pub(crate) fn price(view: &View, ledger: &Ledger, step: StepId, took: Duration, results: &mut [Value]) {
     let tables = ledger.tables();
-    // A task that may run on one node only could not run again once that node is gone.
+    // A re-run can do without a core. Anything else that it needed might be gone, or taken for good, by then.
     let is_free = |job: &Job| {
         job.actor.is_none()
             && job.spec().extras.is_none()
+            && job.demand().resources.other.is_empty()
             && job.demand().terms.allow_any_node()
             && mobility_of(job, ledger.shard) != Mobility::Pinned
     };
-    let can_rerun = tables.job(step.job).is_some_and(is_free);
+    let has_other_node = || view.working_nodes().filter(|node| node.takes_work()).nth(1).is_some();
+    let can_rerun = tables.job(step.job).is_some_and(is_free) && has_other_node();
     // Running a step that has a history again would need that history, which ends with the step.
     let step = tables.step(step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
     let Some(step) = step else { return };
-    for value in results {
+    // An error says where and when it was raised.
+    for value in results.iter_mut().filter(|value| !value.is_error) {
         let Body::Blob(blob) = &mut value.body else { continue };
         let cost = took + REBUILD_OVERHEAD + cost_of_inputs(tables.objects(), &step.spec);
         if cost <= REBUILD_BUDGET && !tables.objects().contains(blob.id.object()) {

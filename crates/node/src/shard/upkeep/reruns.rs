@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{BlobId, CallerId, Duration, Map, PlacementMessage, ShardId, Spec, TaskId, Time};
+use upwell_protocol::{
+    BlobId, CallerId, Duration, Kind, Map, PlacementMessage, Resources, ShardId, Spec, TaskId, Time,
+};
 use upwell_scheduler::{LaneLimits, RecoveryLane, Schedulers};
 use upwell_store::tables::{By, Custody, Record};
 
@@ -75,7 +77,12 @@ impl Reruns {
             let cost = whole_cost.saturating_sub(cost_of_inputs(objects, recipe)).max(REBUILD_OVERHEAD);
             self.lane.charge(cx.now, cost, limits(cx, ledger.shard));
             self.last_id.position += 1;
-            let spec = Arc::new(Spec { id: self.last_id, ..(**recipe).clone() });
+            let mut spec = Spec { id: self.last_id, ..(**recipe).clone() };
+            // Actors may hold every core for good. It is brief, and the lane has rationed it already.
+            if let Kind::Task(demand) = &mut spec.kind {
+                demand.resources = Resources::default();
+            }
+            let spec = Arc::new(spec);
             rerun.spec = Some(spec.clone());
             ledger.commit(cx, Record::Submit { by: by(self.last_id.caller), spec });
         }

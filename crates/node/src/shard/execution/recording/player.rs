@@ -130,7 +130,7 @@ impl Player {
                 self.make(number, within, id, digest, "put");
             }
             Op::Get(objects) => self.get(number, within, objects),
-            Op::Wait { objects, count, timeout, until_error } => {
+            Op::Wait { objects, count, timeout, until_error, .. } => {
                 let count = objects.len().min(count as usize);
                 let is_choice = count < objects.len() || timeout.is_some() || until_error;
                 self.wait(number, within.filter(|_| is_choice), &objects, count, until_error);

@@ -1,0 +1,19 @@
+# C1: a large declared result had no copy, and could not always be made again
+
+**How it showed.** After one death, `get` hung if only the dead node had the task's resource, or if actors had since taken every
+core. If the task's module had been edited, a value that had been read raised `NondeterminismError`.
+
+**Cause.** The copy was skipped for any cheap declared task, without asking whether a re-run could be placed or would run the same
+code.
+
+**Fix.** Lineage stays, for what it can cover. A result is copied if its task needs anything but cores, if no second node takes
+work, if it is an error, if it has a class that the task defined (C10), or if its worker has loaded any module that is not
+installed. A re-run asks for no core: it is brief, and the recovery lane has rationed it already.
+
+**Tests.** `tests/bugs/calls/uncopied_result_*.py`. `tests/test_lineage.py` shows that the rest is still recomputed.
+
+**Cost.** A program that imports its own modules in its tasks now has all large results copied. That includes `benchmarks/fleet`,
+whose earlier figures for recomputing were taken before this. Re-runs may oversubscribe the node that took the shard over. Neither
+was measured. Protocol: `Op::Unrepeatable`.
+
+**What is left.** Installed packages are trusted to stay as they are, and to agree between machines, while a value is held.

@@ -1,0 +1,15 @@
+# C2: a ref or a handle expired while a worker still had it
+
+**How it showed.** A task kept a `put` or an actor in a global, and the next task there got `ObjectExpiredError` or
+`ActorDiedError`. A living actor lost each ref that its checkpoint left out.
+
+**Cause.** Only the step held what it made or read, and that hold ended with the task or at the next checkpoint.
+
+**Fix.** The lease counts every ref in the process. Before a task finishes or a checkpoint is sent, it takes a hold on each that
+is still there. Two kinds are left out: an actor's own handle, and what came inside code, which holds it whenever it runs. Since
+garbage now holds things too, a worker that falls idle with such holds collects it.
+
+**Tests.** `tests/bugs/calls/ref_cached_in_worker_expires.py`, `actor_cached_in_worker_dies.py`,
+`ref_left_out_of_checkpoint_expires.py`, and `test_a_handle_in_a_finished_tasks_garbage_does_not_keep_its_actor`.
+
+**Cost.** A task that has refs inside its arguments or results logs a hold and a release more. Not measured.

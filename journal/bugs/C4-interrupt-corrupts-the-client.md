@@ -1,0 +1,18 @@
+# C4: Ctrl-C or `cancel` corrupted the client's own state
+
+**How it showed.** After an interrupt in `batch()`, every later `remote()` returned unsaved. After one in `ref.future()`, no
+future of that process completed.
+
+**Cause.** `KeyboardInterrupt` can land between any two instructions: after a batch was opened and before its `try`, between
+asking for a value and noting the ticket, and inside `Condition.__enter__`, which is Python.
+
+**Fix.** A batch is a native context manager. The futures' locks are entered by native code, an unknown ticket is passed over, the
+thread marks itself as running, and no callback can end it.
+
+**Tests.** `tests/bugs/calls/interrupt_leaves_batch_open.py`, `interrupt_breaks_later_futures.py`,
+`cancel_breaks_later_futures.py`.
+
+**Cost.** One more lock is made for each future. Not measured.
+
+**What is left.** An actor whose threads take turns wraps the two ends of a batch in Python. Such threads are not sent
+`KeyboardInterrupt` from a keyboard.

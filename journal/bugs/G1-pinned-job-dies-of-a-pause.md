@@ -1,0 +1,20 @@
+# G1: a pause of over ten seconds killed what was pinned to that node
+
+**How it showed.** A detached actor with `soft=False` was dead for good after its machine had frozen for 16 s. A task that pinned
+its subtasks to its own node failed when it was run again elsewhere.
+
+**Cause.** The placer failed a pinned job ten seconds after its node was last alive.
+
+**Fix.** Such a job waits, with a warning, until the node returns or `upwell forget` is run. A child that a job pins to its own
+`get_node_id()` is placed as with `soft=True`, unless that job is pinned itself. An actor with `recovery="restart"` still fails
+after ten seconds, since it has no state to keep and its library is waiting to hear.
+
+**Tests.** `tests/bugs/extras/pinned_actor_dies_of_a_pause.py`, `task_pins_children_to_its_node.py`, and the simulator's chain
+that is pinned to a dead node, which used to require the failure.
+
+The simulator's random workloads pin some tasks to machines that are then destroyed or cut off. Its operator now forgets those, and no others.
+
+**Cost.** Work that is pinned to a machine that never returns waits for an operator, where Ray fails it.
+
+**What is left.** The child and its parent are placed again separately, and may then be on different nodes. An ID that reached the
+job in another way, such as from `nodes()` or a checkpoint, pins for good.
