@@ -16,7 +16,7 @@ from support import unreplayable
 
 def drill(source):
     done = run_upwell("run", "--drill", "--cpus", 2, "-c", PREAMBLE + textwrap.dedent(source))
-    rows = re.findall(r"^  (\w+) +(exact|not exercised|[A-Z]+) +(.*)", done.stderr, re.MULTILINE)
+    rows = re.findall(r"^  (\w+) +(exact|not compared|not exercised|[A-Z]+) +(.*)", done.stderr, re.MULTILINE)
     return done, {subject: (word, reason) for subject, word, reason in rows}
 
 
@@ -44,7 +44,8 @@ def test_a_sound_program_passes_and_what_was_not_exercised_is_named():
         print(ray.get(fill.remote(Log.remote())))
     """)
     assert (done.returncode, done.stdout) == (0, "[0, 1, 2]\n"), done.stderr
-    assert verdicts["fill"] == ("exact", "1 of its workers and 1 of its nodes died")
+    assert verdicts["fill"][0] == "not compared"  # It is not declared, so it may give another result.
+    assert verdicts["fill"][1].startswith("1 of its workers and 1 of its nodes died")
     assert (verdicts["Log"][0], verdicts["Idle"][0]) == ("exact", "not exercised")
 
 

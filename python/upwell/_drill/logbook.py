@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 
 
 class Entry(NamedTuple):
-    what: Literal["seen", "spared", "killed", "exact", "differed"]
+    what: Literal["seen", "spared", "killed", "exact", "uncompared", "differed"]
     subject: str
     """The name of a function or a class."""
     driver: str

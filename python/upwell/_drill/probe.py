@@ -94,8 +94,7 @@ class Probe:
         self._note("seen", run.label, run)
         if (before := self._logbook.read(run.id)) is not None:
             self._logbook.discard(run.id)
-            found = difference(before, _claimed(run, results)) if before else None
-            self._write("differed" if found else "exact", run.label, run, found or "")
+            self._compare(run.label, run, before, _claimed(run, results))
         while (number := self._next_round.get(run.label, 0)) < len(_TASK_ROUNDS):
             if (kills_node := _TASK_ROUNDS[number].kills_node or not run.may_crash) and self._shelters_anyone():
                 return
@@ -110,8 +109,7 @@ class Probe:
             return
         if self._calls == 0 and (before := self._logbook.read(actor.id)) is not None:
             self._logbook.discard(actor.id)
-            found = difference(before, _look_into(actor)) if before else None
-            self._write("differed" if found else "exact", subject, run, found or "")
+            self._compare(subject, run, before, _look_into(actor))
         while (due := self._due(subject)) and self._calls >= due[0].calls:
             if (kills_node := due[0].kills_node or not run.may_crash) and self._shelters_anyone():
                 break
@@ -120,6 +118,12 @@ class Probe:
             if self._logbook.claim(subject, number):
                 self._die(subject, run, actor.id, _look_into(actor), kills_node)
         self._calls += 1
+
+    def _compare(self, subject: str, run: Run, before: dict[str, Likeness], after: dict[str, Likeness]) -> None:
+        if not before or not after:
+            return self._write("uncompared", subject, run)
+        found = difference(before, after)
+        self._write("differed" if found else "exact", subject, run, found or "")
 
     def _shelters_anyone(self) -> bool:
         """Whether this node has had an actor that asked not to be recovered."""

@@ -34,11 +34,15 @@ def _verdict(subject: str, entries: list[Entry], divergence: str | None, program
     counts = collections.Counter(entry.what for entry in entries)
     if found := next((entry.detail for entry in entries if entry.what == "differed"), divergence):
         return Verdict(subject, "DIFFERED", found)
-    if counts["killed"] > counts["exact"] and program_failed:
+    if counts["killed"] > counts["exact"] + counts["uncompared"] and program_failed:
         return Verdict(subject, "LOST", "it was killed, and the program failed before it was seen again")
+    deaths = collections.Counter(entry.detail for entry in entries if entry.what == "killed")
+    died = f"{deaths['worker']} of its workers and {deaths['node']} of its nodes died"
+    if counts["uncompared"]:
+        compared = f"only {counts['exact']} of its recoveries" if counts["exact"] else "no result or state"
+        return Verdict(subject, "not compared", f"{died}; it came back, but {compared} could be compared")
     if counts["exact"]:
-        deaths = collections.Counter(entry.detail for entry in entries if entry.what == "killed")
-        return Verdict(subject, "exact", f"{deaths['worker']} of its workers and {deaths['node']} of its nodes died")
+        return Verdict(subject, "exact", died)
     if counts["spared"]:
         return Verdict(subject, "not exercised", 'it has recovery="restart"')
     if counts["killed"]:

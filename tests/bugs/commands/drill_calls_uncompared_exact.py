@@ -1,4 +1,4 @@
-# Bug O8: open.
+# Bug O8: fixed.
 """Two actors draw noise from C code, so a replay changes their state. One is async and one has a thread, so `upwell
 run --drill` compares nothing of them, reports "exact" and exits with 0. It must not say that of an actor whose state
 came back different."""
