@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 const MAX_CONNECTIONS: usize = 64;
 /// The thread of a connection that is pushed out lives on until it has its answer.
 const MAX_THREADS: usize = 4 * MAX_CONNECTIONS;
+const BACKLOG: libc::c_int = 4096;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -55,12 +57,30 @@ impl Response {
     pub fn text(status: u16, text: impl ToString) -> Self {
         Response { status, content_type: "text/plain", body: text.to_string() + "\n" }
     }
+
+    fn encode(&self) -> String {
+        let Response { status, content_type, body } = self;
+        let head = format!(
+            "HTTP/1.1 {status} \r\nContent-Type: {content_type}; charset=utf-8\r\nContent-Length: {}\r\n\
+         Content-Security-Policy: {POLICY}\r\nX-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n\
+         Connection: close\r\n\r\n",
+            body.len()
+        );
+        head + body
+    }
 }
 
-pub(crate) fn serve(listener: TcpListener, answer: impl Fn(Request) -> Response + Send + Sync + 'static) -> ! {
-    let (answer, mut open) = (Arc::new(answer), VecDeque::new());
+/// `quick` answers what any stranger may ask, at once and with no thread, so that no flood pushes such a request out.
+pub(crate) fn serve(
+    listener: TcpListener,
+    quick: impl Fn(&Request) -> Option<Response>,
+    answer: impl Fn(Request) -> Response + Send + Sync + 'static,
+) -> ! {
+    await_requests_in_kernel(&listener);
+    let (answer, mut open, mut buffer) = (Arc::new(answer), VecDeque::new(), vec![0; MAX_REQUEST_BYTES]);
     loop {
         match listener.accept() {
+            Ok((stream, _)) if answer_at_once(&stream, &mut buffer, &quick).is_some() => {}
             Ok((stream, _)) if Arc::strong_count(&answer) <= MAX_THREADS => {
                 let (answer, stream) = (answer.clone(), Arc::new(stream));
                 make_room(&mut open);
@@ -74,6 +94,28 @@ pub(crate) fn serve(listener: TcpListener, answer: impl Fn(Request) -> Response 
     }
 }
 
+/// So a connection is accepted with its first bytes, which are all of a probe's request.
+fn await_requests_in_kernel(listener: &TcpListener) {
+    let (socket, seconds) = (listener.as_raw_fd(), PATIENCE.as_secs() as libc::c_int);
+    let (value, size) = ((&raw const seconds).cast(), size_of_val(&seconds) as libc::socklen_t);
+    // SAFETY: the socket is open, and the value has the size that is given.
+    unsafe {
+        libc::setsockopt(socket, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, value, size);
+        libc::listen(socket, BACKLOG);
+    }
+}
+
+fn answer_at_once(
+    mut stream: &TcpStream,
+    buffer: &mut [u8],
+    quick: impl Fn(&Request) -> Option<Response>,
+) -> Option<()> {
+    let count = stream.set_nonblocking(true).and_then(|()| stream.peek(buffer)).ok()?;
+    let response = quick(&Request::parse(&buffer[..count]).ok()??)?;
+    _ = stream.read(buffer).and_then(|_| stream.write_all(response.encode().as_bytes()));
+    Some(())
+}
+
 fn make_room(open: &mut VecDeque<Weak<TcpStream>>) {
     open.retain(|stream| stream.strong_count() > 0);
     if open.len() >= MAX_CONNECTIONS
@@ -85,7 +127,8 @@ fn make_room(open: &mut VecDeque<Weak<TcpStream>>) {
 
 fn converse(mut stream: &TcpStream, answer: &impl Fn(Request) -> Response) -> io::Result<()> {
     let (mut buffer, mut filled, began) = (vec![0; MAX_REQUEST_BYTES], 0, Instant::now());
-    let Response { status, content_type, body } = loop {
+    stream.set_nonblocking(false)?;
+    let response = loop {
         stream.set_read_timeout(Some(PATIENCE.checked_sub(began.elapsed()).ok_or(io::ErrorKind::TimedOut)?))?;
         match stream.read(&mut buffer[filled..])? {
             0 => return Ok(()),
@@ -98,13 +141,7 @@ fn converse(mut stream: &TcpStream, answer: &impl Fn(Request) -> Response) -> io
         }
     };
     stream.set_write_timeout(Some(PATIENCE))?;
-    let head = format!(
-        "HTTP/1.1 {status} \r\nContent-Type: {content_type}; charset=utf-8\r\nContent-Length: {}\r\n\
-         Content-Security-Policy: {POLICY}\r\nX-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n\
-         Connection: close\r\n\r\n",
-        body.len()
-    );
-    stream.write_all((head + &body).as_bytes())
+    stream.write_all(response.encode().as_bytes())
 }
 
 #[cfg(test)]
@@ -115,9 +152,12 @@ mod tests {
     fn idle_connections_cannot_keep_a_probe_out() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        thread::spawn(move || serve(listener, |_| Response::text(200, "ok")));
+        thread::spawn(move || serve(listener, |_| None, |_| Response::text(200, "ok")));
 
-        let _idle: Vec<_> = (0..MAX_CONNECTIONS + 10).map(|_| TcpStream::connect(address).unwrap()).collect();
+        let _idle: Vec<_> = (0..MAX_CONNECTIONS + 10)
+            .map(|_| TcpStream::connect(address).unwrap())
+            .inspect(|mut stream| stream.write_all(b"G").unwrap())
+            .collect();
         let (mut probe, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
         probe.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
         probe.read_to_string(&mut answer).unwrap();

@@ -1,7 +1,7 @@
 //! What is served over HTTP. The page itself holds no data, and all that it asks for needs the cluster's token.
 
 use std::net::{SocketAddr, TcpListener};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use subtle::ConstantTimeEq;
@@ -13,6 +13,8 @@ use crate::{Error, Line, Monitor, Sighting, explain, metrics};
 
 /// Any number of pages share one round in this long. With no page open, no node is asked anything.
 const FRESH: Duration = Duration::from_millis(900);
+/// Any number of probes share one answer of the node's in this long.
+const PROBE_FRESH: Duration = Duration::from_millis(50);
 
 const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html", include_str!("../web/index.html")),
@@ -30,8 +32,12 @@ pub struct Site {
     key: Key,
     /// The Unix socket of the node that is serving, if one is.
     socket: Option<String>,
+    own: Mutex<Option<(Instant, Answer)>>,
     watch: Mutex<Watch>,
 }
+
+/// What the node that is serving says of itself.
+type Answer = Arc<Result<Sighting, Error>>;
 
 struct Watch {
     monitor: Monitor,
@@ -48,28 +54,32 @@ fn json(body: Result<String, Error>) -> Response {
 impl Site {
     pub fn new(endpoints: Vec<SocketAddr>, key: Key, socket: Option<String>) -> Self {
         let watch = Watch { monitor: Monitor::new(Line::new(endpoints.clone(), &key)), latest: None };
-        Site { endpoints, key, socket, watch: watch.into() }
+        Site { endpoints, key, socket, own: Mutex::default(), watch: watch.into() }
     }
 
     pub fn serve(self, listener: TcpListener) -> ! {
-        http::serve(listener, move |request| self.answer(request))
+        let site = Arc::new(self);
+        let quick =
+            |request: &Request| matches!(request.path, "/healthz" | "/readyz").then(|| site.probe(request.path))?;
+        let shared = Arc::clone(&site);
+        http::serve(listener, quick, move |request| shared.answer(request))
     }
 
     fn answer(&self, Request { path, bearer }: Request) -> Response {
         if let Some((_, content_type, body)) = FILES.iter().find(|(name, ..)| *name == path) {
             return Response { status: 200, content_type, body: body.to_string() };
         }
-        match (path, path.strip_prefix("/api/explain/").map(str::parse), &self.socket) {
-            ("/healthz" | "/readyz" | "/metrics", _, Some(socket)) => probe(path, socket),
+        match (path, path.strip_prefix("/api/explain/").map(str::parse)) {
+            ("/healthz" | "/readyz" | "/metrics", _) if let Some(response) = self.probe(path) => response,
             _ if !bool::from(bearer.ct_eq(self.key.token().as_bytes())) => {
                 Response::text(401, "This needs the cluster's token. Open the link that `upwell dashboard` prints.")
             }
-            ("/api/snapshot", ..) => json(self.snapshot()),
-            (_, Some(Ok(id)), _) => {
+            ("/api/snapshot", _) => json(self.snapshot()),
+            (_, Some(Ok(id))) => {
                 let explanation = explain(&mut Line::new(self.endpoints.clone(), &self.key), id);
                 json(explanation.map(|it| serde_json::json!(it).to_string()))
             }
-            (_, Some(Err(error)), _) => Response::text(400, error),
+            (_, Some(Err(error))) => Response::text(400, error),
             _ => Response::text(404, "There is no such page."),
         }
     }
@@ -82,16 +92,29 @@ impl Site {
         let text = serde_json::to_string(&monitor.refresh()?).expect("it has no maps, whose keys might not be text");
         Ok(latest.insert((Instant::now(), text)).1.clone())
     }
-}
 
-/// These go through the node's own loop, so they fail if that is stuck.
-fn probe(path: &str, socket: &str) -> Response {
-    match (path, Sighting::local(socket, &Query::default())) {
-        (_, Err(error)) => Response::text(503, format_args!("The node does not answer: {error}")),
-        ("/metrics", Ok(it)) => {
-            Response { status: 200, content_type: "text/plain; version=0.0.4", body: metrics::render(&it.seen) }
-        }
-        ("/readyz", Ok(it)) if !it.seen.status.ready => Response::text(503, "It is joining, draining or not saving."),
-        _ => Response::text(200, "ok"),
+    /// These go through the node's own loop, so they fail if that is stuck. `None` if no node is serving.
+    fn probe(&self, path: &str) -> Option<Response> {
+        let socket = self.socket.as_ref()?;
+        let mut own = self.own.lock().unwrap_or_else(PoisonError::into_inner);
+        own.take_if(|(at, _)| at.elapsed() > PROBE_FRESH);
+        let sighting = own
+            .get_or_insert_with(|| {
+                let sighting = Arc::new(Sighting::local(socket, &Query::default()));
+                (Instant::now(), sighting)
+            })
+            .1
+            .clone();
+        drop(own);
+        Some(match (path, &*sighting) {
+            (_, Err(error)) => Response::text(503, format_args!("The node does not answer: {error}")),
+            ("/metrics", Ok(it)) => {
+                Response { status: 200, content_type: "text/plain; version=0.0.4", body: metrics::render(&it.seen) }
+            }
+            ("/readyz", Ok(it)) if !it.seen.status.ready => {
+                Response::text(503, "It is joining, draining or not saving.")
+            }
+            _ => Response::text(200, "ok"),
+        })
     }
 }

@@ -1,4 +1,4 @@
-# Bug X6: open.
+# Bug X6: fixed.
 """A stranger with no token asks a node's `--http` port for /healthz in a loop. Real probes are then hung up on, and
 six such in a row have Kubernetes kill a healthy node. Nearly every probe should get its 200."""
 
