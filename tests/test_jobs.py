@@ -1,10 +1,14 @@
 """Scripts that are submitted as jobs."""
 
+import gzip
 import os
 import signal
 import textwrap
 
+import pytest
+
 from support import is_running, run_upwell, until
+from upwell._script_output import Ending, Follower
 
 
 def write(path, source):
@@ -94,3 +98,87 @@ def test_a_job_outlives_the_node_that_it_was_submitted_at_and_the_one_that_it_ra
     (tmp_path / "gate").touch()
     assert own_cluster.command("wait", job) == "1285\n"
     assert len((tmp_path / "runs").read_text()) == 10
+
+
+PRELUDE = """
+    import atexit, ctypes, gzip, io, multiprocessing, os, subprocess, sys, threading, time, upwell
+    square = upwell.remote(lambda number: number * number)
+"""
+ENDINGS = {
+    "finalisers": """
+        class Last:
+            def __del__(self):
+                print(WORD, os.sep)
+
+        last, WORD = Last(), "bye"
+        atexit.register(lambda: print(upwell.get(square.remote(3))))
+    """,
+    "own stream": "sys.stdout = io.TextIOWrapper(sys.stdout.buffer)\nprint('buffered')",
+    "closed stream": "print('first')\nsys.stdout.close()",
+    "stream opened by name": "print('first', flush=True)\nos.system('echo second > /dev/stdout')",
+    "excepthook": "sys.excepthook = lambda kind, *_: print(kind.__name__) or sys.exit(7)\n1 / 0",
+    "_exit": "atexit.register(print, 'never')\nprint('once', flush=True)\nos._exit(3)",
+    "_exit in a thread": "threading.Timer(0.1, os._exit, [4]).start()\ntime.sleep(600)",
+    "exec": "os.execvp('sh', ['sh', '-c', 'echo replaced; exit 6'])",
+    "fork": "if os.fork() == 0:\n    sys.exit(9)\nprint(os.waitstatus_to_exitcode(os.wait()[1]))",
+    "pool": "pool = multiprocessing.Pool(2)\nprint(pool.map(abs, [-1, -2]))\npool.close()\npool.join()",
+    "threads": """
+        def poll():
+            while True:
+                time.sleep(0.001)
+
+        def conclude():
+            threading.main_thread().join()
+            print(upwell.get(square.remote(4)))
+
+        threading.Thread(target=poll, daemon=True).start()
+        threading.Thread(target=conclude).start()
+    """,
+    "shutdown": "upwell.init()\nupwell.shutdown()\nprint(upwell.is_initialized())",
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_job_ends_as_it_would_under_python(shared_cluster, tmp_path, ending):
+    script = write(tmp_path / "job.py", textwrap.dedent(PRELUDE) + textwrap.dedent(ENDINGS[ending]))
+    plain = run_upwell("run", "--address", shared_cluster.address, script)
+    job = run_upwell("submit", "--wait", "--address", shared_cluster.address, script)
+    assert (job.returncode, job.stdout) == (plain.returncode, plain.stdout), job.stderr
+    assert "FATAL" not in job.stderr
+
+
+def test_files_that_a_job_and_its_modules_leave_open_are_closed(shared_cluster, tmp_path):
+    write(tmp_path / "beside.py", "log = open('log', 'w')\ndef note(text): log.write(text)")
+    source = """
+        import beside, gzip, upwell
+        archive = gzip.open("rows.gz", "wt")
+        archive.write(upwell.get(upwell.remote(lambda: "rows").remote()))
+        beside.note("noted")
+    """
+    script = write(tmp_path / "job.py", source)
+    assert run_upwell("submit", "--wait", "--address", shared_cluster.address, script, cwd=tmp_path).returncode == 0
+    assert (gzip.decompress((tmp_path / "rows.gz").read_bytes()), (tmp_path / "log").read_text()) == (b"rows", "noted")
+
+
+def test_a_job_ends_while_its_daemon_thread_waits_for_the_cluster(shared_cluster, tmp_path):
+    source = """
+        import threading, upwell
+        square, begun = upwell.remote(lambda number: number * number), threading.Event()
+
+        def poll():
+            while upwell.get(square.remote(2)):
+                begun.set()
+
+        threading.Thread(target=poll, daemon=True).start()
+        begun.wait()
+        print("x" * 100_000)
+    """
+    assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == "x" * 100_000 + "\n"
+
+
+def test_a_follower_skips_only_what_a_second_run_repeats(capfd):
+    follower = Follower()
+    for event in "0 0 start\nepoch 1\nepo", "0 900 after a gap", "0 0 start\n", "0 6 epoch 2\n":
+        follower.handle_event(event)
+    follower.finish(Ending(b"\0", [b"start\nepoch 2\nend\n", b""], [[], []]))
+    assert capfd.readouterr().out == "start\nepoch 1\nepo\nepoch 2\nend\n"

@@ -305,6 +305,7 @@ def shutdown(_exiting_interpreter: bool = False) -> None:
     global _driver
     with _lock:
         driver, _driver = _driver, None
+        process.has_shut_down = process.is_script
         if driver:
             process.attachment = process.address = None
             _for_spawned_children().pop("upwell", None)
@@ -312,7 +313,7 @@ def shutdown(_exiting_interpreter: bool = False) -> None:
 
 
 def is_initialized() -> bool:
-    return process.attachment is not None
+    return process.attachment is not None and not process.has_shut_down
 
 
 def _connect_script(
@@ -330,7 +331,7 @@ def _connect_script(
         environment=environment,
         on_divergence=on_divergence or program.on_divergence,
     )
-    process.attachment = Attachment(session, program)
+    process.attachment, process.has_shut_down = Attachment(session, program), False
     return ScriptConnection(process.attachment)
 
 

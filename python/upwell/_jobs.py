@@ -14,10 +14,13 @@ from upwell._driver import program_name
 from upwell._native import Failure
 from upwell._printing import Printer, listeners
 from upwell._process import attached
-from upwell._script import OUTPUT_TOPIC, Ending, Follower, SubmittedScript
+from upwell._script import SubmittedScript
+from upwell._script_output import OUTPUT_TOPIC, Ending, Follower
 from upwell.exceptions import RayError, SessionLost
 
 _WARNINGS_PERIOD_S = 1.0
+_STOP_PATIENCE_S = 5.0
+"""For one round of stopping a whole job. The command then looks at what is left."""
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
 
@@ -29,10 +32,9 @@ def submit(argv: list[str]) -> str:
         source = file.read()
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
     sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
-    # With a checkpoint beside its result, a script that has ended is never replayed.
     # One that differs when it is run again goes on, as a task would.
     on_divergence = attached().program.on_divergence or "warn"
-    host: Any = upwell.remote(num_cpus=0, checkpoint="every_call", on_divergence=on_divergence)(SubmittedScript)
+    host: Any = upwell.remote(num_cpus=0, on_divergence=on_divergence)(SubmittedScript)
     attached().session.name_program(program_name(path))
     job: str = host.remote().run_submitted_script.remote(path, source, argv).hex()
     return job
@@ -47,7 +49,7 @@ def wait(job: str, follower: Follower) -> int:
     if not isinstance(ending, Ending):
         raise RayError(f"{job} is the ID of a value, but not of a job")
     follower.finish(ending)
-    return ending.status
+    return bytes(ending.status)[0]
 
 
 def _show_warnings(driver: str, shown: int) -> int:
@@ -61,29 +63,20 @@ def _show_warnings(driver: str, shown: int) -> int:
     return len(warnings)
 
 
-def stop(kind: str, *ids: str) -> int:
-    """A script has two IDs: its call, whose cancellation reaches all that it submitted, and the actor that runs it."""
-    match kind, [upwell.ObjectRef._from_any_hex(each) for each in ids]:
-        case "call", [call]:
-            upwell.cancel(call)
-            print("The call is cancelled. If it has begun it may go on, unless you stop its actor.")
-            return 0
-        case "task", [task]:
-            upwell.cancel(task, force=True)
-            upwell.wait([task])
-        case "script", [call, host]:
-            upwell.cancel(call)
-            _kill(host)
-            upwell.wait([call])
-        case _, [actor]:
-            _kill(actor)
-    print(f"The {kind} has been stopped.")
+def stop(lines: list[str]) -> int:
+    """Each line has the kind and the ID of something to end."""
+    session, endings = attached().session, []
+    work = [(kind, upwell.ObjectRef._from_any_hex(text)) for kind, text in map(str.split, lines)]
+    for kind, ref in work:
+        if kind == "actor":
+            endings.append(session.kill(ref, False))
+        else:
+            upwell.cancel(ref, force=kind == "task")
+            endings += [ref] * (kind == "task")
+    session.flush()
+    if endings:
+        upwell.wait(endings, num_returns=len(endings), timeout=_STOP_PATIENCE_S if len(work) > 1 else None)
     return 0
-
-
-def _kill(actor: upwell.ObjectRef[Any]) -> None:
-    session = attached().session
-    session.get([session.kill(actor, False)], None)
 
 
 def main(verb: str, address: str, *arguments: str) -> int | str:
@@ -96,7 +89,7 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
             if verb == "wait":
                 return wait(arguments[0], follower)
             if verb == "stop":
-                return stop(*arguments)
+                return stop(sys.stdin.readlines())
             job = submit(list(arguments))
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
             return wait(job, follower) if verb == "run" else 0

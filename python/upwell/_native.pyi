@@ -721,6 +721,28 @@ class Session:
     ) -> None:
         """Sends a notice at once. An event is for the driver's library, and its source is its topic."""
 
+@final
+class Spooler:
+    """A thread that copies two pipes, which must not block, to two files. It needs no interpreter."""
+
+    def __new__(cls, descriptors: Sequence[tuple[int, int]]) -> Spooler: ...
+    def stop(self) -> None:
+        """Returns once all that was in the pipes is in the files."""
+
+    def end_script(
+        self,
+        session: Session,
+        status: int,
+        is_orderly: bool,
+        offsets: Sequence[int],
+        result: Outgoing,
+        checkpoint: Outgoing | None,
+    ) -> NoReturn:
+        """Finalises the interpreter if `is_orderly`, and finishes this thread's step.
+
+        The buffers of `result` are replaced by the status, as one byte, and by each file from its offset on.
+        """
+
 class SnapshotDeclined(RuntimeError):
     """No image was made. The message says what the process has that cannot be carried."""
 

@@ -113,6 +113,8 @@ class Process:
         self.is_worker = False
         self.is_script = False
         """This worker runs a submitted script, whose `init()` finds it connected already."""
+        self.has_shut_down = False
+        """That script has called `shutdown()`, though its worker stays connected."""
         self.actor: HostedActor | None = None
         self.gpu_ids: list[int | str] = []
         self.snapshot_hooks: list[SnapshotHook] = []

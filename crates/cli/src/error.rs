@@ -49,6 +49,8 @@ pub enum Error {
     NoAgreement,
     #[error("there is nothing to stop. {0}")]
     NothingToStop(String),
+    #[error("the script has been stopped, but some of its work may go on; `upwell list tasks` shows what is left")]
+    NotStopped,
     #[error("there is no recording of {id}: {why}")]
     NoRecording { id: String, why: String },
     #[error("it has no worker to look into. {0}")]

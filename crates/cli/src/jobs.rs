@@ -1,9 +1,11 @@
 //! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
 use std::os::unix::process::CommandExt;
-use std::{path::PathBuf, process::Command, thread};
+use std::process::{self, Command, Stdio};
+use std::{io::Write, path::PathBuf, thread};
 
 use upwell_link::KEY_FILE_VARIABLE;
+use upwell_protocol::ObjectId;
 
 use crate::args::{Mode, Run, Submit, Wait};
 use crate::error::{At, Error};
@@ -46,8 +48,13 @@ pub fn wait(Wait { job, target }: &Wait, python: &Python) -> Result<(), Error> {
     Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(&python.executable)
 }
 
-pub fn stop(target: &Target, what: &[String], python: &Python) -> Result<(), Error> {
-    Err(driver(python, "stop", target)?.args(what).exec()).at(&python.executable)
+/// `work` has the kind and ID of each call, task or actor. If the driver fails, it has said why, and this process exits.
+pub fn stop(target: &Target, work: &[(&str, ObjectId)], python: &Python) -> Result<(), Error> {
+    let lines: String = work.iter().map(|(kind, id)| format!("{kind} {id}\n")).collect();
+    let mut child = driver(python, "stop", target)?.stdin(Stdio::piped()).spawn().at(&python.executable)?;
+    _ = child.stdin.take().map(|mut input| input.write_all(lines.as_bytes()));
+    let status = child.wait().at(&python.executable)?;
+    if status.success() { Ok(()) } else { process::exit(status.code().unwrap_or(1)) }
 }
 
 fn environment_of(mode: &Mode) -> Option<(&'static str, &'static str)> {

@@ -1,6 +1,10 @@
 //! The interpreter as the client's host, and the client's errors as Python's.
 
+use std::{hint::black_box, mem, ptr};
+
 use pyo3::exceptions::{PyConnectionError, PyKeyboardInterrupt, PyRuntimeError, PyValueError};
+use pyo3::ffi::{PyObject, PyObject_Call};
+use pyo3::types::{PyDict, PyTuple};
 use pyo3::{ffi, intern, prelude::*};
 use upwell_client::{Error, Host, Site};
 
@@ -74,6 +78,32 @@ fn users_stack(py: Python) -> PyResult<u64> {
         next = Some(frame.getattr(intern!(py, "f_back"))?);
     }
     Ok(stack.0)
+}
+
+/// For a call that may block. If the interpreter ends meanwhile, Python unwinds the thread, which would abort the
+/// process on reaching Rust. So the thread stays here instead.
+pub fn call_or_stay<'py>(
+    function: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    keywords: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    type Call = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject, *mut PyObject) -> *mut PyObject;
+    struct Stay;
+    impl Drop for Stay {
+        fn drop(&mut self) {
+            loop {
+                std::thread::park();
+            }
+        }
+    }
+    let (stay, keywords) = (Stay, keywords.map_or(ptr::null_mut(), Bound::as_ptr));
+    // SAFETY: it is the same function, declared as one that may unwind. The arguments are alive, and of its types.
+    unsafe {
+        let call = mem::transmute::<*const (), Call>(black_box(PyObject_Call as *const ()));
+        let returned = call(function.as_ptr(), args.as_ptr(), keywords);
+        mem::forget(stay);
+        Bound::from_owned_ptr_or_err(function.py(), returned)
+    }
 }
 
 pub trait OrRaise<T> {

@@ -13,6 +13,7 @@ mod performer;
 mod placement;
 mod recipe;
 mod refs;
+mod script;
 mod session;
 mod sets;
 mod simple;
@@ -51,6 +52,7 @@ mod _native {
         performer::Performer,
         recipe::Recipe,
         refs::{ObjectRef, adopt},
+        script::Spooler,
         session::Session,
         sets::{lay_out_set, set_layout},
         simple::{pickle_simple, unpickle_all, unpickle_simple},

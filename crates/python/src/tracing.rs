@@ -61,6 +61,9 @@ unsafe extern "C" fn trace<const WITH_CALLS: bool>(
         // SAFETY: both are alive when the interpreter calls this.
         let (callback, frame) =
             unsafe { (Bound::from_borrowed_ptr(py, callback), Bound::from_borrowed_ptr(py, frame)) };
-        callback.call1((frame, event == CALL_EVENT)).map_err(|error| error.restore(py)).map_or(-1, |_| 0)
+        let args = (frame, event == CALL_EVENT).into_pyobject(py);
+        args.and_then(|args| crate::host::call_or_stay(&callback, &args, None))
+            .map_err(|error| error.restore(py))
+            .map_or(-1, |_| 0)
     })
 }

@@ -1,4 +1,4 @@
-# Bug O7: open.
+# Bug O7: fixed.
 """`upwell stop JOB` "ends a submitted job and all that it submitted". It says that it has, but four kinds of work go
 on: a task whose parent has returned, one that retries on any exception, an actor's method, and the script's
 subprocess. All should end."""

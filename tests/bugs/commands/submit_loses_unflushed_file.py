@@ -1,4 +1,4 @@
-# Bug O1: open.
+# Bug O1: fixed.
 """A script writes its results to a file that it never closes, which `python` flushes at exit. Under `upwell submit
 --wait` it exits with 0 and the file stays empty. All 100 rows should be there."""
 

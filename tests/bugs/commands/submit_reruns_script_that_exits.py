@@ -1,4 +1,4 @@
-# Bug O11: open.
+# Bug O11: fixed.
 """A script ends with `os._exit(0)`, as one does to get past a library that hangs at exit. `upwell submit --wait`
 takes that for a crash: it runs the script four times, shows none of its output and exits with 1. It should show the
 output, and exit with 0."""

@@ -1,4 +1,4 @@
-# Bug O1: open.
+# Bug O1: fixed.
 """A script saves its model from a thread and its summary from `atexit`, and `python` waits for both. Under `upwell
 submit --wait` it exits with 0, and neither file is ever written."""
 

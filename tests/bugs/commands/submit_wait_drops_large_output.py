@@ -1,4 +1,4 @@
-# Bug O6: open.
+# Bug O6: fixed.
 """`upwell submit --wait export.py > rows.csv`, of a script that prints 25 MB. It exits with 0, and a third of the
 rows are missing. All should be there, as under `upwell run`."""
 

@@ -1,4 +1,4 @@
-# Bug O6: open.
+# Bug O6: fixed.
 """A submitted script resumes from its own checkpoint file after its node dies, so its second run prints less than
 its first. `submit --wait` exits with 0 and never shows the last line, which has the answer."""
 

@@ -1,4 +1,4 @@
-# Bug O6: open.
+# Bug O6: fixed.
 """A submitted script prints 40 MB, works on, and is restored from a savepoint when its node dies. `submit --wait`
 shows nothing that it prints from then on. It should show the last line."""
 

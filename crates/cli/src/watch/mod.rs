@@ -12,7 +12,8 @@ use std::{thread, time::Duration};
 
 use serde_json::json;
 use upwell_link::private;
-use upwell_protocol::watch::Query;
+use upwell_protocol::watch::{Query, State};
+use upwell_protocol::{CallerId, ObjectId};
 use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
 
 use self::args::{Dashboard, Explain, Logs, Stop, Verb};
@@ -24,6 +25,9 @@ use crate::{jobs, say};
 const DASHBOARD_PORT: u16 = 7780;
 /// For one round, over all nodes.
 const MAX_PRINTS: u32 = 20_000;
+const QUIET_ROUNDS: u32 = 3;
+const MAX_STOP_ROUNDS: u32 = 300;
+const STOP_ROUND_GAP: Duration = Duration::from_millis(200);
 
 pub fn run(verb: &Verb, python: &Python) -> Result<(), Error> {
     match verb {
@@ -141,10 +145,55 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     };
     let host =
         found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?.and_then(|it| it.job);
-    let arguments = match host {
-        Some(host) if host.label == SCRIPT_CLASS => vec!["script".into(), found.id.to_string(), host.id.to_string()],
-        _ if found.id.is_actor() => vec!["actor".into(), found.id.to_string()],
-        _ => vec![if found.callee.is_some() { "call" } else { "task" }.into(), found.id.to_string()],
+    let (kind, id) = match host {
+        Some(host) if host.label == SCRIPT_CLASS => {
+            jobs::stop(target, &[("call", found.id), ("actor", host.id)], python)?;
+            stop_program(&mut line, found.driver, |work| jobs::stop(target, work, python))?;
+            say("The script has been stopped.");
+            return Ok(());
+        }
+        _ if found.id.is_actor() => ("actor", found.id),
+        _ => (if found.callee.is_some() { "call" } else { "task" }, found.id),
     };
-    jobs::stop(target, &arguments, python)
+    jobs::stop(target, &[(kind, id)], python)?;
+    match kind {
+        "call" => say("The call is cancelled. If it has begun it may go on, unless you stop its actor."),
+        _ => say(format_args!("The {kind} has been stopped.")),
+    }
+    Ok(())
+}
+
+/// Ends every task and actor that has this driver, however it came about, but for detached actors.
+fn stop_program(
+    line: &mut Line,
+    driver: CallerId,
+    stop: impl Fn(&[(&str, ObjectId)]) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (mut quiet_rounds, mut busy_rounds) = (0, 0);
+    // What is on its way between two nodes is seen at neither.
+    while quiet_rounds < QUIET_ROUNDS {
+        let peers = line.peers(None)?;
+        let sightings =
+            line.ask(&peers, |_| Query { driver: Some(driver), tasks: u32::MAX, actors: u32::MAX, ..Query::default() });
+        let is_complete = sightings.len() == peers.len();
+        let jobs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.jobs);
+        let (detached, others): (Vec<_>, Vec<_>) = jobs
+            .filter(|job| job.callee.is_none() && !matches!(job.state, State::Dead(_)))
+            .partition(|job| job.vitals.as_ref().is_some_and(|vitals| vitals.is_detached));
+        let work: Vec<_> =
+            others.iter().map(|job| (if job.id.is_actor() { "actor" } else { "task" }, job.id)).collect();
+        if !work.is_empty() {
+            stop(&work)?;
+        }
+        // A detached actor may submit tasks for ever.
+        if is_complete && (work.is_empty() || (!detached.is_empty() && busy_rounds >= QUIET_ROUNDS)) {
+            quiet_rounds += 1;
+        } else if busy_rounds < MAX_STOP_ROUNDS {
+            (quiet_rounds, busy_rounds) = (0, busy_rounds + 1);
+        } else {
+            return Err(Error::NotStopped);
+        }
+        thread::sleep(STOP_ROUND_GAP);
+    }
+    Ok(())
 }

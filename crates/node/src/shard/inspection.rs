@@ -38,15 +38,22 @@ impl Inspection<'_> {
         account.running += executor.attempts.len() as u32;
         account.actor_count += executor.hosts.len() as u32;
 
+        let is_wanted = |spec: &Spec| query.driver.is_none_or(|driver| spec.driver == driver);
         let running = executor.attempts.keys().filter(|id| !executor.hosts.contains_key(id));
         let waiting = tables.open_jobs().filter(|job| job.actor.is_none()).map(Job::spec);
-        let waiting = waiting.chain(tables.unsent_calls()).filter(|spec| !executor.attempts.contains_key(&spec.id));
+        let waiting = waiting
+            .chain(tables.unsent_calls())
+            .filter(|spec| is_wanted(spec) && !executor.attempts.contains_key(&spec.id));
         // Neither kind may crowd the other out of a short list.
         let (limit, mut waiting) = (MAX_LISTED.min(query.tasks as usize), waiting.map(|spec| self.report(spec)));
         let first: Vec<_> = waiting.by_ref().take(limit / 2).collect();
-        let running = running.filter_map(|id| self.find(*id)).take(limit - first.len());
+        let running = running.filter_map(|id| self.find(*id));
+        let running =
+            running.filter(|job| query.driver.is_none_or(|driver| job.driver == driver)).take(limit - first.len());
         account.jobs.extend(running.chain(first).chain(waiting).take(limit));
-        let actors = tables.open_jobs().filter(|job| job.actor.is_some() && job.group().is_none());
+        let actors = tables
+            .open_jobs()
+            .filter(|job| job.actor.as_ref().is_some_and(|actor| is_wanted(&actor.spec)) && job.group().is_none());
         account.jobs.extend(actors.take(MAX_LISTED.min(query.actors as usize)).map(|job| self.report_actor(job)));
 
         if query.programs > 0 {
@@ -180,7 +187,15 @@ impl Inspection<'_> {
             (None, None) => (steps.start, Origin::Constructor),
         };
         let (restarts, replay_steps, kept_bytes) = (actor.restarts, steps.end - first, self.kept_bytes(job));
-        let mut vitals = Vitals { name, restarts, replay_steps, kept_bytes, restores_from, ..Vitals::default() };
+        let mut vitals = Vitals {
+            name,
+            is_detached: actor.options().detached,
+            restarts,
+            replay_steps,
+            kept_bytes,
+            restores_from,
+            ..Vitals::default()
+        };
         if let Some(death) = &actor.death {
             report.state = State::Dead(death.to_string());
         } else if self.suspension.is_suspended(id) {

@@ -23,6 +23,8 @@ pub struct Query {
     pub prints: u32,
     pub tasks: u32,
     pub actors: u32,
+    /// Keeps tasks and actors to those of this driver.
+    pub driver: Option<CallerId>,
     /// These are the most lately active, whatever `since_us` is.
     pub programs: u32,
     /// Keeps spans and incidents to those of this task, call or actor, and asks how it stands.
@@ -302,6 +304,7 @@ pub enum State {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Vitals {
+    pub is_detached: bool,
     pub name: Option<String>,
     pub restarts: u32,
     /// `None` unless it has taken or loaded one in its present worker.

@@ -4,7 +4,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::{fs, io, time::Duration};
 
 use rustix::process::{
-    Pid, PidfdFlags, Signal, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
+    Pid, PidfdFlags, Signal, getpgid, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
 };
 use upwell_link::cores;
 
@@ -52,6 +52,20 @@ impl Process {
                 && libc::clock_gettime(clock, &mut time) == 0
         };
         is_read.then(|| time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
+    }
+
+    /// Those in its process group, since one that has a group of its own is meant to last. This one is left stopped,
+    /// so that it cannot replace them.
+    pub fn kill_descendants(&self) {
+        let (Ok(()), Ok(group)) = (pidfd_send_signal(&self.0, Signal::STOP), getpgid(Some(self.1))) else { return };
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
+        let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+        for child in lists.split_whitespace().filter_map(|pid| Process::open(pid.parse().ok()?).ok()) {
+            if getpgid(Some(child.1)) == Ok(group) {
+                child.kill_descendants();
+                child.kill();
+            }
+        }
     }
 
     /// Does nothing if it has ended already.

@@ -179,7 +179,10 @@ impl Sessions {
                     session.is_returning = false;
                     session.last_request = request.number;
                     match (&request.op, session.worker_pid()) {
-                        (Op::Finish(_), Some(pid)) => self.consoles.finish_lines(pid, inbox),
+                        (Op::Finish(_), Some(pid)) => {
+                            session.note_finish();
+                            self.consoles.finish_lines(pid, inbox);
+                        }
                         // The last reply that the step read may have come directly, and be in its actor's tray.
                         (Op::KeepRecording { .. }, _) => self.trays.empty_all(inbox),
                         _ => {}
@@ -226,6 +229,7 @@ impl Sessions {
         if far_behind && matches!(reply, Reply::Notice(Notice::Stdout { .. } | Notice::Stderr { .. })) {
             return;
         }
+        line.state.note_order(&reply);
         if let Some((process, slice)) = line.state.process.as_ref().zip(slice_for(line.state.role, &reply)) {
             process.set_slice(slice);
         }
@@ -278,6 +282,7 @@ impl Sessions {
         if let Some(line) = self.lines.get(id.0) {
             line.state.is_dismissed = true;
             line.state.worker_pid().into_iter().for_each(|pid| self.consoles.dismiss(pid));
+            line.state.kill_subprocesses();
             line.state.kill_if_worker();
         }
     }

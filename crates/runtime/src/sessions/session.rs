@@ -29,6 +29,8 @@ pub struct Session {
     pub channel: Option<UnixStream>,
     /// The node has had it killed, so its death is not its own fault.
     pub is_dismissed: bool,
+    /// Of a worker.
+    pub engagement: Engagement,
     /// It is a driver that has come back and has asked nothing yet. If it hangs up, it may only have tired of waiting.
     pub is_returning: bool,
     /// How much of its processor time has been counted.
@@ -47,7 +49,37 @@ pub enum Role {
     Leaving,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Engagement {
+    #[default]
+    Idle,
+    Task,
+    Actor,
+}
+
 impl Session {
+    pub fn note_order(&mut self, reply: &Reply) {
+        self.engagement = match reply {
+            Reply::Restore { spec, .. } if !matches!(spec.kind, Kind::Actor(..)) => Engagement::Task,
+            _ if slice_for(self.role, reply) == Some(ACTOR_SLICE) => Engagement::Actor,
+            Reply::Run(_) | Reply::Bundle(_) if self.engagement == Engagement::Idle => Engagement::Task,
+            _ => return,
+        };
+    }
+
+    pub fn note_finish(&mut self) {
+        if self.engagement == Engagement::Task {
+            self.engagement = Engagement::Idle;
+        }
+    }
+
+    /// Work that is ended takes its subprocesses with it. What a finished task has left running is not touched.
+    pub fn kill_subprocesses(&self) {
+        if let Some(process) = self.process.as_ref().filter(|_| self.engagement != Engagement::Idle) {
+            process.kill_descendants();
+        }
+    }
+
     /// Leaves the role unknown if the client is not wanted.
     pub fn greet(&mut self, now: Time, id: SessionId, hello: Hello, template: &mut Template, inbox: &mut Inbox) {
         self.is_returning = matches!(hello, Hello::Driver { resume: Some(_) });

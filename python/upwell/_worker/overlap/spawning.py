@@ -68,7 +68,7 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
 
     threading.Thread.start = start  # type: ignore[assignment, method-assign]
     when_imported("concurrent.futures.thread", watch_executors)
-    os.register_at_fork(after_in_child=_leave_turns)
+    os.register_at_fork(after_in_child=leave_turns)
 
 
 def refuse_strangers() -> None:
@@ -119,7 +119,7 @@ def _label_of(thread: Any) -> str:
     return f"its thread {getattr(function, '__name__', thread.name)}"
 
 
-def _leave_turns() -> None:
+def leave_turns() -> None:
     if here.strand:
         here.strand.trap.clear()
         here.strand.turns.waiters.clear()

@@ -1,0 +1,186 @@
+//! The end of a submitted script. Its interpreter really ends, so what is left to do after that is done here.
+
+use std::io::{self, Read, Write};
+use std::os::fd::{BorrowedFd, RawFd};
+use std::os::unix::fs::FileExt;
+use std::{fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
+
+use parking_lot::Mutex;
+use pyo3::{ffi, prelude::*};
+use rustix::event::{PollFd, PollFlags, poll};
+use upwell_client::{Host, Outgoing, Plain, Worker};
+use upwell_protocol::ObjectId;
+
+use crate::{payload::Source, session::Session};
+
+/// As much as a pipe can be made to hold, so that one read empties it.
+const PIPE_BYTES: usize = 1 << 20;
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+/// What Python exits with if it cannot flush its streams.
+const FLUSH_FAILED: u8 = 120;
+
+unsafe extern "C" {
+    fn __cxa_finalize(library: *mut libc::c_void);
+}
+
+struct Stream {
+    pipe: File,
+    file: File,
+}
+
+impl Stream {
+    /// False once every writer has closed the pipe.
+    fn pass_on(&self, buffer: &mut [u8]) -> bool {
+        let Ok(count) = (&self.pipe).read(buffer) else { return true };
+        let mut rest = &buffer[..count];
+        while !rest.is_empty() {
+            match (&self.file).write(rest) {
+                Ok(written) => rest = &rest[written..],
+                Err(_) => thread::sleep(FULL_DISK_PAUSE),
+            }
+        }
+        count > 0
+    }
+
+    fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.file.metadata()?.len().saturating_sub(offset) as usize];
+        self.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Spooler {
+    running: Mutex<Option<(io::PipeWriter, JoinHandle<[Stream; 2]>)>>,
+}
+
+#[pymethods]
+impl Spooler {
+    #[new]
+    fn new(descriptors: [(RawFd, RawFd); 2]) -> io::Result<Self> {
+        // SAFETY: the caller has these open, and they are only duplicated.
+        let copy = |descriptor| unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned().map(File::from);
+        let [out, err] =
+            descriptors.map(|(pipe, file)| io::Result::Ok(Stream { pipe: copy(pipe)?, file: copy(file)? }));
+        let (streams, (bell, rope)) = ([out?, err?], io::pipe()?);
+        let thread = thread::Builder::new().name("upwell-spool".into()).spawn(move || spool(streams, &bell))?;
+        Ok(Spooler { running: Mutex::new(Some((rope, thread))) })
+    }
+
+    fn stop(&self) {
+        self.join();
+    }
+
+    fn end_script(
+        &self,
+        session: &Session,
+        status: u8,
+        is_orderly: bool,
+        offsets: [u64; 2],
+        result: &Bound<PyAny>,
+        checkpoint: Option<&Bound<PyAny>>,
+    ) -> PyResult<()> {
+        let (py, client) = (result.py(), Arc::clone(&session.client));
+        let copy = |payload| Source::new(Some(&client), payload).map(Payload::new);
+        let (result, checkpoint) = (copy(result)?, checkpoint.map(copy).transpose()?);
+        let ending = Ending { worker: Worker(&client), spooler: self, offsets, result, checkpoint };
+        if is_orderly {
+            // SAFETY: this thread has the interpreter's lock. It never returns to Python, and touches no object again
+            // but this one, which its caller keeps alive. The handler only makes system calls, and the last two
+            // calls are what `exit` does.
+            let has_flushed = unsafe {
+                libc::signal(libc::SIGABRT, outlast_abort as *const () as usize);
+                let has_flushed = ffi::Py_FinalizeEx() == 0;
+                __cxa_finalize(ptr::null_mut());
+                libc::fflush(ptr::null_mut());
+                has_flushed
+            };
+            ending.report(&Plain, if has_flushed { status } else { FLUSH_FAILED });
+        } else {
+            ending.report(&session.host(py), status);
+        }
+        // The node ends the actor once it has the result. To leave before would be a crash.
+        while ending.worker.next_order(&Plain, None).is_ok() {}
+        // SAFETY: it has no preconditions.
+        unsafe { libc::_exit(0) }
+    }
+}
+
+impl Spooler {
+    fn join(&self) -> Option<[Stream; 2]> {
+        let (mut rope, thread) = self.running.lock().take()?;
+        // Closing it would not do, since a forked child may have a copy.
+        rope.write_all(&[0]).ok().and_then(|()| thread.join().ok())
+    }
+}
+
+/// Python ends a daemon thread by unwinding it, which an extension's frames may answer with an abort. The script's
+/// work is done by then, so that must not have it run again.
+extern "C" fn outlast_abort(_signal: libc::c_int) {
+    while rustix::thread::gettid() != rustix::process::getpid() {
+        rustix::event::pause();
+    }
+}
+
+fn spool(streams: [Stream; 2], bell: &io::PipeReader) -> [Stream; 2] {
+    let (mut buffer, mut open) = (vec![0; PIPE_BYTES], Vec::from_iter(&streams));
+    loop {
+        let pipes = open.iter().map(|stream| PollFd::new(&stream.pipe, PollFlags::IN));
+        let mut watched: Vec<_> = [PollFd::new(bell, PollFlags::IN)].into_iter().chain(pipes).collect();
+        let is_last = poll(&mut watched, None).is_ok() && !watched[0].revents().is_empty();
+        open.retain(|stream| stream.pass_on(&mut buffer));
+        if is_last {
+            return streams;
+        }
+    }
+}
+
+/// One that outlasts the interpreter.
+struct Payload {
+    tag: u8,
+    stream: Vec<u8>,
+    buffers: Vec<Vec<u8>>,
+    refs: Vec<ObjectId>,
+}
+
+impl Payload {
+    fn new(source: Source) -> Self {
+        let Outgoing { tag, stream, buffers, refs } = source.outgoing();
+        let copy = Payload {
+            tag,
+            stream: stream.concat(),
+            buffers: buffers.iter().map(|it| it.to_vec()).collect(),
+            refs: refs.to_vec(),
+        };
+        // So its refs stay held.
+        mem::forget(source);
+        copy
+    }
+
+    fn outgoing<'a>(&'a self, buffers: &'a [Vec<u8>]) -> Outgoing<'a> {
+        let (stream, buffers) = ([&self.stream[..]].into_iter().collect(), buffers.iter().map(Vec::as_slice).collect());
+        Outgoing { tag: self.tag, stream, buffers, refs: self.refs.clone() }
+    }
+}
+
+struct Ending<'a> {
+    worker: Worker<'a>,
+    spooler: &'a Spooler,
+    offsets: [u64; 2],
+    result: Payload,
+    checkpoint: Option<Payload>,
+}
+
+impl Ending<'_> {
+    fn report(&self, host: &impl Host, status: u8) {
+        let finish = || {
+            let [out, err] = self.spooler.join()?;
+            let buffers = [vec![status], out.read_from(self.offsets[0]).ok()?, err.read_from(self.offsets[1]).ok()?];
+            let checkpoint = self.checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
+            self.worker.finish(host, &[Ok(self.result.outgoing(&buffers))], checkpoint.as_ref(), None).ok()
+        };
+        if finish().is_none() {
+            // SAFETY: it has no preconditions. This is a crash, and is recovered from as one.
+            unsafe { libc::_exit(1) }
+        }
+    }
+}

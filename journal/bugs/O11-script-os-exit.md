@@ -1,0 +1,8 @@
+# O11: a submitted script that ended with `os._exit(0)` was run four times, and failed
+
+Any end but a return or an exception was a worker's crash. In a script, `os._exit` now finishes the step with its status, from any
+thread, and flushes nothing. `os.exec*` runs the program as a child, and finishes with its status. See [O1](O1-script-exit.md).
+
+Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
+
+What is left: `exit()` called by C code is still taken for a crash.
