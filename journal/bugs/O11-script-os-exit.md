@@ -4,5 +4,6 @@ Any end but a return or an exception was a worker's crash. In a script, `os._exi
 thread, and flushes nothing. `os.exec*` runs the program as a child, and finishes with its status. See [O1](O1-script-exit.md).
 
 Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
+One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 
 What is left: `exit()` called by C code is still taken for a crash.

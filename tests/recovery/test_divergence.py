@@ -268,7 +268,7 @@ libc, word = ctypes.CDLL(None), ctypes.c_uint64()
 libc.getrandom(ctypes.byref(word), 8, 0)
 ray.get(ray.remote(abs).remote(word.value))
 if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
-    os._exit(1)
+    os.kill(os.getpid(), 9)
 print("done")
 """)
     job = testbed.cluster.command("submit", script).strip()
