@@ -102,6 +102,12 @@ impl Key {
         hex(&hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed), b"upwell dashboard").as_ref()[..16])
     }
 
+    /// What a caller's first bytes are signed with.
+    pub(crate) fn pass_key(&self) -> hmac::Key {
+        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed), b"upwell pass");
+        hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref())
+    }
+
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.identity.cert[0])
     }

@@ -1,10 +1,15 @@
 //! Mutual authentication from one key. Each side shows the raw public key (RFC 7250) and proves that it has the
 //! secret, so there are no certificates to issue or to expire, and no clock matters.
+//!
+//! A handshake costs the side that answers a key exchange and a signature before it knows who is calling. So a caller's
+//! hello also carries a *pass*, a nonce and its HMAC under the key, which is cheap to check. It earns a place in the
+//! queue, and nothing else.
 
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 use std::{io, sync::Arc};
 
+use ring::hmac;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
@@ -17,7 +22,12 @@ use rustls::{
 };
 use upwell_protocol::codec::FORMAT_VERSION;
 
-use crate::{Error, Fingerprint, Key};
+use crate::{Error, Fingerprint, Key, random};
+
+/// A pass travels as the name of a protocol that nobody speaks: this, the nonce, and the HMAC.
+const PASS_PREFIX: &[u8] = b"upwell-pass/";
+const NONCE_BYTES: usize = 8;
+const PASS_BYTES: usize = PASS_PREFIX.len() + NONCE_BYTES + ring::digest::SHA256_OUTPUT_LEN;
 
 /// A blocking connection whose handshake is done.
 pub type Stream = StreamOwned<ClientConnection, TcpStream>;
@@ -27,6 +37,7 @@ pub type Stream = StreamOwned<ClientConnection, TcpStream>;
 pub struct Tls {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    pass_key: hmac::Key,
 }
 
 impl Tls {
@@ -62,13 +73,23 @@ impl Tls {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Tls { client: Arc::new(client), server: Arc::new(server) }
+        Tls { client: Arc::new(client), server: Arc::new(server), pass_key: key.pass_key() }
     }
 
     /// The state of a connection that this side opens. Its errors say more once they are turned into an [`Error`].
     pub fn connect(&self) -> ClientConnection {
         let name = ServerName::try_from("upwell").expect("this is a valid name");
-        ClientConnection::new(self.client.clone(), name).expect("the configuration is valid")
+        let nonce = random::<NONCE_BYTES>();
+        let mut protocols = self.client.alpn_protocols.clone();
+        protocols.push([PASS_PREFIX, &nonce, hmac::sign(&self.pass_key, &nonce).as_ref()].concat());
+        ClientConnection::new_with_alpn(self.client.clone(), name, protocols).expect("the configuration is valid")
+    }
+
+    /// The nonce of the pass in a caller's first bytes, if it was made with the key. Whoever has seen it can repeat it.
+    pub fn check_pass(&self, hello: &[u8]) -> Option<u64> {
+        let pass = hello.windows(PASS_BYTES).find_map(|window| window.strip_prefix(PASS_PREFIX))?;
+        let (nonce, tag) = pass.split_first_chunk::<NONCE_BYTES>()?;
+        hmac::verify(&self.pass_key, nonce, tag).ok().map(|()| u64::from_le_bytes(*nonce))
     }
 
     /// The state of a connection that the other side opened. It yields no plaintext until that side has proved itself.

@@ -1,4 +1,4 @@
-# Bug N1: open.
+# Bug N1: fixed.
 # It runs alone.
 # It starts 240 nodes on six cores, takes two minutes and 7 GB, and needs 30 GB more to spare.
 """Fifty nodes freeze for 20 s while the leader's machine is busy. Its callers give up each handshake before its turn

@@ -1,4 +1,4 @@
-# Bug X5: open.
+# Bug X5: fixed.
 """A stranger with no key sends TLS hellos to a node's port and never finishes. A real node then cannot join, and
 says nothing of why. It should get in within seconds."""
 

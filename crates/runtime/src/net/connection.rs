@@ -5,6 +5,7 @@ use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::{mem, sync::Arc, time::Duration};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use serde::{Serialize, de::DeserializeOwned};
 use upwell_link::frame::{self, FrameReader};
@@ -103,6 +104,22 @@ impl Connection {
         Ok(if count < scratch.len() { Flow::Done } else { Flow::More })
     }
 
+    /// Copies the first bytes that have come, and leaves them to be read.
+    pub fn peek(&self, bytes: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::retry_on_intr(|| net::recv(&self.socket, &mut *bytes, RecvFlags::PEEK))?.0)
+    }
+
+    /// Whether the other side has closed, though what it sent may be still to read.
+    pub fn has_hung_up(&self) -> bool {
+        poll(&mut [PollFd::new(&self.socket, PollFlags::RDHUP)], Some(&Timespec::default()))
+            .is_ok_and(|count| count > 0)
+    }
+
+    /// TCP's own handshake is done.
+    pub fn is_connected(&self) -> bool {
+        net::getpeername(&self.socket).is_ok()
+    }
+
     pub fn next_frame<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
         self.incoming.next_frame()
     }
@@ -187,6 +204,11 @@ pub fn tune(tcp: impl AsFd) -> io::Result<()> {
     sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(&tcp, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_socket_keepalive(&tcp, true)?)
+}
+
+/// For a connection that waits with nothing to send, and must soon find out if the other machine has gone. [`tune`] ends it.
+pub fn keep_probing(tcp: impl AsFd) -> io::Result<()> {
+    Ok(sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_INTERVAL)?)
 }
 
 /// What to add to any timeout on this connection, for the time that its packets take. On a healthy network it is next to nothing.

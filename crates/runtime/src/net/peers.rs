@@ -11,12 +11,14 @@ use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
 use super::connection::adjust_timeout;
 use super::{Connection, Door, IoQueue, Returned, Switchboard};
-use crate::mailbox::Inbox;
+use crate::{mailbox::Inbox, os};
 
 /// A peer that is this far behind loses its connection and all that was queued on it.
 const BACKLOG_LIMIT_BYTES: usize = 256 << 20;
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// After a dial that got no answer, which may be because too many others are dialing too.
+const LONGEST_TIMEOUT_PAUSE: Duration = Duration::from_secs(2);
 const MISMATCH_PAUSE: Duration = Duration::from_secs(1);
 /// How often a broken connection is dialed again with nothing to send. A dying process may still accept the first try.
 const PROBES: u32 = 6;
@@ -64,6 +66,18 @@ struct Attempt {
 impl Attempt {
     fn due(&self) -> Option<Time> {
         (!self.dialing && (self.probes > 0 || !self.frames.is_empty())).then_some(self.not_before)
+    }
+
+    /// How long to wait before the next dial. It is drawn, so that nodes which have failed together part.
+    fn back_off(&mut self, error: &Error) -> Duration {
+        self.pause = match error {
+            _ if error.is_mismatch() => MISMATCH_PAUSE,
+            Error::Io(error) if error.kind() == io::ErrorKind::TimedOut => {
+                (self.pause * 2).clamp(LONGEST_PAUSE, LONGEST_TIMEOUT_PAUSE)
+            }
+            _ => (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
+        };
+        self.pause - self.pause * u32::from(os::random().unwrap_or(0) as u8) / 512
     }
 }
 
@@ -142,8 +156,7 @@ impl Peers {
         let lost = !mem::take(&mut attempt.frames).is_empty();
         attempt.dialing = false;
         attempt.probes = attempt.probes.saturating_sub(1);
-        attempt.pause = (attempt.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        attempt.not_before = now + if error.is_mismatch() { MISMATCH_PAUSE } else { attempt.pause };
+        attempt.not_before = now + attempt.back_off(error);
         if matches!(error, Error::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused) {
             attempt.probes = 0;
             inbox.push(Input::Refused(address));
@@ -254,6 +267,18 @@ fn how_many_to_close(silences: &[Duration]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn dials_that_get_no_answer_spread_out_and_those_that_are_refused_do_not() {
+        let pauses = |kind: io::ErrorKind| {
+            let mut attempt = Attempt::default();
+            (0..40).map(|_| attempt.back_off(&Error::Io(kind.into()))).skip(10).collect::<Vec<_>>()
+        };
+        let unanswered = pauses(io::ErrorKind::TimedOut);
+        assert!(unanswered.iter().all(|pause| (LONGEST_TIMEOUT_PAUSE / 2..=LONGEST_TIMEOUT_PAUSE).contains(pause)));
+        assert!(unanswered.iter().any(|pause| *pause != unanswered[0]));
+        assert!(pauses(io::ErrorKind::ConnectionRefused).iter().all(|pause| *pause <= LONGEST_PAUSE));
+    }
 
     #[test]
     fn a_node_that_spoke_to_thousands_keeps_a_few_connections_and_those_in_use() {

@@ -123,6 +123,14 @@ impl<T> Switchboard<T> {
         mem::take(&mut self.unread)
     }
 
+    /// In place of a read, which may follow if anything has come. Otherwise the line is announced again when it does.
+    pub fn peek(&mut self, number: u64, bytes: &mut [u8]) -> io::Result<usize> {
+        let line = self.lines.get_mut(&number).ok_or(io::ErrorKind::NotConnected)?;
+        let count = line.connection.peek(bytes);
+        line.unread = count.is_ok();
+        count
+    }
+
     /// After an error the line should be removed, once its remaining frames are taken.
     pub fn read(&mut self, number: u64) -> Result<(), Error> {
         let Some(line) = self.lines.get_mut(&number).filter(|line| !line.connection.is_lent()) else { return Ok(()) };

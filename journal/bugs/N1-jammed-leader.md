@@ -1,0 +1,23 @@
+# N1: fifty deaths jammed the leader for good
+
+**How it showed.** With 240 nodes and a busy leader, fifty nodes froze for 20 s. The leader's listen queue filled, none of them could
+rejoin, and some that had never frozen were declared dead.
+
+**Cause.** A dial was given up after 2 s, though TCP had connected, and made again at once. The door answered in order. So once its
+queue was 2 s long, it spent all of its time on callers that had gone.
+
+**Fix** (`runtime/src/net`).
+- A node's dial that has connected has no limit. TCP's keepalive ends it if the other machine goes.
+- The door always empties the listen queue, and asks the kernel whether a caller has hung up before it spends a handshake on it.
+- It answers the newest caller first. Drivers, commands and blob senders do have limits, and in a queue that is served in order they
+  would all run out together.
+- After a dial that timed out, the pause doubles up to 2 s, and is drawn at random. A refusal costs the other side nothing, so it
+  is still repeated within 100 ms.
+
+**Tests.** `scale/fifty_deaths_jam_the_leader.py`. Those in `door.rs` take the door's turns by hand, and there is one in `peers.rs`.
+
+**Cost.** A peek and a `poll` for each caller (not measured). After a long partition a node may wait 2 s before it dials again.
+
+**Tried before.** A limit of 30 s cures the program, and only moves the threshold. Ending the loop of redials alone did not help.
+
+**Left.** It has not been run on 2,000 nodes.
