@@ -110,8 +110,8 @@ BUGS = {
     ),
     "take-the-first-disk-to-return": (
         "coordinator/src/plan/shards.rs",
-        "|_| all_offered",
-        "|_| true",
+        "|_| all_offered ||",
+        "|_| true ||",
     ),
     "name-a-blob-before-copying-it": (
         "node/src/shard/upkeep/keeper.rs",

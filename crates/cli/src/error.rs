@@ -25,6 +25,11 @@ pub enum Error {
     Unkillable(u32),
     #[error("no node of the cluster answers with a view of it; `upwell status` shows what is down")]
     NoView,
+    #[error(
+        "the cluster cannot go on without node {0}, since no majority of its voters is there. Start the others, or \
+         start a node with an empty folder and `--id {0}` in its place"
+    )]
+    TooFewVoters(NodeId),
     #[error("the cluster has no living node {0}; `upwell status` lists its nodes")]
     NoSuchNode(NodeId),
     #[error("too few other machines are left to take over from node {0}; add one first, or end it with SIGTERM")]

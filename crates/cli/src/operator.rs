@@ -41,6 +41,28 @@ impl Console {
         Ok(view)
     }
 
+    /// A view in which the node is dead, unless it answers. The voters may be waiting for it, and can then make none
+    /// until they are told not to.
+    fn view_without(&mut self, node: NodeId) -> Result<View, Error> {
+        let began = Instant::now();
+        loop {
+            if let Ok(view) = self.view() {
+                let ask = |address| upwell_client::status(address, &self.tls, Viewing::Never, ANSWER_TIMEOUT);
+                let answers = |address| ask(address).is_ok_and(|report| report.status.node == node);
+                if view.living(node).is_none_or(|info| answers(info.peer.address)) {
+                    return Ok(view);
+                }
+            }
+            let tell = |endpoint| upwell_client::command(endpoint, &self.tls, Command::Forget(node), ANSWER_TIMEOUT);
+            if self.endpoints.iter().filter(|endpoint| tell(**endpoint).is_ok()).count() == 0 {
+                return Err(Error::NoView);
+            } else if began.elapsed() > 2 * AGREEMENT_TIMEOUT {
+                return Err(Error::TooFewVoters(node));
+            }
+            thread::sleep(POLL_PERIOD);
+        }
+    }
+
     /// If this voter does not answer, the next round asks another.
     fn ask_voter(&self, view: &View, round: usize, commands: impl IntoIterator<Item = Command>) {
         if let Some(voter) = view.voters.iter().cycle().nth(round).and_then(|voter| view.living(*voter)) {
@@ -100,7 +122,10 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
 
 pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     let mut console = Console::open(target)?;
-    let view = console.view()?;
+    let view = match node {
+        Some(node) => console.view_without(*node)?,
+        None => console.view()?,
+    };
     let dead = view.listed_members().filter(|member| !member.alive).map(|member| member.info.peer.node);
     let nodes: Vec<_> = node.map_or_else(|| dead.collect(), |node| vec![node]);
     nodes.iter().try_for_each(|node| check_forgettable(&view, *node))?;
@@ -126,7 +151,11 @@ fn check_forgettable(view: &View, node: NodeId) -> Result<(), Error> {
     if view.members.get(&node).ok_or(Error::UnknownNode(node))?.alive {
         return Err(Error::StillAlive(node));
     }
-    let mut waiting = view.shards.iter().filter(|(_, it)| it.primary.is_none() && it.last_proven.contains_key(&node));
+    // A shard goes on from whichever of its last copies are left, so one must be.
+    let mut waiting = view.shards.iter().filter(|(_, it)| {
+        let has_other = it.last_proven.keys().any(|other| view.living(*other).is_some());
+        it.primary.is_none() && it.last_proven.contains_key(&node) && !has_other
+    });
     waiting.next().map_or(Ok(()), |(shard, _)| Err(Error::StillNeeded(node, Outage::observed(view, *shard))))
 }
 

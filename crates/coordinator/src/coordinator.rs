@@ -1,13 +1,14 @@
 //! Routes each message to the part that it concerns, and keeps those parts in line with the latest state.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Body, Message, Position, Request};
+use upwell_protocol::coordination::{Ancestry, Body, Message, Position, Request};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
     Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, Timeouts, View, earliest,
 };
 
+use crate::ancestry::{self, Kinship};
 use crate::clock::Clock;
 use crate::courier::Courier;
 use crate::disk::Record;
@@ -42,6 +43,8 @@ pub struct Coordinator {
     aligned: Position,
     view: Option<Arc<View>>,
     logged_leader: Option<NodeId>,
+    /// Where nodes of other histories have been logged.
+    logged_strangers: BTreeSet<SocketAddr>,
     courier: Courier,
     petitions: Petitions,
     /// When `poll` next has work to do, on the coordinator's own clock.
@@ -49,7 +52,7 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Founds a cluster if given a charter, unless `files` show that the node already belongs to one.
+    /// Founds a cluster if given a charter, unless there are `files`, however damaged.
     pub fn new(
         info: NodeInfo,
         found: Option<Charter>,
@@ -62,13 +65,17 @@ impl Coordinator {
         let me = info.peer;
         let mut random = Random::new(seed ^ me.incarnation.0.rotate_left(32));
         let record = Record::read(&files);
-        let mut outbox = Outbox::new(me.address, record.as_ref().map(|record| record.cluster));
+        let mut outbox = Outbox::new(me.address, record.as_ref());
         let ledger = match record {
             Some(record) => {
-                contacts.extend(record.contacts);
-                Ledger::new(me, record.state, record.accepted)
+                contacts.extend(&record.contacts);
+                Ledger::recall(me, record)
             }
-            None => Ledger::new(me, found.map(|charter| genesis(me, charter, &mut random)), None),
+            None if files.is_empty() => Ledger::new(me, found.map(|charter| genesis(me, charter, &mut random))),
+            None => {
+                outbox.log(LogEvent::RecordUnreadable);
+                Ledger::new(me, None)
+            }
         };
         if let Some(state) = ledger.state() {
             outbox.stamp_with(state);
@@ -85,6 +92,7 @@ impl Coordinator {
             aligned: Position::default(),
             view: None,
             logged_leader: None,
+            logged_strangers: BTreeSet::new(),
             courier: Courier::default(),
             petitions: Petitions::default(),
             due: Some(now),
@@ -95,9 +103,11 @@ impl Coordinator {
 
     pub fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         let now = self.stir(now);
-        let is_foreign = matches!((message.cluster, self.outbox.cluster()), (Some(a), Some(b)) if a != b);
+        if matches!((message.cluster, self.outbox.cluster()), (Some(a), Some(b)) if a != b) {
+            return self.log_stranger(from);
+        }
         // A founder keeps quiet until its cluster is on disk, or a power loss could leave others in a phantom one.
-        if !is_foreign && !self.is_founding() && !matches!(self.life, Life::Expelled) {
+        if !self.is_founding() && !matches!(self.life, Life::Expelled) {
             self.receive(now, from, message);
         }
     }
@@ -142,10 +152,18 @@ impl Coordinator {
         self.request(now, Request::Withdraw(self.info.peer, duty));
     }
 
-    /// Asks that a dead node be listed no more. This too must be repeated.
-    pub fn forget(&mut self, now: Time, peer: Peer) {
+    /// Asks that a dead node be neither listed nor waited for any more. This too must be repeated. It needs no view.
+    pub fn forget(&mut self, now: Time, node: NodeId) {
         let now = self.stir(now);
-        self.request(now, Request::Withdraw(peer, Duty::Forgotten));
+        let voters = match (self.ledger.state(), &self.life) {
+            (Some(state), _) => state.council.seats.iter().map(|seat| seat.address).collect(),
+            (None, Life::Joining(joining)) => joining.contacts().to_vec(),
+            (None, _) => Vec::new(),
+        };
+        voters.into_iter().for_each(|voter| self.outbox.send(voter, Body::Gone(node)));
+        if let Some(peer) = self.view.as_ref().and_then(|view| Some(view.members.get(&node)?.info.peer)) {
+            self.request(now, Request::Withdraw(peer, Duty::Forgotten));
+        }
     }
 
     /// Fires timers, and appends all that is to be done. It costs next to nothing when nothing is due.
@@ -196,8 +214,21 @@ impl Coordinator {
         self.office.leader_peer(self.info.peer, &self.ledger)
     }
 
-    fn receive(&mut self, now: Time, from: Peer, Message { position, body, .. }: Message) {
+    fn receive(&mut self, now: Time, from: Peer, Message { cluster, last_recovery, position, body }: Message) {
         let mine = self.ledger.position();
+        if cluster.is_some()
+            && last_recovery != self.outbox.last_recovery()
+            && let Some(ancestry) = self.ledger.ancestry()
+        {
+            if let Body::Ancestry(theirs) = body {
+                return self.handle_ancestry(from, position, ancestry, theirs);
+            }
+            self.outbox.send(from.address, Body::Ancestry(ancestry));
+            // These mean something only within one history, and are repeated.
+            if matches!(body, Body::Referral { .. } | Body::Join { .. } | Body::Request { .. }) {
+                return self.ledger.note_position(from.address, position);
+            }
+        }
         let same_council = position.council == mine.council;
         let gets_no_answer = match body {
             Body::Beat(_) | Body::Request { .. } => true,
@@ -223,6 +254,28 @@ impl Coordinator {
             self.ledger.note_position(from.address, position);
         }
         self.align(now);
+    }
+
+    fn handle_ancestry(&mut self, from: Peer, position: Position, mine: Ancestry, theirs: Ancestry) {
+        match (ancestry::compare(&mine, &theirs), self.outbox.cluster()) {
+            (Kinship::Same, _) => self.ledger.note_position(from.address, position),
+            (Kinship::Prevails, _) => self.outbox.send(from.address, Body::Ancestry(mine)),
+            (Kinship::Yields, Some(cluster)) => {
+                let (me, other, contacts) = (self.info.peer.node, from.node, vec![from.address]);
+                let reason = format!("node {me} had gone on from an old disk, and node {other} knows a later history");
+                let record =
+                    Record { cluster, ancestry: theirs, contacts, state: None, accepted: None, promised: None };
+                self.outbox.announce(Event::Disowned { reason, files: record.to_files() });
+                (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
+            }
+            _ => self.log_stranger(from),
+        }
+    }
+
+    fn log_stranger(&mut self, peer: Peer) {
+        if self.logged_strangers.insert(peer.address) {
+            self.outbox.log(LogEvent::OtherHistory(peer));
+        }
     }
 
     fn dispatch(&mut self, now: Time, from: Peer, position: Position, body: Body) {
@@ -273,15 +326,11 @@ impl Coordinator {
             Body::News(deltas) => deltas.into_iter().for_each(|delta| self.ledger.commit(delta, &mut self.outbox)),
             Body::State(state) => self.ledger.adopt(state, &mut self.outbox),
             Body::Raft(message) if same_council => self.office.handle_raft(now, from, message),
-            Body::Raft(_) => {}
-            Body::Recovery(message) => {
-                if let Some(recovery) = self.office.recovery.as_mut().filter(|_| same_council) {
-                    recovery.handle_message(from, position, message, &mut self.ledger, &mut self.outbox);
-                    if recovery.has_promised() {
-                        self.office.resign();
-                    }
-                }
+            Body::Recovery(message) if same_council => {
+                self.office.handle_recovery(now, from, position, message, &mut self.ledger, &mut self.outbox);
             }
+            Body::Gone(node) => self.office.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
+            Body::Raft(_) | Body::Recovery(_) | Body::Ancestry(_) => {}
         }
     }
 
@@ -364,15 +413,16 @@ impl Coordinator {
 
     /// Returns whether a change was proposed.
     fn poll_council(&mut self, now: Time) -> bool {
-        if let Some(recovery) = &mut self.office.recovery {
-            let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.all_contacts_agree());
-            recovery.poll(now, contacts_agree, &mut self.ledger, &mut self.outbox);
-        }
+        let contacts_agree = matches!(&self.life, Life::Joining(joining) if joining.all_contacts_agree());
+        self.office.poll_recovery(now, contacts_agree, &mut self.ledger, &mut self.outbox);
         self.office.poll(now, &self.info, &mut self.ledger, &mut self.outbox, &mut self.random)
     }
 
     /// Takes up or lays down whatever roles a new state calls for.
     fn align(&mut self, now: Time) {
+        if matches!(self.life, Life::Expelled) {
+            return;
+        }
         let Some(state) = self.ledger.state().filter(|state| state.position() != self.aligned) else { return };
         let me = self.info.peer;
         if state.council.id != self.aligned.council {

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::coordination::{ClusterId, Proposal, State};
+use upwell_protocol::coordination::{Ancestry, Ballot, ClusterId, Proposal, State};
 use upwell_protocol::{DiskOp, Files, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,23 +14,36 @@ const FILE: &str = "cluster";
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     pub cluster: ClusterId,
+    pub ancestry: Ancestry,
     /// Where to look for the cluster after a restart.
     pub contacts: Vec<SocketAddr>,
     /// Kept only by nodes that have ever had a seat.
     pub state: Option<Arc<State>>,
     pub accepted: Option<Proposal>,
+    pub promised: Option<Ballot>,
 }
 
 impl Record {
-    /// A damaged file counts as none.
+    /// The file has the record twice, since a node that is alone has nobody to learn it from again.
     pub fn read(files: &Files) -> Option<Record> {
-        let ((sum, body), _): ((u64, Bytes), _) = codec::decode_first(files.get(FILE)?).ok()?;
-        (sum == checksum(&body)).then(|| codec::decode(&body).ok())?
+        let file = files.get(FILE)?;
+        [0, file.len() / 2].into_iter().find_map(|start| {
+            let ((sum, body), _): ((u64, Bytes), _) = codec::decode_first(&file[start..]).ok()?;
+            (sum == checksum(&body)).then(|| codec::decode(&body).ok())?
+        })
     }
 
     pub fn write(&self) -> DiskOp {
+        DiskOp::Replace { file: FILE.to_owned(), bytes: self.encode() }
+    }
+
+    pub fn to_files(&self) -> Files {
+        Files::from([(FILE.to_owned(), self.encode())])
+    }
+
+    fn encode(&self) -> Bytes {
         let body = Bytes::from(codec::encode(self));
-        DiskOp::Replace { file: FILE.to_owned(), bytes: codec::encode(&(checksum(&body), body)).into() }
+        codec::encode(&(checksum(&body), body)).repeat(2).into()
     }
 }
 

@@ -27,5 +27,6 @@ pub(crate) fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> A
         leader: founder,
         veterans: [founder.node].into(),
         roll: Vec::new(),
+        recoveries: Vec::new(),
     })
 }

@@ -52,6 +52,10 @@ impl Joining {
         self.next_round = self.next_round.max(self.last_round + petitions::pause(members));
     }
 
+    pub fn contacts(&self) -> &[SocketAddr] {
+        &self.contacts
+    }
+
     pub fn all_contacts_agree(&self) -> bool {
         self.doubters.is_empty()
     }

@@ -86,7 +86,7 @@ impl Leader {
                 }
             }
             Request::Change(ShardChange::Offer { shard, version, from, reach, damaged }) => {
-                self.has_news |= self.offers.record(view, shard, Offer { from, reach, damaged, version });
+                self.has_news |= self.offers.record(now, view, shard, Offer { from, reach, damaged, version });
             }
             Request::Change(ShardChange::Evict { shard, copy, .. })
                 if !self.may_evict(now, view, shard, copy, delays) => {}
@@ -112,7 +112,7 @@ impl Leader {
     pub fn poll(&mut self, now: Time, state: &State, delays: &Delays, outbox: &mut Outbox) {
         let view = &state.view;
         self.inquest.poll(now, self.me, state, delays, outbox);
-        self.has_news |= self.evictions.poll(now);
+        self.has_news |= self.evictions.poll(now) | self.offers.poll(now);
         let Some(founder) = view.members.get(&view.registry.home()).filter(|founder| !founder.alive) else {
             self.next_founder_call = None;
             return;
@@ -155,6 +155,7 @@ impl Leader {
         if renew || seats != state.council.seats {
             draft.seat(Council { id: next_council, seats });
         }
+        draft.vouch_for([self.me]);
         draft.settle(now, &Vec::from_iter(mem::take(&mut self.changes)), &mut self.offers, &mut self.evictions);
         Some(draft.finish()).filter(|delta| delta.leader != state.leader || plan::changes_anything(delta))
     }
@@ -162,7 +163,13 @@ impl Leader {
     /// `can_propose` is false while an earlier proposal is under way.
     pub fn deadline(&self, can_propose: bool) -> Option<Time> {
         let plan = self.plan_due().filter(|_| can_propose);
-        earliest([plan, self.inquest.deadline(), self.evictions.deadline(), self.next_founder_call])
+        earliest([
+            plan,
+            self.inquest.deadline(),
+            self.evictions.deadline(),
+            self.offers.deadline(),
+            self.next_founder_call,
+        ])
     }
 
     fn plan_due(&self) -> Option<Time> {

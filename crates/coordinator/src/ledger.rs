@@ -2,9 +2,10 @@
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Body, Delta, Position, Proposal, State};
+use upwell_protocol::coordination::{Ancestry, Ballot, Body, Delta, Position, Proposal, State};
 use upwell_protocol::{Durability, Duration, Peer, Time};
 
+use crate::ancestry::{self, Kinship};
 use crate::{disk::Record, outbox::Outbox, topology};
 
 /// A node that is further behind than this is sent the whole state.
@@ -18,6 +19,10 @@ pub(crate) struct Ledger {
     state: Option<Arc<State>>,
     /// The highest proposal for the next version that this node has accepted.
     accepted: Option<Proposal>,
+    /// The highest ballot that it has seen in the recovery of this council.
+    promised: Option<Ballot>,
+    /// What its disk said, which counts until it has a state.
+    remembered: Option<Ancestry>,
     recent: VecDeque<Arc<Delta>>,
     /// The position that this node last told its children of.
     spread: Position,
@@ -27,9 +32,25 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(me: Peer, state: Option<Arc<State>>, accepted: Option<Proposal>) -> Self {
-        let (recent, spread, next_pull) = Default::default();
-        Ledger { me, state, accepted, recent, spread, ahead: None, next_pull }
+    pub fn new(me: Peer, state: Option<Arc<State>>) -> Self {
+        let (accepted, promised, remembered, recent, spread, next_pull) = Default::default();
+        Ledger { me, state, accepted, promised, remembered, recent, spread, ahead: None, next_pull }
+    }
+
+    pub fn recall(me: Peer, Record { ancestry, mut state, mut accepted, mut promised, .. }: Record) -> Self {
+        // A council of one has decided what it has written down, and the node's log may already follow from that.
+        if let Some(state) = state.as_mut().filter(|state| state.council.seats.len() == 1)
+            && let Some(proposal) = accepted.take()
+        {
+            apply(Arc::make_mut(state), &proposal.delta);
+            promised.take_if(|_| proposal.delta.council.is_some());
+        }
+        Ledger { accepted, promised, remembered: Some(ancestry), ..Ledger::new(me, state) }
+    }
+
+    /// `None` if this node has never seen a cluster.
+    pub fn ancestry(&self) -> Option<Ancestry> {
+        self.state.as_ref().map(|state| state.ancestry()).or_else(|| self.remembered.clone())
     }
 
     pub fn state(&self) -> Option<&Arc<State>> {
@@ -42,6 +63,20 @@ impl Ledger {
 
     pub fn accepted(&self) -> Option<&Proposal> {
         self.accepted.as_ref()
+    }
+
+    pub fn promised(&self) -> Option<Ballot> {
+        self.promised
+    }
+
+    /// Writes down the ballot, unless a higher one is there already. Returns the higher.
+    pub fn promise(&mut self, ballot: Ballot, outbox: &mut Outbox) -> Ballot {
+        if let Some(promised) = self.promised.filter(|promised| *promised >= ballot) {
+            return promised;
+        }
+        self.promised = Some(ballot);
+        self.write(outbox);
+        ballot
     }
 
     /// Writes down a proposal for the next version, unless a higher one is there already.
@@ -64,10 +99,11 @@ impl Ledger {
         self.recent.push_back(delta);
     }
 
-    /// Takes a whole committed state, if it is a later one.
+    /// Takes a whole committed state, if it is a later one of the same history.
     pub fn adopt(&mut self, state: Arc<State>, outbox: &mut Outbox) {
         let before = self.position();
-        if state.view.version > before.version {
+        let is_kin = self.ancestry().is_none_or(|mine| ancestry::compare(&mine, &state.ancestry()) == Kinship::Same);
+        if is_kin && state.view.version > before.version {
             let new_council = state.council.id != before.council;
             self.state = Some(state);
             self.recent.clear();
@@ -109,6 +145,7 @@ impl Ledger {
             outbox.stamp_with(state);
         }
         if new_council {
+            self.promised = None;
             self.write(outbox);
         }
     }
@@ -144,9 +181,11 @@ impl Ledger {
         let spares = state.view.living_nodes().take(SPARE_CONTACTS).map(|info| &info.peer);
         let record = Record {
             cluster: state.cluster,
+            ancestry: state.ancestry(),
             contacts: state.council.seats.iter().chain(spares).map(|peer| peer.address).collect(),
             state: state.veterans.contains(&self.me.node).then(|| state.clone()),
             accepted: self.accepted.clone(),
+            promised: self.promised,
         };
         outbox.write(record.write());
     }
@@ -165,6 +204,7 @@ fn apply(state: &mut State, delta: &Delta) {
         view.voters = council.seats.iter().map(|seat| seat.node).collect();
         state.veterans.extend(&view.voters);
         state.council = council.clone();
+        state.recoveries.extend(delta.is_recovery.then_some((view.version, council.id)));
     }
     state.leader = delta.leader;
 }

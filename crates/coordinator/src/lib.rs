@@ -6,8 +6,10 @@
 //! - Up to five nodes sit on the `council`, a Raft group that commits one delta at a time.
 //! - The council's `leader` holds an `inquest` on each suspect, and works out the next delta by the rules in `plan`.
 //! - Each wait for a node grows with the `delays` that have been reported of it.
-//! - If most of the council has restarted, `recovery` forms another from all of their disks.
+//! - If restarts leave the council without a leader, `recovery` forms another from the voters' disks.
+//! - Each state has an `ancestry`, so that one which was recovered from old disks is never taken for a later one.
 
+mod ancestry;
 mod clock;
 mod coordinator;
 mod council;

@@ -1,6 +1,6 @@
 //! A node's part in the council, if it has any: its seat, the leader's desk, and the recovery of a lost majority.
 
-use upwell_protocol::coordination::{CouncilId, RaftMessage, State};
+use upwell_protocol::coordination::{CouncilId, Position, RaftMessage, RecoveryMessage, State};
 use upwell_protocol::{NodeInfo, Peer, Time, Timeouts, earliest};
 
 use crate::council::Seat;
@@ -10,7 +10,7 @@ use crate::leader::Leader;
 use crate::ledger::Ledger;
 use crate::outbox::Outbox;
 use crate::random::Random;
-use crate::recovery::Recovery;
+use crate::recovery::{Recovery, Standing};
 
 pub(crate) struct Office {
     timeouts: Timeouts,
@@ -42,7 +42,7 @@ impl Office {
     /// The state has a council that this node has not seen before. A leader that it seats again keeps its desk.
     pub fn handle_council(&mut self, now: Time, info: &NodeInfo, state: &State, random: &mut Random) {
         self.seat = Seat::take(now, info.peer, state, self.timeouts, random.draw());
-        self.recovery = Recovery::new(now, info, &state.council, CouncilId(random.draw()));
+        self.recovery = Recovery::new(now, info, state, self.timeouts, random.draw());
         self.leader.take_if(|_| self.seat.is_none() || state.leader != info.peer);
     }
 
@@ -72,8 +72,29 @@ impl Office {
         }
     }
 
-    pub fn resign(&mut self) {
-        (self.seat, self.leader) = (None, None);
+    pub fn handle_recovery(
+        &mut self,
+        now: Time,
+        from: Peer,
+        position: Position,
+        message: RecoveryMessage,
+        ledger: &mut Ledger,
+        outbox: &mut Outbox,
+    ) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.note_standing(now, standing(self.seat.as_ref()));
+        recovery.handle_message(now, from, position, message, ledger, outbox);
+        // A node that has promised must leave the council's Raft group for good.
+        if ledger.promised().is_some() {
+            (self.seat, self.leader) = (None, None);
+        }
+    }
+
+    pub fn poll_recovery(&mut self, now: Time, contacts_agree: bool, ledger: &mut Ledger, outbox: &mut Outbox) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.note_standing(now, standing(self.seat.as_ref()));
+            recovery.poll(now, contacts_agree, ledger, outbox);
+        }
     }
 
     /// Returns whether a change was proposed.
@@ -113,4 +134,8 @@ impl Office {
             self.recovery.as_ref().and_then(Recovery::deadline),
         ])
     }
+}
+
+fn standing(seat: Option<&Seat>) -> Standing {
+    seat.map_or(Standing::Unseated, |seat| if seat.leader().is_some() { Standing::Led } else { Standing::Leaderless })
 }

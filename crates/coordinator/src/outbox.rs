@@ -2,9 +2,11 @@
 
 use std::{collections::VecDeque, net::SocketAddr};
 
-use upwell_protocol::DiskOp;
-use upwell_protocol::coordination::{Body, ClusterId, Message, Position, State};
+use upwell_protocol::coordination::{Body, ClusterId, CouncilId, Message, Position, State};
 use upwell_protocol::events::LogEvent;
+use upwell_protocol::{DiskOp, Files};
+
+use crate::{ancestry, disk::Record};
 
 #[derive(Debug)]
 pub enum Event {
@@ -21,12 +23,19 @@ pub enum Event {
     Expelled {
         reason: String,
     },
+    /// The node is on a fork that is given up. Its log and its blobs must be set aside, and only then its coordinator's
+    /// files replaced with these. It then restarts.
+    Disowned {
+        reason: String,
+        files: Files,
+    },
 }
 
 /// Stamps messages with the node's position, and holds back those that vouch for its disk.
 pub(crate) struct Outbox {
     address: SocketAddr,
     cluster: Option<ClusterId>,
+    last_recovery: Option<CouncilId>,
     position: Position,
     events: Vec<Event>,
     to_self: VecDeque<Message>,
@@ -37,10 +46,11 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(address: SocketAddr, cluster: Option<ClusterId>) -> Self {
+    pub fn new(address: SocketAddr, record: Option<&Record>) -> Self {
         Outbox {
             address,
-            cluster,
+            cluster: record.map(|record| record.cluster),
+            last_recovery: record.and_then(|record| ancestry::last_recovery(&record.ancestry.recoveries)),
             position: Position::default(),
             events: Vec::new(),
             to_self: VecDeque::new(),
@@ -54,8 +64,13 @@ impl Outbox {
         self.cluster
     }
 
+    pub fn last_recovery(&self) -> Option<CouncilId> {
+        self.last_recovery
+    }
+
     pub fn stamp_with(&mut self, state: &State) {
         self.cluster = Some(state.cluster);
+        self.last_recovery = ancestry::last_recovery(&state.recoveries);
         self.position = state.position();
     }
 
@@ -110,7 +125,7 @@ impl Outbox {
     }
 
     fn stamped(&self, body: Body) -> Message {
-        Message { cluster: self.cluster, position: self.position, body }
+        Message { cluster: self.cluster, last_recovery: self.last_recovery, position: self.position, body }
     }
 
     fn release(&mut self, to: SocketAddr, message: Message) {

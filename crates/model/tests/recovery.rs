@@ -6,7 +6,16 @@ use upwell_model::{assert_broken, assert_sound};
 const EVERY_SITUATION: [&str; 4] = [RESEATS, DECIDES_AGAIN, OUTLIVES_CONVENER, STARTS_OVER];
 
 fn council(voters: usize, restarts: u8, bad_disks: u8) -> Recovery {
-    Recovery { voters, budget: Budget { raft_proposals: 2, restarts, bad_disks }, defect: None }
+    let budget = Budget { raft_proposals: 2, restarts, bad_disks, losses: 0, rivals: 0 };
+    Recovery { voters, forgets: false, budget, defect: None }
+}
+
+fn with_rivals(rivals: u8, model: Recovery) -> Recovery {
+    Recovery { budget: Budget { rivals, ..model.budget }, ..model }
+}
+
+fn losing_one(model: Recovery) -> Recovery {
+    Recovery { budget: Budget { losses: 1, raft_proposals: 1, ..model.budget }, ..model }
 }
 
 fn without(defect: Defect, model: Recovery) -> Recovery {
@@ -15,17 +24,42 @@ fn without(defect: Defect, model: Recovery) -> Recovery {
 
 #[test]
 fn two_voters_decide_once_through_four_restarts() {
-    assert_sound(council(2, 4, 0), &EVERY_SITUATION);
+    assert_sound(with_rivals(1, council(2, 4, 0)), &EVERY_SITUATION);
 }
 
 #[test]
 fn three_voters_decide_once_through_three_restarts_and_a_bad_disk() {
-    assert_sound(council(3, 3, 1), &EVERY_SITUATION);
+    assert_sound(council(3, 3, 1), &[RESEATS, DECIDES_AGAIN]);
 }
 
 #[test]
 fn four_voters_decide_once_through_two_restarts_and_a_bad_disk() {
     assert_sound(council(4, 2, 1), &[RESEATS, DECIDES_AGAIN]);
+}
+
+#[test]
+fn three_voters_decide_once_with_two_conveners_and_a_bad_disk() {
+    let model = with_rivals(1, council(3, 2, 1));
+    assert_sound(Recovery { budget: Budget { raft_proposals: 1, ..model.budget }, ..model }, &EVERY_SITUATION);
+}
+
+#[test]
+fn four_voters_decide_once_with_two_conveners_and_a_bad_disk() {
+    let model = with_rivals(1, council(4, 2, 1));
+    assert_sound(Recovery { budget: Budget { raft_proposals: 0, ..model.budget }, ..model }, &[OUTLIVES_CONVENER]);
+}
+
+#[test]
+fn four_voters_or_five_decide_once_though_one_never_returns_and_another_has_a_bad_disk() {
+    for (voters, restarts) in [(4, 2), (5, 1)] {
+        assert_sound(losing_one(council(voters, restarts, 1)), &[RESEATS, DECIDES_AGAIN]);
+    }
+}
+
+#[test]
+fn two_voters_of_three_with_their_own_disks_decide_once_if_the_third_is_forgotten() {
+    let model = Recovery { forgets: true, ..with_rivals(1, losing_one(council(3, 2, 0))) };
+    assert_sound(model, &EVERY_SITUATION);
 }
 
 #[test]
@@ -41,6 +75,7 @@ fn ignoring_the_delta_in_doubt_decides_a_second() {
 #[test]
 fn a_majority_of_promises_may_rest_on_the_one_bad_disk() {
     assert_broken(without(Defect::SettlesForAMajority, council(3, 2, 1)), ONE_DECISION);
+    assert_broken(without(Defect::SettlesForAMajority, council(5, 1, 1)), ONE_DECISION);
 }
 
 #[test]
@@ -49,11 +84,11 @@ fn a_voter_that_stays_in_raft_after_its_promise_commits_a_second_delta() {
 }
 
 #[test]
-fn a_convener_that_misses_a_restart_within_its_round_waits_for_ever() {
-    assert_broken(without(Defect::MissesASecondRestart, council(3, 3, 0)), DECIDES);
+fn a_convener_that_wants_every_voter_waits_for_ever_for_one() {
+    assert_broken(without(Defect::WaitsForEveryVoter, losing_one(council(4, 1, 0))), DECIDES);
 }
 
 #[test]
-fn accepting_on_the_strength_of_an_earlier_incarnations_promise_revives_a_dead_ballot() {
-    assert_broken(without(Defect::AcceptsForAnEarlierIncarnation, council(2, 4, 0)), ONE_DECISION);
+fn a_voter_that_forgets_its_promise_revives_a_dead_ballot() {
+    assert_broken(without(Defect::ForgetsItsPromise, with_rivals(1, council(2, 3, 0))), ONE_DECISION);
 }

@@ -153,6 +153,12 @@ pub enum Output {
     Restart {
         reason: String,
     },
+    /// As [`Output::Restart`], but the node had gone on from an old disk, and nothing that it has may be used again.
+    /// Between the two lives, set its log and its blobs aside, and only then give the coordinator these files.
+    Disown {
+        reason: String,
+        coordinator: upwell_protocol::Files,
+    },
     /// Answers [`Command::Drain`]: the process should end, and `outcome` says how far the handover got.
     Exit {
         outcome: String,

@@ -48,6 +48,8 @@ impl Node {
     pub fn new(config: Config, disk: DiskImage, now: Time) -> Self {
         let Config { info, found, contacts, seed, limits, replays_go_first } = config;
         let me = info.peer;
+        // Whatever is there belongs to a cluster, even if the record of which has gone.
+        let found = found.filter(|_| disk.log.is_empty() && disk.blobs.is_empty());
         let copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
         Node {
             coordinator: Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now),
@@ -135,11 +137,7 @@ impl Node {
                 }
             }
 
-            Input::Command(Command::Forget(node)) => {
-                if let Some(member) = self.commons.view.as_ref().and_then(|view| view.members.get(&node)) {
-                    self.coordinator.forget(now, member.info.peer);
-                }
-            }
+            Input::Command(Command::Forget(node)) => self.coordinator.forget(now, node),
 
             Input::WorkerStarted(session) if self.is_leaving() => self.commons.outbox.push(Output::Close(session)),
             Input::WorkerStarted(session) => self.shards.admit_worker(now, &mut self.commons, session),
@@ -350,6 +348,11 @@ impl Node {
             coordinator::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Coordinator, op)),
             coordinator::Event::Log(event) => self.commons.chronicle.unlogged.push(event),
             coordinator::Event::Expelled { reason } => self.restart(reason),
+            coordinator::Event::Disowned { reason, files } => {
+                self.shards.clear();
+                self.commons.outbox.push(Output::Disown { reason, coordinator: files });
+                self.stage = Stage::Over;
+            }
             coordinator::Event::ViewChanged => return self.handle_view(now),
         }
         false

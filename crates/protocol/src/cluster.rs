@@ -295,7 +295,7 @@ pub enum Command {
     DeclareLost(ShardId),
     /// Run a quarantined shard again.
     Retry(ShardId),
-    /// Stop listing a dead node.
+    /// Stop listing a dead node, and waiting for its vote or its copies.
     Forget(NodeId),
 }
 

@@ -46,6 +46,19 @@ pub struct State {
     pub veterans: BTreeSet<NodeId>,
     /// The living nodes, in the order of their places in the tree that news travels down.
     pub roll: Vec<NodeId>,
+    /// See [`Ancestry`].
+    pub recoveries: Vec<(u64, CouncilId)>,
+}
+
+/// Which history a state belongs to. Raft never forks one, but a recovery from disks that are all old does, and then
+/// versions and epochs are counted twice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// Each council that a recovery has formed, with its first version.
+    pub recoveries: Vec<(u64, CouncilId)>,
+    pub version: u64,
+    /// How many nodes had ever joined by then.
+    pub members: usize,
 }
 
 /// Names one [`State`]. The default comes before them all.
@@ -59,6 +72,10 @@ impl State {
     pub fn position(&self) -> Position {
         Position { version: self.view.version, council: self.council.id }
     }
+
+    pub fn ancestry(&self) -> Ancestry {
+        Ancestry { recoveries: self.recoveries.clone(), version: self.view.version, members: self.view.members.len() }
+    }
 }
 
 /// What differs between the state at `base` and the next one.
@@ -70,12 +87,16 @@ pub struct Delta {
     pub shards: Vec<(ShardId, Arc<ShardConfig>)>,
     pub schedulers: Option<Vec<NodeId>>,
     pub council: Option<Council>,
+    /// A recovery has formed that council.
+    pub is_recovery: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     /// `None` from a node that has never seen a cluster.
     pub cluster: Option<ClusterId>,
+    /// The last of the recoveries in the sender's [`Ancestry`].
+    pub last_recovery: Option<CouncilId>,
     /// How far the sender has got. Whoever is behind pulls, which is how lost news is repaired.
     pub position: Position,
     pub body: Body,
@@ -116,9 +137,13 @@ pub enum Body {
     /// Committed changes, in order. With none, this only shows the sender's position.
     News(Vec<Arc<Delta>>),
     State(Arc<State>),
+    /// For a node whose last recovery is another. One of the two is behind, or else their histories have forked.
+    Ancestry(Ancestry),
 
     Raft(RaftMessage),
     Recovery(RecoveryMessage),
+    /// For the voters, from an operator: this node will never return, so a recovery is not to wait for it.
+    Gone(NodeId),
 }
 
 /// Between neighbours on the ring.
@@ -190,6 +215,12 @@ pub struct Proposal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryMessage {
+    /// Asks who else has no leader. Only those answer.
+    Canvass,
+    Stranded {
+        /// The sender is still in the Raft group.
+        is_seated: bool,
+    },
     Prepare(Ballot),
     /// `ballot` is the highest that the sender has seen, which may not be the one that was asked for.
     Promise {
@@ -197,10 +228,8 @@ pub enum RecoveryMessage {
         info: Box<NodeInfo>,
         accepted: Option<Proposal>,
     },
-    /// Only for the incarnation whose promise was counted. A later one may since have taken part in a lower ballot.
     Accept {
         ballot: Ballot,
-        promiser: Incarnation,
         delta: Arc<Delta>,
     },
     Accepted(Ballot),

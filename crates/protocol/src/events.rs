@@ -20,6 +20,10 @@ pub enum LogEvent {
         voters: Vec<NodeId>,
         view: u64,
     },
+    /// The node has data but no readable record of its cluster, so it waits to be found.
+    RecordUnreadable,
+    /// This node has the same key, but belongs to another cluster or to another history of this one. It is ignored.
+    OtherHistory(Peer),
 
     /// A neighbour's heartbeats have stopped, or say that it does not hear this node's.
     Reported {

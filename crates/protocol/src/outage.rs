@@ -63,7 +63,7 @@ impl fmt::Display for Outage {
             Cause::Unexplained { copies, voters } => write!(
                 f,
                 "is not saving, so what depends on it waits. It needs its copies on nodes {} to answer, or else a \
-                 majority of the voters {} to replace them.",
+                 majority of the voters {} to replace them. If one will never return, `upwell forget NODE` says so.",
                 list(copies),
                 list(voters)
             ),
@@ -74,8 +74,9 @@ impl fmt::Display for Outage {
             ),
             Cause::Awaits(nodes) => write!(
                 f,
-                "has no copy in reach, so what depends on it waits for nodes {} to return. If they never will, \
-                 `upwell declare-lost {home}` fails that work instead.",
+                "has no copy in reach, so what depends on it waits for nodes {} to return. If one never will, \
+                 `upwell forget NODE` goes on from the other copies. Only if all are gone, `upwell declare-lost \
+                 {home}` fails that work instead.",
                 list(nodes)
             ),
             Cause::Damaged(nodes) => write!(

@@ -51,8 +51,20 @@ fn drive<C: Core>(
     let mut host = Host::open(options)?;
     on_listening(host.listening.clone());
     os::threads::hurry();
-    while let Ending::Restart { reason } = Life::begin(&mut host, &mut new_core)?.run()? {
-        tracing::warn!("node {} starts again: {reason}", host.listening.node);
+    loop {
+        let ending = Life::begin(&mut host, &mut new_core)?.run()?;
+        match (ending, &host.folder) {
+            (Ending::Stop, _) => return Ok(()),
+            (Ending::Disown { reason, coordinator }, Some(folder)) => {
+                let (node, aside) = (host.listening.node, folder.set_aside(&coordinator)?);
+                tracing::warn!(
+                    "node {node} starts again with no data: {reason}. What it had is in {}",
+                    aside.display()
+                );
+            }
+            (Ending::Restart { reason } | Ending::Disown { reason, .. }, _) => {
+                tracing::warn!("node {} starts again: {reason}", host.listening.node);
+            }
+        }
     }
-    Ok(())
 }

@@ -68,6 +68,7 @@ impl Core for Node {
 pub enum Ending {
     Stop,
     Restart { reason: String },
+    Disown { reason: String, coordinator: upwell_protocol::Files },
 }
 
 /// Dropping it kills the workers, closes every connection and waits for the disk, in the order of its fields.
@@ -440,6 +441,7 @@ impl<C: Core> Life<C> {
                 }
                 self.ending = Some(Ok(Ending::Stop));
             }
+            Output::Disown { reason, coordinator } => self.ending = Some(Ok(Ending::Disown { reason, coordinator })),
             Output::Restart { reason } => self.ending = Some(Ok(Ending::Restart { reason })),
         }
     }

@@ -1,4 +1,4 @@
-# Bug S3: open.
+# Bug S3: fixed.
 """One bit flips in the founder's `coordinator` folder, and it is restarted with the same command. It founds a second
 cluster with the same key and address, and can then never rejoin, even with --join. Right: it rejoins, or refuses to
 start and rejoins once it is given --join."""

@@ -1,4 +1,4 @@
-# Bug S3: open.
+# Bug S3: fixed.
 """The founder's `coordinator` files are cut short, it is restarted as before, and a fourth machine then joins at the
 printed address. One named actor now lives in two clusters. Right: whichever scripts are answered see one running
 total."""

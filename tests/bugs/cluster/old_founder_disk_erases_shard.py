@@ -1,4 +1,4 @@
-# Bug S1: open.
+# Bug S1: fixed.
 """After a power cut the founder boots first, from a disk image taken before the others had joined. The other two
 have their own disks. The founder's old log wins and their good copies are erased. Right: it catches up, and the
 account still has its 100."""

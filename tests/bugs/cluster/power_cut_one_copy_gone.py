@@ -1,4 +1,4 @@
-# Bug S6: open.
+# Bug S6: fixed.
 """Power fails on seven machines. All five voters come back, and one other machine never does. Each shard that had a
 copy on it waits for ever, although its other two copies are there. Right: it goes on from those, by itself or at the
 latest after `upwell forget`."""

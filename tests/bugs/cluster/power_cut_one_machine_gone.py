@@ -1,4 +1,4 @@
-# Bug S6: open.
+# Bug S6: fixed.
 """Power fails on five machines, and one never comes back. The other four have every record, and wait for the fifth
 for ever. Right: they carry on, by themselves or at the latest after `upwell forget`."""
 

@@ -1,4 +1,4 @@
-# Bug U6: open.
+# Bug U6: fixed.
 """The link between two of three machines is broken, and work goes round it. The third machine's node crashes and is
 restarted at once. All three are up, with their own disks, and connected through the third. Nothing is ever answered
 again. The actor should answer."""

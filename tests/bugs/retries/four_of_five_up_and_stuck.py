@@ -1,4 +1,4 @@
-# Bug A3: open.
+# Bug A3: fixed.
 """Three of five nodes crash together. Two are restarted at once with their own disks, and the third machine stays
 down. Four nodes are up, with every record, and nothing is done until the fifth returns. Right: the cluster carries
 on without it."""

@@ -24,11 +24,23 @@ pub(crate) struct Draft<'a> {
     leader: Peer,
     view: View,
     council: Option<Council>,
+    doubts: Doubts,
+}
+
+/// Signs that more nodes may have died than is known yet.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    /// These have restarted before anyone missed them.
+    superseded: Vec<Peer>,
+    /// So have all of the voters.
+    is_blackout: bool,
+    /// These have just been heard.
+    present: Vec<Peer>,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(base: &'a State, leader: Peer) -> Self {
-        Draft { base, leader, view: View::clone(&base.view), council: None }
+        Draft { base, leader, view: View::clone(&base.view), council: None, doubts: Doubts::default() }
     }
 
     pub fn view(&self) -> &View {
@@ -52,11 +64,16 @@ impl<'a> Draft<'a> {
     /// Supersedes any earlier life of the same node.
     pub fn admit(&mut self, info: NodeInfo) {
         if !topology::is_living(&self.view, info.peer) {
+            self.doubts.superseded.extend(self.view.living(info.peer.node).map(|earlier| earlier.peer));
             let seniority = self.view.members.get(&info.peer.node).map_or(self.view.members.len(), |it| it.seniority);
             self.view
                 .members
                 .insert(info.peer.node, Arc::new(Member { info, seniority, alive: true, duty: Duty::Working }));
         }
+    }
+
+    pub fn vouch_for(&mut self, peers: impl IntoIterator<Item = Peer>) {
+        self.doubts.present.extend(peers);
     }
 
     pub fn seat(&mut self, council: Council) {
@@ -67,7 +84,7 @@ impl<'a> Draft<'a> {
     /// Brings the shards and the schedulers into line with the members.
     pub fn settle(&mut self, now: Time, changes: &[ShardChange], offers: &mut Offers, evictions: &mut Evictions) {
         shards::create_missing(&mut self.view);
-        let revised = shards::revise(now, &self.view, changes, offers, evictions);
+        let revised = shards::revise(now, &self.view, changes, &self.doubts, offers, evictions);
         self.view.shards.extend(revised.into_iter().map(|(shard, config)| (shard, Arc::new(config))));
         self.view.schedulers = roles::choose_schedulers(&self.view);
     }
@@ -82,6 +99,7 @@ impl<'a> Draft<'a> {
             shards: self.view.shards.into_iter().filter(|(id, config)| old.shards.get(id) != Some(config)).collect(),
             schedulers: Some(self.view.schedulers).filter(|schedulers| *schedulers != old.schedulers),
             council: self.council,
+            is_recovery: false,
         }
     }
 }
@@ -90,7 +108,7 @@ pub(crate) fn changes_anything(delta: &Delta) -> bool {
     !delta.members.is_empty() || !delta.shards.is_empty() || delta.schedulers.is_some() || delta.council.is_some()
 }
 
-/// Replaces the council with the present lives of its nodes.
+/// Replaces the council with the present lives of those of its nodes that are there.
 pub(crate) fn reseat<'a>(
     state: &State,
     leader: Peer,
@@ -103,7 +121,9 @@ pub(crate) fn reseat<'a>(
         seats.push(info.peer);
         draft.admit(info.clone());
     }
+    draft.doubts.is_blackout = seats.iter().all(|seat| !state.council.seats.contains(seat));
+    draft.vouch_for(seats.iter().copied());
     draft.seat(Council { id, seats });
     draft.settle(Time::default(), &[], &mut Offers::default(), &mut Evictions::default());
-    draft.finish()
+    Delta { is_recovery: true, ..draft.finish() }
 }

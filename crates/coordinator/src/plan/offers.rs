@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Epoch, Lsn, NodeId, Peer, ShardId, View};
+use upwell_protocol::{Duration, Epoch, Lsn, NodeId, Peer, ShardId, Time, View};
 
 use crate::topology;
+
+/// How long the rest are given after each offer, even if those so far would do.
+const STRAGGLERS_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Offer {
@@ -15,20 +18,38 @@ pub(crate) struct Offer {
 }
 
 #[derive(Default)]
-pub(crate) struct Offers(BTreeMap<(ShardId, NodeId), Offer>);
+pub(crate) struct Offers {
+    made: BTreeMap<(ShardId, NodeId), Offer>,
+    open_until: BTreeMap<ShardId, Time>,
+}
 
 impl Offers {
     /// Returns whether the offer is both wanted and new.
-    pub fn record(&mut self, view: &View, shard: ShardId, offer: Offer) -> bool {
-        is_wanted(view, shard, &offer) && self.0.insert((shard, offer.from.node), offer) != Some(offer)
+    pub fn record(&mut self, now: Time, view: &View, shard: ShardId, offer: Offer) -> bool {
+        let is_new = is_wanted(view, shard, &offer) && self.made.insert((shard, offer.from.node), offer) != Some(offer);
+        self.open_until.extend(is_new.then_some((shard, now + STRAGGLERS_WAIT)));
+        is_new
+    }
+
+    /// Returns whether any wait for stragglers has ended.
+    pub fn poll(&mut self, now: Time) -> bool {
+        self.open_until.extract_if(.., |_, until| now >= *until).count() > 0
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.open_until.values().copied().min()
+    }
+
+    pub(super) fn awaits_stragglers(&self, shard: ShardId) -> bool {
+        self.open_until.contains_key(&shard)
     }
 
     pub(super) fn forget_the_stale(&mut self, view: &View) {
-        self.0.retain(|(shard, _), offer| is_wanted(view, *shard, offer));
+        self.made.retain(|(shard, _), offer| is_wanted(view, *shard, offer));
     }
 
     pub(super) fn of(&self, shard: ShardId) -> impl Iterator<Item = &Offer> {
-        self.0.range((shard, NodeId(0))..=(shard, NodeId(u32::MAX))).map(|(_, offer)| offer)
+        self.made.range((shard, NodeId(0))..=(shard, NodeId(u32::MAX))).map(|(_, offer)| offer)
     }
 }
 

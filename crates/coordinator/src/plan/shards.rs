@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{Durability, Duty, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
-use super::{Evictions, Offers, placement::Placement};
+use super::{Doubts, Evictions, Offers, placement::Placement};
 use crate::topology::is_living;
 
 /// Whether a request was made under the configuration that the shard still has.
@@ -31,6 +31,7 @@ pub(super) fn revise(
     now: Time,
     view: &View,
     changes: &[ShardChange],
+    doubts: &Doubts,
     offers: &mut Offers,
     evictions: &mut Evictions,
 ) -> Vec<(ShardId, ShardConfig)> {
@@ -44,7 +45,7 @@ pub(super) fn revise(
     for primary in view.shards.values().filter_map(|config| config.primary) {
         *primaries.entry(primary.node).or_default() += 1;
     }
-    let mut reviser = Reviser { now, view, placement: Placement::new(view), offers, evictions, primaries };
+    let mut reviser = Reviser { now, view, placement: Placement::new(view), doubts, offers, evictions, primaries };
     let revised = view.shards.iter().filter_map(|(&shard, old)| {
         let requests = requests.get(&shard).map_or(&[][..], Vec::as_slice);
         let mut config = reviser.revise(shard, old, requests);
@@ -62,6 +63,7 @@ struct Reviser<'a> {
     now: Time,
     view: &'a View,
     placement: Placement<'a>,
+    doubts: &'a Doubts,
     offers: &'a Offers,
     evictions: &'a mut Evictions,
     /// How many shards each node leads.
@@ -103,6 +105,12 @@ impl Reviser<'_> {
         }
         if config.primary.is_none() {
             self.find_primary(shard, &mut config);
+        }
+        // The copies that are left may be dead too. If so the shard will save nothing more, and all of `last_proven`
+        // stay fit to go on from. To be sure of that, it saves again only once it has proven a backup again.
+        let is_shaken = self.doubts.is_blackout || old.proven().any(|copy| self.doubts.superseded.contains(copy));
+        if is_shaken && !config.proven().all(|copy| self.doubts.present.contains(copy)) {
+            config.backups.clear();
         }
         if old.primary.is_none() && config.primary.is_none() {
             config.lost |= requests.iter().any(|request| matches!(request, ShardChange::Abandon { .. }));
@@ -165,7 +173,20 @@ impl Reviser<'_> {
         if all_offered {
             config.lost = furthest.is_none();
         }
-        furthest.filter(|_| all_offered).map(|offer| offer.from)
+        furthest.filter(|_| all_offered || self.can_do_without_the_rest(shard, config)).map(|offer| offer.from)
+    }
+
+    /// Each of `last_proven` had all that is saved. One that has not restarted still has, and so has at least one of
+    /// any two disks, though what was only mirrored may be on neither. An operator who has a node forgotten says that
+    /// there is no more to be had from it.
+    fn can_do_without_the_rest(&self, shard: ShardId, config: &ShardConfig) -> bool {
+        let has_offered = |node: &NodeId| self.offers.of(shard).any(|offer| offer.from.node == *node);
+        let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some() && offer.damaged.is_none());
+        let usable: Vec<_> = usable.map(|offer| offer.from).collect();
+        let is_on_disks = self.view.charter.durability == Durability::Disk;
+        usable.iter().any(|copy| config.last_proven.get(&copy.node) == Some(&copy.incarnation))
+            || (usable.len() >= 2 && is_on_disks && !self.offers.awaits_stragglers(shard))
+            || config.last_proven.keys().all(|node| has_offered(node) || self.view.duty(*node) == Duty::Forgotten)
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {

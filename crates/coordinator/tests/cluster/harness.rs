@@ -171,6 +171,12 @@ impl Cluster {
         self.poll(index);
     }
 
+    /// As an operator would, by way of the node at `index`.
+    pub fn forget(&mut self, index: usize, gone: usize) {
+        self.nodes[index].process.as_mut().unwrap().forget(self.now, NodeId(gone as u32));
+        self.poll(index);
+    }
+
     pub fn view(&self) -> &Arc<View> {
         self.views.values().next_back().expect("the cluster has been founded")
     }
@@ -276,6 +282,11 @@ impl Cluster {
                 Event::Disk(operation) => self.nodes[index].unsynced.push(operation),
                 Event::ViewChanged => checks::record_view(&mut self.views, view.clone().unwrap()),
                 Event::Log(_) => {}
+                Event::Disowned { files, .. } => {
+                    let node = &mut self.nodes[index];
+                    (node.disk, node.reach) = (files, None);
+                    return self.start_with(index, None, Vec::new());
+                }
                 Event::Expelled { .. } => {
                     self.nodes[index].expulsions += 1;
                     return self.restart(index);

@@ -147,16 +147,76 @@ fn two_nodes_carry_on_once_the_dead_one_returns_even_with_an_empty_disk() {
 }
 
 #[test]
-fn after_a_power_loss_nothing_is_decided_until_every_voter_is_back() {
-    let mut cluster = Cluster::of(5, 8);
-    let version = cluster.view().version;
-    (0..5).for_each(|index| cluster.kill(index));
-    (0..4).for_each(|index| cluster.start_with(index, Some(CHARTER), Vec::new()));
-    cluster.run_for(ms(10_000));
-    assert!(cluster.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none()));
-    cluster.start_with(4, None, Vec::new());
+fn after_a_power_loss_nothing_is_decided_until_the_voters_that_are_back_could_outvote_an_old_disk() {
+    for (size, needed) in [(2, 2), (3, 3), (4, 3), (5, 4)] {
+        for gone in 0..size {
+            let mut cluster = Cluster::of(size, 8);
+            let version = cluster.view().version;
+            (0..size).for_each(|index| cluster.kill(index));
+            let order: Vec<_> = (1..=size).map(|step| (gone + step) % size).collect();
+            order[..needed - 1].iter().for_each(|index| cluster.start_with(*index, Some(CHARTER), Vec::new()));
+            cluster.run_for(ms(10_000));
+            assert!(cluster.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none()));
+            cluster.start_with(order[needed - 1], None, Vec::new());
+            cluster.settle();
+            assert!(cluster.view().version > version);
+        }
+    }
+}
+
+#[test]
+fn voters_that_share_a_machine_count_as_one_disk() {
+    let mut cluster = Cluster::empty(8, CHARTER);
+    (0..4).for_each(|index| _ = cluster.add(NodeId(index), index as usize % 2, None));
     cluster.settle();
-    assert!(cluster.view().version > version);
+    let version = cluster.view().version;
+    (0..4).for_each(|index| cluster.kill(index));
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.view().version, version);
+}
+
+#[test]
+fn a_majority_goes_on_once_an_operator_says_that_the_rest_are_gone() {
+    for (size, left) in [(3, 2), (5, 3)] {
+        let mut cluster = Cluster::of(size, 8);
+        let version = cluster.view().version;
+        (0..size).for_each(|index| cluster.kill(index));
+        (0..left).for_each(|index| cluster.restart(index));
+        // One that is there is not gone, whoever says so.
+        for gone in [0].into_iter().chain(left..size) {
+            cluster.run_for(ms(5000));
+            assert_eq!(cluster.view().version, version);
+            cluster.forget(1, gone);
+        }
+        cluster.run_until(|cluster| (0..size).all(|index| cluster.is_listed(index) == (index < left)));
+    }
+}
+
+#[test]
+fn four_of_five_go_on_whichever_three_crash_together() {
+    for first in 0..5 {
+        let mut cluster = Cluster::of(5, 8);
+        (0..3).for_each(|step| cluster.kill((first + step) % 5));
+        (1..3).for_each(|step| cluster.restart((first + step) % 5));
+        cluster.settle();
+        assert_eq!(expulsions(&cluster), 0);
+    }
+}
+
+#[test]
+fn no_broken_link_stops_a_recovery() {
+    for size in [3, 5] {
+        for (a, b) in (0..size).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            let others: Vec<_> = (0..size).filter(|index| ![a, b].contains(index)).collect();
+            for restarted in [others, vec![a, b], (0..size).collect()] {
+                let mut cluster = Cluster::of(size, 8);
+                cluster.cuts.extend([(a, b), (b, a)]);
+                restarted.iter().for_each(|index| cluster.restart(*index));
+                cluster.run_until(|cluster| restarted.iter().any(|index| cluster.is_listed(*index)));
+            }
+        }
+    }
 }
 
 #[test]
@@ -179,6 +239,79 @@ fn a_founder_with_a_disk_from_when_it_was_alone_does_not_carry_on_alone() {
     cluster.nodes[0].disk = old_disk;
     cluster.start_with(0, Some(CHARTER), Vec::new());
     cluster.settle();
+}
+
+/// Five nodes and two that do not vote, all of them off. The founder has its first disk, and has run alone on it until
+/// its version is the higher.
+fn founder_on_a_fork() -> Cluster {
+    let cluster = Cluster::of(1, 10);
+    let old_disk = cluster.nodes[0].disk.clone();
+    let mut cluster = cluster.grown_to(5).grown_to(7);
+    (0..7).for_each(|index| cluster.kill(index));
+    let true_views = std::mem::take(&mut cluster.views);
+    cluster.nodes[0].disk = old_disk;
+    while cluster.views.keys().max() <= true_views.keys().max() {
+        cluster.start_with(0, Some(CHARTER), Vec::new());
+        cluster.run_for(ms(2000));
+    }
+    cluster.views = true_views;
+    cluster
+}
+
+#[test]
+fn a_founder_that_has_gone_on_from_its_first_disk_gives_that_up_whoever_it_meets() {
+    for first in [1, 6] {
+        let mut cluster = founder_on_a_fork();
+        cluster.restart(first);
+        cluster.run_until(|cluster| cluster.nodes[0].reach.is_none());
+        (1..7).for_each(|index| cluster.restart(index));
+        cluster.settle();
+        assert_eq!(cluster.view().members.len(), 7);
+    }
+}
+
+#[test]
+fn a_fork_is_known_as_one_though_its_founder_crashed_just_as_it_began() {
+    let cluster = Cluster::of(1, 10);
+    let old_disk = cluster.nodes[0].disk.clone();
+    let mut cluster = cluster.grown_to(4);
+    cluster.kill(0);
+    cluster.settle();
+    cluster.isolate(0);
+    let true_views = std::mem::take(&mut cluster.views);
+    cluster.nodes[0].disk = old_disk;
+    cluster.start_with(0, Some(CHARTER), Vec::new());
+    while cluster.views.is_empty() {
+        cluster.run_for(Duration::from_micros(1));
+    }
+    cluster.kill(0);
+    (cluster.views, cluster.cuts) = (true_views, Set::default());
+    cluster.restart(0);
+    cluster.settle();
+    assert_eq!(cluster.nodes[0].reach, None);
+}
+
+#[test]
+fn a_founder_whose_file_is_unreadable_founds_nothing_and_is_found_by_its_cluster() {
+    let mut cluster = Cluster::of(3, 9);
+    cluster.nodes[0].disk.values_mut().for_each(|bytes| bytes.truncate(10));
+    cluster.start_with(0, Some(CHARTER), Vec::new());
+    cluster.settle();
+}
+
+#[test]
+fn a_lone_node_survives_a_flipped_bit_anywhere_in_its_file() {
+    let mut cluster = Cluster::empty(11, Charter { copies: 1, ..CHARTER }).grown_to(1);
+    for fifth in 0..5 {
+        cluster.run_for(ms(100));
+        for bytes in cluster.nodes[0].disk.values_mut() {
+            let mut damaged = bytes.to_vec();
+            damaged[(bytes.len() - 1) * fifth / 4] ^= 1;
+            *bytes = damaged.into();
+        }
+        cluster.restart(0);
+        cluster.settle();
+    }
 }
 
 #[test]

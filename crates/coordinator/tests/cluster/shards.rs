@@ -61,6 +61,48 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
 }
 
 #[test]
+fn two_usable_copies_of_three_are_enough_and_one_is_if_the_rest_are_forgotten() {
+    for (durability, is_second_usable) in
+        [(Durability::Disk, true), (Durability::Disk, false), (Durability::Memory, true)]
+    {
+        let mut cluster = cluster_with(Charter { durability, ..CHARTER });
+        kill_and_bury(&mut cluster, &[5, 6, 7]);
+        assert_eq!(cluster.shard(5).last_proven.len(), 3);
+        cluster.nodes[5].reach.take_if(|_| !is_second_usable);
+        cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
+        (5..7).for_each(|index| cluster.restart(index));
+        cluster.run_for(ms(10_000));
+        assert_eq!(cluster.shard(5).primary.is_some(), durability == Durability::Disk && is_second_usable);
+        cluster.forget(0, 7);
+        cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
+    }
+}
+
+#[test]
+fn after_a_power_cut_every_shard_goes_on_without_any_one_machine_in_whatever_order_the_rest_return() {
+    for (gone, seed) in (0..9).flat_map(|gone| (0..6).map(move |seed| (gone, seed))) {
+        let mut cluster = Cluster::of(9, seed);
+        (0..9).for_each(|index| cluster.kill(index));
+        let mut off: Vec<_> = (0..9).filter(|index| *index != gone).collect();
+        while !off.is_empty() {
+            let (next, pause) = (cluster.below(off.len() as u64), cluster.below([10, 500, 3000][seed as usize % 3]));
+            cluster.restart(off.remove(next as usize));
+            cluster.run_for(ms(pause));
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_copy_that_has_not_restarted_is_enough_by_itself() {
+    let mut cluster = cluster_with(CHARTER);
+    cluster.restart(7);
+    cluster.run_until(|cluster| cluster.is_listed(7));
+    kill_and_bury(&mut cluster, &[5, 7]);
+    cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
+}
+
+#[test]
 fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
     let mut cluster = cluster_with(CHARTER);
     kill_and_bury(&mut cluster, &[5, 6, 7]);

@@ -2,7 +2,7 @@
 //!
 //! No further fault comes to shake the cluster loose, so it must settle by itself.
 
-use upwell_protocol::coordination::{Body, RecoveryMessage};
+use upwell_protocol::coordination::{Ballot, Body, Message, RecoveryMessage};
 use upwell_protocol::{Duration, NodeId, Time};
 
 use crate::harness::{CHARTER, Cluster, ms};
@@ -24,28 +24,34 @@ fn the_cluster_settles_however_its_voters_have_restarted() {
     }
 }
 
-/// The model found that two deltas could otherwise be decided for one version.
+/// The model finds that two deltas could otherwise be decided for one version.
 #[test]
-fn a_voter_accepts_nothing_on_the_strength_of_a_promise_that_it_made_before_it_restarted() {
-    let is_acceptance = |step: &RecoveryMessage| matches!(step, RecoveryMessage::Accepted(_));
+fn a_voter_keeps_its_promise_through_a_restart() {
     let mut cluster = Cluster::of(2, 1);
     cluster.run_for(ms(1000));
     cluster.recording = Some(Vec::new());
     cluster.restart(1);
-    while !has_sent(&cluster, is_acceptance) {
+    while promises(&cluster).is_empty() {
         cluster.run_for(Duration::from_micros(1));
     }
-    cluster.kill(0);
-    cluster.restart(1);
-    let late = cluster.recording.replace(Vec::new()).into_iter().flatten().filter(|(_, to, _)| *to == 1);
-    late.for_each(|(from, to, message)| cluster.deliver(from, to, message));
-    cluster.run_for(ms(1000));
-    assert!(has_sent(&cluster, |step| matches!(step, RecoveryMessage::Promise { .. })));
-    assert!(!has_sent(&cluster, is_acceptance));
+    let (promiser, convener, mut message) = promises(&cluster).remove(0);
+    let Body::Recovery(RecoveryMessage::Promise { ballot, .. }) = message.body else { unreachable!() };
+    cluster.isolate(convener);
+    cluster.restart(promiser);
+    cluster.run_for(ms(100));
+    cluster.recording = Some(Vec::new());
+    message.body = Body::Recovery(RecoveryMessage::Prepare(Ballot { round: 0, ..ballot }));
+    cluster.deliver(cluster.peer(convener), promiser, message);
+    cluster.run_for(ms(100));
+    let (.., answer) = promises(&cluster).remove(0);
+    assert!(matches!(answer.body, Body::Recovery(RecoveryMessage::Promise { ballot: kept, .. }) if kept >= ballot));
 }
 
-fn has_sent(cluster: &Cluster, is_it: impl Fn(&RecoveryMessage) -> bool) -> bool {
-    cluster.recording.iter().flatten().any(|(.., message)| matches!(&message.body, Body::Recovery(step) if is_it(step)))
+/// Who sent each, and to whom.
+fn promises(cluster: &Cluster) -> Vec<(usize, usize, Message)> {
+    let sent = cluster.recording.iter().flatten();
+    let promises = sent.filter(|(.., message)| matches!(message.body, Body::Recovery(RecoveryMessage::Promise { .. })));
+    promises.map(|(from, to, message)| (from.node.0 as usize, *to, message.clone())).collect()
 }
 
 fn run(seed: u64) {

@@ -1,13 +1,13 @@
-//! One council decides one version, by Raft or, once most of its voters have restarted, by the round of recovery.
+//! One council decides one version, by Raft or, once a voter has restarted, by the round of recovery.
 //!
 //! This is a model of `coordinator::recovery`, kept in step with the code by hand. It leaves out:
 //!
 //! - Raft's messages. A majority of seats that lack the last proposal may replace it, each seat may log the latest, and
 //!   one that a majority has logged may be committed. That is all that Raft allows a leader with nothing uncommitted.
-//! - Answers in flight. A promise or an acceptance arrives at once or never. What the convener sends stays in flight for
-//!   ever, and reaches any later incarnation too.
-//! - Syncs. A delta is on disk as soon as it is accepted, and a decision never is, so a restart forgets it.
-//! - How the convener finds out who has restarted, and which council a voter with an empty disk belongs to.
+//! - Answers in flight. A promise arrives at once or never. What a convener sends stays in flight for ever.
+//! - Conveners that gather promises at the same time. They take turns, with their ballots in either order.
+//! - Syncs. A promise or a delta is on disk at once, and a decision never is, so a restart forgets it.
+//! - Canvassing, which only holds a convener back, and which council a voter with an empty disk belongs to.
 
 mod council;
 
@@ -16,7 +16,7 @@ use stateright::{Model, Property};
 use self::council::{Council, Rank, Step};
 
 pub const ONE_DECISION: &str = "no two deltas are decided for one version";
-pub const DECIDES: &str = "once nothing more can happen, every voter knows the decision";
+pub const DECIDES: &str = "once nothing more can happen, every voter that is left knows the decision";
 
 pub const RESEATS: &str = "recovery has decided on a new council";
 pub const DECIDES_AGAIN: &str = "recovery has decided again what Raft had committed";
@@ -26,6 +26,8 @@ pub const STARTS_OVER: &str = "a convener has given up a ballot for a higher one
 #[derive(Clone, Copy, Debug)]
 pub struct Recovery {
     pub voters: usize,
+    /// An operator has said that the voters which are lost will not return.
+    pub forgets: bool,
     pub budget: Budget,
     pub defect: Option<Defect>,
 }
@@ -37,6 +39,10 @@ pub struct Budget {
     pub restarts: u8,
     /// Of the restarts, those that find the disk empty, or as it was at any earlier time.
     pub bad_disks: u8,
+    /// Voters that never return.
+    pub losses: u8,
+    /// Conveners after the first.
+    pub rivals: u8,
 }
 
 /// A defence to take away, to show that the checker would notice.
@@ -45,8 +51,8 @@ pub enum Defect {
     IgnoresWhatIsInDoubt,
     SettlesForAMajority,
     KeepsItsSeatAfterPromising,
-    MissesASecondRestart,
-    AcceptsForAnEarlierIncarnation,
+    ForgetsItsPromise,
+    WaitsForEveryVoter,
 }
 
 impl Recovery {
@@ -58,7 +64,17 @@ impl Recovery {
         self.voters / 2 + 1
     }
 
-    /// Rounds only grow, and a round is given up only for a restart, so a run that never rests would be a search that
+    /// Each voter has a machine of its own.
+    fn quorum(&self) -> usize {
+        match self.defect {
+            Some(Defect::SettlesForAMajority) => self.majority(),
+            Some(Defect::WaitsForEveryVoter) => self.voters,
+            _ if self.forgets => self.voters - usize::from(self.budget.losses),
+            _ => self.voters - self.majority().saturating_sub(2),
+        }
+    }
+
+    /// Rounds only grow, and a round is given up only for a rival, so a run that never rests would be a search that
     /// never ends.
     fn is_at_rest(&self, council: &Council) -> bool {
         council.routine_steps(self).into_iter().all(|step| council.after(self, step) == *council)
@@ -71,7 +87,7 @@ impl Model for Recovery {
 
     /// Incarnations are random, so of two ballots in one round either the earlier or the later may be the higher.
     fn init_states(&self) -> Vec<Council> {
-        [1, -1].map(|order| Council::new(self, order)).into()
+        [1, -1].map(|convener| Council::new(self, convener)).into()
     }
 
     fn actions(&self, council: &Council, steps: &mut Vec<Step>) {
@@ -87,7 +103,7 @@ impl Model for Recovery {
         vec![
             Property::always(ONE_DECISION, |_, council: &Council| council.decisions.len() <= 1),
             Property::always(DECIDES, |model: &Recovery, council: &Council| {
-                council.voters.iter().all(|voter| voter.decision.is_some())
+                council.voters.iter().all(|voter| voter.is_gone || voter.decision.is_some())
                     || council.raft_can_act(model)
                     || !model.is_at_rest(council)
             }),

@@ -82,7 +82,14 @@ impl Coordinator {
         if let Some(Request::Evict(node)) = request {
             self.evict(node);
         }
-        match self.config.primary().or_else(|| self.find_primary(model)) {
+        let primary = self.config.primary().or_else(|| self.find_primary(model));
+        let is_superseded = |(part, living): (Option<(Part, Life)>, Option<Life>)| {
+            part.zip(living).is_some_and(|((part, life), living)| part != Part::Learner && life != living)
+        };
+        if old.parts.into_iter().zip(self.living).any(is_superseded) {
+            self.config.all(Part::Backup).for_each(|node| self.config.parts[node] = None);
+        }
+        match primary {
             Some(primary) => self.arrange_copies(model, primary),
             None => self.config.parts = [None; NODES],
         }
@@ -126,11 +133,13 @@ impl Coordinator {
             self.offers.map(|offer| offer.is_some()) == self.config.last_proven.map(|life| life.is_some());
         let offers = (0..NODES).filter_map(|node| Some((node, self.offers[node]?)));
         let usable = offers.filter(|(_, offer)| offer.reach > Position::default());
-        let furthest = usable.max_by_key(|&(node, offer)| (offer.reach, node == HOME));
+        let furthest = usable.clone().max_by_key(|&(node, offer)| (offer.reach, node == HOME));
         if all_offered {
             self.config.lost = furthest.is_none();
         }
-        let is_complete = all_offered || model.has(Defect::TakesTheFirstOffer);
+        let has_not_restarted = usable.clone().any(|(node, _)| self.config.last_proven[node] == self.living[node]);
+        let is_enough = has_not_restarted || (usable.count() >= 2 && !model.in_memory);
+        let is_complete = all_offered || is_enough || model.has(Defect::TakesTheFirstOffer);
         furthest.filter(|_| is_complete).map(|(node, _)| node)
     }
 

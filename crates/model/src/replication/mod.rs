@@ -10,7 +10,8 @@
 //!   message is a step that is not taken, or not yet. Requests to the coordinator do stay in flight.
 //! - With `disk` durability, a follower's sync as a step of its own. It syncs when it sends a receipt.
 //! - Views that are stale on arrival. A node may keep a view for any time, but the next that it sees is the latest.
-//! - Choice. Of two backups the lower is promoted, and the coordinator takes one request at a time.
+//! - Choice. Of two backups the lower is promoted, and the coordinator takes one request at a time. It gives
+//!   stragglers no time to make their offers.
 
 mod cluster;
 mod coordinator;

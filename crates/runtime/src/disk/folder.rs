@@ -76,6 +76,22 @@ impl Folder {
         }
     }
 
+    /// Moves the log and the blobs to a new folder, which it returns, and only then replaces the coordinator's files.
+    /// If that is cut short, the old files will have the node do it again.
+    pub fn set_aside(&self, coordinator: &Files) -> Result<PathBuf, Error> {
+        let aside = self.path.join(format!("abandoned-{:08x}", os::random()? as u32));
+        fs::create_dir(&aside).at(&aside)?;
+        for part in [self.volume(Volume::Log), self.blobs()] {
+            let moved = aside.join(part.file_name().expect("it is in the folder"));
+            fs::rename(&part, moved).and_then(|()| fs::create_dir(&part)).at(&part)?;
+        }
+        sync_folder(&aside).and_then(|()| sync_folder(&self.path)).at(&self.path)?;
+        let volume = self.volume(Volume::Coordinator);
+        coordinator.iter().try_for_each(|(name, bytes)| replace(&volume.join(name), bytes)).at(&volume)?;
+        sync_folder(&volume).at(&volume)?;
+        Ok(aside)
+    }
+
     pub fn volume(&self, volume: Volume) -> PathBuf {
         self.path.join(match volume {
             Volume::Log => LOG_FOLDER,

@@ -113,6 +113,17 @@ fn write(event: LogEvent) {
             info!(shard = %shard.home(), after_ms = ms(after), "a shard is saving again");
         }
 
+        LogEvent::RecordUnreadable => warn!(
+            "this folder has data but no readable record of its cluster, so no cluster is founded in it. The node \
+             waits for its own: give it --join if that does not find it"
+        ),
+        LogEvent::OtherHistory(peer) => error!(
+            node = %peer.node,
+            address = %peer.address,
+            "a node with this key belongs to another cluster, or to another history of this one, and is ignored. \
+             Start whichever side is wrong with --join and an empty folder"
+        ),
+
         LogEvent::Incident(subject, what) => write_incident(subject, what),
     }
 }

@@ -291,7 +291,7 @@ impl Runtime {
             Output::Channel(workers) => self.sessions.join(workers),
             Output::Event(_) | Output::Log(_) => {}
             Output::Panicked(line) => panic!("{line}"),
-            Output::Restart { .. } => self.has_ended = true,
+            Output::Restart { .. } | Output::Disown { .. } => self.has_ended = true,
             Output::Replay(replay) => {
                 let done_at = now + micros(costs.applying_us(replay.size_bytes() as u64));
                 cx.agenda.add(done_at, Event::Replay(replay.into()));

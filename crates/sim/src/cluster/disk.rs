@@ -90,6 +90,12 @@ impl Drive {
 }
 
 impl Disk {
+    pub fn with_coordinator(files: Files) -> Self {
+        let mut disk = Disk::default();
+        disk.drives[Volume::Coordinator as usize].lasting.extend(files.into_iter().map(|(name, it)| (name, it.into())));
+        disk
+    }
+
     pub fn write(&mut self, volume: Volume, op: DiskOp) {
         let drive = &mut self.drives[volume as usize];
         if let DiskOp::Append { file, bytes } | DiskOp::Write { file, bytes } = &op {

@@ -60,6 +60,7 @@ pub fn tell_output(host: usize, output: &Output, cx: &mut Context) {
         Output::Disk(..) => cx.tell(Detail::Everything, format_args!("n{host} -> {output:?}")),
         Output::Log(line) | Output::Panicked(line) => cx.tell(Detail::Faults, format_args!("n{host} logs: {line}")),
         Output::Exit { outcome } => cx.tell(Detail::Faults, format_args!("n{host} exits: {outcome}")),
+        Output::Disown { reason, .. } => cx.tell(Detail::Faults, format_args!("n{host} sets its data aside: {reason}")),
         Output::Restart { reason, .. } => cx.tell(Detail::Faults, format_args!("n{host} restarts itself: {reason}")),
         _ => cx.tell(Detail::Sessions, format_args!("n{host} -> {output:?}")),
     }

@@ -177,6 +177,11 @@ impl Host {
                 self.kill(cx);
                 cx.after_about(RESTART_TIME, Event::Boot(self.id));
             }
+            Err(Exit::Disowned(coordinator)) => {
+                self.kill(cx);
+                self.disk = Disk::with_coordinator(coordinator);
+                cx.after_about(RESTART_TIME, Event::Boot(self.id));
+            }
             Err(Exit::Drained) => {
                 let leave = self.leave.expect("only a node that is told to drain exits");
                 self.disk.settle();

@@ -47,6 +47,7 @@ impl Session {
 /// Why a process ends by itself.
 pub enum Exit {
     Restart,
+    Disowned(upwell_protocol::Files),
     Drained,
     DiskFailed,
     DiskFull,
@@ -386,6 +387,7 @@ impl Process {
             }
             Output::Channel(workers) => self.join(workers, cx),
             Output::Exit { .. } => return Err(Exit::Drained),
+            Output::Disown { coordinator, .. } => return Err(Exit::Disowned(coordinator)),
             Output::Restart { .. } => return Err(Exit::Restart),
         }
         Ok(())

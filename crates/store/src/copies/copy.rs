@@ -154,7 +154,7 @@ impl ShardCopy {
             (Role::Primary(primary), Body::ToPrimary(body)) if epoch == primary.epoch() => {
                 primary.handle_message(from, enrolment, body, &self.log);
             }
-            (Role::Follower(follower), Body::ToFollower(body)) if epoch == follower.epoch() => {
+            (Role::Follower(follower), Body::ToFollower(body)) if follower.follows(from, epoch) => {
                 follower.handle_message(enrolment, body, &mut self.log, &mut self.holdings, events);
                 self.remains.take_if(|_| self.log.tip() != Position::ORIGIN);
             }

@@ -11,6 +11,7 @@ use super::limits::ATTESTATIONS_OWED;
 use super::log::{Log, Progress, Snapshot};
 
 pub struct Follower {
+    primary: Peer,
     channel: Channel,
     version: u64,
     /// How far the log is known to be the primary's. What lies beyond may be left from an earlier epoch.
@@ -58,6 +59,7 @@ struct Orders {
 impl Follower {
     pub fn new(shard: ShardId, primary: Peer, config: &ShardConfig, log: &Log, events: &mut Vec<Event>) -> Self {
         let follower = Self {
+            primary,
             channel: Channel { to: primary.address, shard, epoch: config.epoch, enrolment: config.version },
             version: config.version,
             agreed: None,
@@ -76,6 +78,11 @@ impl Follower {
 
     pub fn epoch(&self) -> Epoch {
         self.channel.epoch
+    }
+
+    /// Another cluster with the same key may have the same shards and epochs, but never the same incarnations.
+    pub fn follows(&self, sender: Peer, epoch: Epoch) -> bool {
+        sender == self.primary && epoch == self.epoch()
     }
 
     pub fn configure(&mut self, config: &ShardConfig) {

@@ -93,7 +93,8 @@ impl Mailer {
             return self.early.extend((self.early.len() < MAX_EARLY_MAILS).then_some(mail));
         }
         let Mail { from, acknowledged, first, letters, inquiry, .. } = mail;
-        if ledger.tables().post().is_closed(from) {
+        // A shard that this view does not list is of another history.
+        if ledger.tables().post().is_closed(from) || !cx.view.shards.contains_key(&from) {
             return;
         }
         let channel = ledger.tables().post().channel(from);

@@ -1,0 +1,27 @@
+# S1: one old disk of the founder erased the good copies of its shard
+
+**How it showed.** After a power cut the founder booted first, from an image taken before the others had joined. An actor with 100
+confirmed calls was gone, with no warning.
+
+**Cause.** That disk says "a council of one", so the founder recovered alone and began epoch 2. Versions and epochs are bare counters.
+Its empty log of epoch 2 then beat the full ones of epoch 1, and after ten such starts its version was the higher too.
+
+**Fix.** Only a recovery can fork a history, so the list of its recoveries names one (`coordinator/src/ancestry.rs`). Every node keeps that
+*ancestry* on disk, voter or not, and every message names the last recovery. Two nodes that differ compare their lists.
+- No state is adopted from another history, and no node joins one.
+- If one history went back to an old state and has fewer nodes, it is given up. Each of its nodes moves its log and blobs to
+  `abandoned-*` in its folder, and joins the other as with an empty disk. So no epoch of a fork is ever compared with a true one.
+- Otherwise both are left alone, and each logs an error that names the other.
+- A follower takes entries only from its primary's incarnation, and a shard takes no letters from one that its view does not list.
+
+**Tests.** `cluster/old_founder_disk_erases_shard.py`; `a_founder_that_has_gone_on_from_its_first_disk…` and `a_fork_is_known_as_one…` in
+the coordinator.
+
+**Cost.** Up to eleven bytes in each coordination message, and about as many in the state for each recovery. The coordinator's file and
+messages have changed.
+
+**Not taken.** Ignoring offers of a later epoch than the view's leaves equal epochs, and a fork that has overtaken. A tag on each epoch
+would have changed the log's format, and still needed a rule for which state wins.
+
+**Left.** A founder on its first disk that hears from nobody cannot know that it is old. If a new machine joins it meanwhile, the two
+answer as an empty cluster until they meet a node of the true one.

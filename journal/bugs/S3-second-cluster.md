@@ -1,0 +1,18 @@
+# S3: a founder with a damaged file founded a second cluster
+
+**How it showed.** One bit flipped in `coordinator/cluster`, and the founder was started as it first had been. It founded a cluster on top
+of its old log, with the same key and address, and one named actor answered in both.
+
+**Cause.** A damaged file counted as none, and a node with none founded.
+
+**Fix.** A node founds only if it has no log, no blobs and no coordinator's file. One whose file is unreadable says so and waits: the leader
+calls a dead founder, and so do voters that have restarted. The file holds its record twice, since a cluster of one has nobody to learn
+it from. A node that meets another cluster with the same key logs an error. See also [S1](S1-old-founder-disk.md).
+
+**Tests.** `cluster/damaged_file_founds_second_cluster.py` and `damaged_founder_splits_the_account.py`;
+`a_founder_whose_file_is_unreadable…` and `a_lone_node_survives_a_flipped_bit…` in the coordinator.
+
+**Cost.** Each write of that file is twice as long (not measured). Its format has changed.
+
+**Left.** A founder whose folder is wholly empty, whose key is kept elsewhere and that is started without `--join` founds a cluster, as it
+was told to. The two ignore each other.

@@ -1,0 +1,27 @@
+# S6: after a power cut, one machine that never returned stopped the cluster
+
+**How it showed.** Four machines of five came back with their own disks, and nothing was answered. With seven, each shard that had a copy
+on the missing one waited for ever, and `upwell forget` was refused.
+
+**Cause.** A council's recovery needed every voter, and a shard needed an offer from each of its last copies. Both were there to outvote
+one old disk, which takes fewer.
+
+**Fix.**
+- A recovery needs a quorum that meets every majority in more than one machine: four of five, three of four, all of three. Promises now go
+  to disk, since two quorums may differ. Any voter may convene. See [A3](A3-four-of-five.md).
+- A shard goes on from two sound offers, 3 s after the last, or from one copy that has not restarted.
+- Nodes come back one by one, and each used to shorten the list of last copies, until it named only the missing node and one other. So
+  when a copy has restarted unnoticed, or all voters have, the backups must be proven again before the shard saves. Until then the list stays.
+- Where that is not enough, `upwell forget NODE` says that the node is gone, and needs no view. A majority of the voters then goes on, and
+  a shard goes on from any one copy.
+
+**Tests.** `cluster/power_cut_one_machine_gone.py` and `power_cut_one_copy_gone.py`; `after_a_power_cut_every_shard_goes_on…` and its
+neighbours in the coordinator. The models of recovery and of replication have the new rules, and check them with a bad disk.
+
+**Cost.** A sync for each promise, and one more view before a shard saves after such a restart (not measured). The coordinator's file and
+messages have changed. Accepting no longer depends on which incarnation promised, so that rule and its tests are gone.
+
+**A first attempt** took two offers as enough and did no more. It failed even with five nodes, for the shortened list.
+
+**Left.** Two voters of three, and a shard with `memory` durability, need `upwell forget`: one of two disks may be old, and what was only
+mirrored may be on the third. One voter of two needs a node with the other's `--id`.
