@@ -6,15 +6,13 @@ import os
 import signal
 import sys
 import tokenize
-from typing import Any
 
 import upwell
-from upwell import _as_ray
+from upwell import _as_ray, _script
 from upwell._driver import program_name
 from upwell._native import Failure
 from upwell._printing import Printer, listeners
 from upwell._process import attached
-from upwell._script import SubmittedScript
 from upwell._script_output import OUTPUT_TOPIC, Ending, Follower
 from upwell.exceptions import RayError, SessionLost
 
@@ -32,22 +30,21 @@ def submit(argv: list[str]) -> str:
         source = file.read()
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
     sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
-    # One that differs when it is run again goes on, as a task would.
-    on_divergence = attached().program.on_divergence or "warn"
-    host: Any = upwell.remote(num_cpus=0, on_divergence=on_divergence)(SubmittedScript)
     attached().session.name_program(program_name(path))
-    job: str = host.remote().run_submitted_script.remote(path, source, argv).hex()
-    return job
+    return _script.submit(path, source, argv).hex()
 
 
 def wait(job: str, follower: Follower) -> int:
-    result, shown, is_over = upwell.ObjectRef.from_hex(job), 0, False
-    while not is_over:
-        is_over = bool(upwell.wait([result], timeout=_WARNINGS_PERIOD_S)[0])
+    result: upwell.ObjectRef[Ending] | None = upwell.ObjectRef.from_hex(job)
+    shown = 0
+    while result is not None:
+        is_ready = upwell.wait([result], timeout=_WARNINGS_PERIOD_S)[0]
         shown = _show_warnings(job[:_DRIVER_DIGITS], shown)
-    ending = upwell.get(result)
-    if not isinstance(ending, Ending):
-        raise RayError(f"{job} is the ID of a value, but not of a job")
+        if is_ready:
+            ending = upwell.get(result)
+            if not isinstance(ending, Ending):
+                raise RayError(f"{job} is the ID of a value, but not of a job")
+            result = ending.successor
     follower.finish(ending)
     return bytes(ending.status)[0]
 

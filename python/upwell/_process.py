@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from collections import Counter
 
     from upwell._native import ObjectRef, Run, Session
+    from upwell._script import Script
     from upwell._worker.actors import HostedActor
     from upwell.util._feasibility import Bundle
 
@@ -106,13 +107,17 @@ class Process:
         """The address and the program of the process that this was forked from, if that was connected."""
         self.forget()
 
+    @property
+    def is_script(self) -> bool:
+        return self.script is not None
+
     def forget(self) -> None:
         self.attachment: Attachment | None = None
         self.address: str | None = None
         """A driver's."""
         self.is_worker = False
-        self.is_script = False
-        """This worker runs a submitted script, whose `init()` finds it connected already."""
+        self.script: Script | None = None
+        """The submitted one that this worker runs, whose `init()` finds it connected already."""
         self.has_shut_down = False
         """That script has called `shutdown()`, though its worker stays connected."""
         self.actor: HostedActor | None = None

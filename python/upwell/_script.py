@@ -11,20 +11,35 @@ import linecache
 import os
 import sys
 import threading
+import time
 import types
 import weakref
 from typing import IO, TYPE_CHECKING, Any, NoReturn
 
+from upwell._decorator import remote
 from upwell._errors import user_traceback
 from upwell._native import Performer, Recorder
 from upwell._process import attached, process, thread
+from upwell._recording import replayed, site_of, unrecorded
 from upwell._script_output import Output
+from upwell.util.placement_group import _remove_libraries_groups
 
 if TYPE_CHECKING:
-    from upwell._native import Run
+    from upwell._native import ObjectRef, Run
 
 _SIGNALLED = 128
 """Plus the signal's number, as a shell has it."""
+_BRIEF_LIFE_S = 60
+_MAX_BRIEF_LIVES = 4
+"""In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
+
+
+def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
+    # One that differs when it is run again goes on, as a task would.
+    on_divergence = attached().program.on_divergence or "warn"
+    host: Any = remote(num_cpus=0, on_divergence=on_divergence)(SubmittedScript)
+    call: ObjectRef[Any] = host.remote().run_submitted_script.remote(path, source, argv, brief_lives)
+    return call
 
 
 class SubmittedScript:
@@ -33,27 +48,28 @@ class SubmittedScript:
     `upwell list jobs` and `upwell stop` know it by its name.
     """
 
-    def run_submitted_script(self, path: str, source: str, argv: list[str]) -> NoReturn:
+    def run_submitted_script(self, path: str, source: str, argv: list[str], brief_lives: int) -> NoReturn:
         assert thread.run is not None
-        exits = _Exits(thread.run, os.path.basename(path))
-        process.is_script = True
+        script = process.script = Script(thread.run, path, source, argv, brief_lives)
         vars(sys).update(stdout=(out := _stream(1)), __stdout__=out, stderr=(err := _stream(2)), __stderr__=err)
         sys.modules["__main__"] = types.ModuleType("__main__")
         namespace = vars(sys.modules["__main__"])
         # Frames that never return lead to the script's globals, so Python would not let go of them by itself.
         _on_finalising = weakref.ref(sys.modules["__main__"], lambda _: _release(namespace))
-        exits.end_in_order(_execute(path, source, argv, namespace))
+        script.end_in_order(_execute(path, source, argv, namespace))
 
 
-class _Exits:
+class Script:
     """Each way for the script to end makes its status the call's result. Any other end of a worker is a crash."""
 
-    def __init__(self, run: Run, name: str) -> None:
+    def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
         assert process.actor is not None
-        self._run, self._session = run, attached().session
+        self._run, self._attachment, self.driver = run, attached(), run.driver
+        self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
+        self._began_at = replayed(site_of(__name__, "began"), unrecorded()(time.time))
         # With this beside its result, a script that has ended is never replayed.
         self._checkpoint = process.actor.save()
-        self._output = Output(self._session, name, run.driver)
+        self._output = Output(self._session, os.path.basename(path), run.driver)
         self._ending = threading.Lock()
         self._real_exit, self._real_execve = os._exit, os.execve
         vars(os).update(_exit=self._exit, execve=self._execve, execv=lambda path, argv: self._execve(path, argv, None))
@@ -72,6 +88,17 @@ class _Exits:
         gc.unfreeze()
         self._end(status, is_orderly=True)
 
+    def start_afresh(self) -> None:
+        """For a replay that cannot go on. The job passes to a new script, and this one ends, as do its actors.
+
+        It returns only if the script keeps dying.
+        """
+        brief_lives = self._brief_lives + 1 if unrecorded()(time.time)() - self._began_at < _BRIEF_LIFE_S else 0
+        if brief_lives < _MAX_BRIEF_LIVES:
+            _remove_libraries_groups()
+            thread.attachment = self._attachment
+            self._end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
+
     def _exit(self, status: int) -> NoReturn:
         is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
         if is_engines or not process.is_script:
@@ -87,13 +114,13 @@ class _Exits:
         status = os.waitstatus_to_exitcode(os.waitpid(os.posix_spawn(path, argv, env), 0)[1])
         self._end(status if status >= 0 else _SIGNALLED - status, is_orderly=False)
 
-    def _end(self, status: int, *, is_orderly: bool) -> NoReturn:
+    def _end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
         self._ending.acquire()  # For good: any other thread that comes here waits for the process to end.
         Performer(self._session).act_for(self._run.id)
         with contextlib.suppress(OSError):
             os.setpgid(0, 0)  # What it leaves running is not ended with its worker.
         thread.run = None  # So no savepoint is taken from here on.
-        self._output.end(status % 256, is_orderly, self._checkpoint)
+        self._output.end(status % 256, is_orderly, self._checkpoint, successor)
 
 
 def _stream(descriptor: int) -> IO[str]:

@@ -44,6 +44,8 @@ class Ending(NamedTuple):
     rests: list[Any]
     """Of stdout and stderr, after their pieces."""
     pieces: list[list[ObjectRef[bytes]]]
+    successor: ObjectRef[Ending] | None = None
+    """If the script was started afresh, only this counts."""
 
 
 class Follower:
@@ -129,10 +131,12 @@ class Output:
         self._start()
         process.snapshot_hooks.append(self)
 
-    def end(self, status: int, is_orderly: bool, checkpoint: Outgoing | None) -> NoReturn:
+    def end(
+        self, status: int, is_orderly: bool, checkpoint: Outgoing | None, successor: ObjectRef[Ending] | None
+    ) -> NoReturn:
         self._stop_relaying()
         blanks = [pickle.PickleBuffer(b"") for _ in range(3)]
-        result = dumps(Ending(blanks[0], blanks[1:], [stream.pieces for stream in self._streams]))
+        result = dumps(Ending(blanks[0], blanks[1:], [stream.pieces for stream in self._streams], successor))
         offsets = [stream.saved_bytes for stream in self._streams]
         self._spooler.end_script(self._session, status, is_orderly, offsets, result, checkpoint)
 

@@ -1,8 +1,11 @@
 """Libraries that reach a little way into Ray, and the parts of Ray that are refused although they are installed."""
 
 import os
+import subprocess
 import textwrap
 from unittest import mock
+
+import pytest
 
 from benchmarks.ray_libraries.running import variables
 from support import run_upwell
@@ -119,7 +122,8 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
-def test_a_submitted_search_that_loses_its_process_says_how_to_go_on(own_cluster, tmp_path):
+@pytest.mark.timeout(300)  # The script is started eight times.
+def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path):
     source = f"""
         import os
 
@@ -135,8 +139,34 @@ def test_a_submitted_search_that_loses_its_process_says_how_to_go_on(own_cluster
     (tmp_path / "search.py").write_text(textwrap.dedent(source))
     with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
         own_cluster.up(1, 2)
-        done = run_upwell("submit", "--wait", "--dir", own_cluster.directory, tmp_path / "search.py")
+        command = own_cluster.command_line("submit", "--wait", tmp_path / "search.py")
+        done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 1 and "Tuner.restore()" in done.stderr, done.stderr
+
+
+def test_a_submitted_script_that_loses_its_process_does_not_repeat_a_search_that_ended(own_cluster, tmp_path):
+    source = f"""
+        import ctypes, os
+
+        from ray import tune
+
+        def objective(config):
+            with open({str(tmp_path / "trials")!r}, "a") as trials:
+                trials.write(".")
+            return {{"score": config["x"]}}
+
+        settings = tune.RunConfig(storage_path={str(tmp_path)!r}, verbose=0)
+        results = tune.Tuner(objective, param_space={{"x": tune.grid_search([1, 2])}}, run_config=settings).fit()
+        if ctypes.CDLL(None).mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
+            os.kill(os.getpid(), 9)
+        print(results.get_best_result("score", "max").config)
+    """
+    (tmp_path / "search.py").write_text(textwrap.dedent(source))
+    with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
+        own_cluster.up(1, 2)
+        done = run_upwell("submit", "--wait", "--dir", own_cluster.directory, tmp_path / "search.py")
+    assert done.returncode == 0 and done.stdout.endswith("{'x': 2}\n"), done.stderr
+    assert (tmp_path / "trials").read_text() == ".."
 
 
 def test_whatever_is_missing_names_upwell(tmp_path):

@@ -18,7 +18,7 @@ from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 from typing import Any, NoReturn
 
-from upwell._as_ray import FOLDER, absent, installed
+from upwell._as_ray import FOLDER, absent, installed, resuming
 
 # Each name here stands for all the modules below it too.
 _EMPTY = """
@@ -101,6 +101,8 @@ class _Library(SourceFileLoader):
         if self.name == "ray.data.dataset":
             # Tune imports Data, so that must succeed. But Data would run with its backpressure off, and free nothing.
             module.Dataset.__init__ = _refuse_data
+        elif self.name == "ray.tune.impl.tuner_internal":
+            resuming.install(module.TunerInternal)
 
 
 def _refuse_data(*_args: Any, **_keywords: Any) -> NoReturn:

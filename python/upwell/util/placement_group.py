@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import functools
 import numbers
+import os
 import pickle
+import sys
 import time
 from typing import Any
 
@@ -23,6 +25,8 @@ from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 VALID_PLACEMENT_GROUP_STRATEGIES = {"PACK", "SPREAD", "STRICT_PACK", "STRICT_SPREAD"}
 
 _REBUILD_POLL_S = 0.05
+_LIBRARIES_PREFIX = "upwell-library-"
+"""Groups that Ray's libraries make in a worker are named, so that they can be found once that has died."""
 _INFEASIBLE = site_of("infeasible")
 
 
@@ -134,6 +138,13 @@ def placement_group(
     for bundle, selector in zip(amounts, selectors, strict=True):
         resources, constraints = _labels.split_off_nodes(bundle)
         parts.append((resources, constraints + _labels.parse("bundle_label_selector", selector)))
+    if (
+        not name
+        and not lifetime
+        and process.is_worker
+        and sys._getframe(1).f_globals.get("__name__", "").startswith("ray.")
+    ):
+        name = f"{_LIBRARIES_PREFIX}{attached().program.job}-{os.urandom(8).hex()}"
     listing = amounts, strategy, name or "", parts
     claimed = (_names.key(_names.GROUP, name), pickle.dumps(listing)) if name else None
     recipe = Recipe.group(strategy, parts, claimed, lifetime == "detached")
@@ -154,6 +165,15 @@ def remove_placement_group(placement_group: PlacementGroup) -> None:
     if placement_group._ref:
         session = attached().session
         session.get([session.kill(placement_group._ref, False)], None)
+
+
+def _remove_libraries_groups() -> None:
+    """Those of this program. They would keep their bundles until it ends."""
+    session = attached().session
+    keys = session.list_names(_names.key(_names.GROUP, f"{_LIBRARIES_PREFIX}{attached().program.job}-"))
+    for key in [] if isinstance(keys, Failure) else keys:
+        if found := _names.look_up(key):
+            remove_placement_group(_handle(*found))
 
 
 def get_placement_group(placement_group_name: str) -> PlacementGroup:

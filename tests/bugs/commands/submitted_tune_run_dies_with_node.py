@@ -1,4 +1,4 @@
-# Bug O9: open.
+# Bug O9: fixed.
 """A Tune search, with checkpoints and `max_failures`, is given to `upwell submit` so that it outlives its machine.
 One node dies, and the job ends with "Upwell cannot replay a run of Tune". It should finish, and find x = 3. Needs
 Ray's libraries."""

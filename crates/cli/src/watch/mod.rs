@@ -12,7 +12,7 @@ use std::{thread, time::Duration};
 
 use serde_json::json;
 use upwell_link::private;
-use upwell_protocol::watch::{Query, State};
+use upwell_protocol::watch::{JobReport, Query, State};
 use upwell_protocol::{CallerId, ObjectId};
 use upwell_watch::{Line, NODES_PER_S, Site, listing::SCRIPT_CLASS, words};
 
@@ -140,7 +140,11 @@ fn logs(Logs { target, node, follow, json }: &Logs) -> Result<(), Error> {
 fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     let mut line = line(target)?;
     let explanation = upwell_watch::explain(&mut line, *job)?;
-    let Some(found) = explanation.job else {
+    let found = match explanation.job {
+        Some(found) => Some(found),
+        None => successor_of(&mut line, *job)?,
+    };
+    let Some(found) = found else {
         return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
     };
     let host =
@@ -161,6 +165,18 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         _ => say(format_args!("The {kind} has been stopped.")),
     }
     Ok(())
+}
+
+/// The call of a job's script that has been started afresh. A job's ID begins with its driver's.
+fn successor_of(line: &mut Line, job: ObjectId) -> Result<Option<JobReport>, Error> {
+    let (peers, query) =
+        (line.peers(None)?, Query { driver: Some(job.task.caller), actors: u32::MAX, ..Query::default() });
+    let mut actors = line.ask(&peers, |_| query.clone()).into_iter().flat_map(|it| it.seen.account.jobs);
+    let call = actors.find_map(|actor| match actor.state {
+        State::Serving(call) if actor.label == SCRIPT_CLASS => Some(call.result(0)),
+        _ => None,
+    });
+    Ok(call.map(|call| upwell_watch::explain(line, call)).transpose()?.and_then(|it| it.job))
 }
 
 /// Ends every task and actor that has this driver, however it came about, but for detached actors.

@@ -30,6 +30,8 @@ class SerializationContext(absent.Partial):
 def _refuse_replay() -> None:
     """A run goes by the files that it finds, which its first attempt has changed. So no replay of it is faithful."""
     if Recorder.is_replaying() and process.actor and not process.actor.settings.keeps_no_history:
+        if process.script:
+            process.script.start_afresh()
         raise RuntimeError(
             "Upwell cannot replay a run of Tune or Train, and the script or actor that began this one has lost its "
             "process. Start it again, and go on from its checkpoints with Tuner.restore() or the same run name."
