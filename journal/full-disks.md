@@ -9,10 +9,10 @@ found by putting 8 MB arrays on three nodes that shared 900 MB.
 | Check only the disk of the node that is asked | Its copies are the ones that stop |
 | Have each copy grant room before every blob | Exact, but a round trip more for each large value, and several nodes on one disk would still grant the same room |
 | Wait for room without limit | A program that holds its refs hangs, with nothing to catch |
-| Replace a copy that is full | When all fill together, that gives up the copies and finds no others |
+| Replace a copy that is full | When all fill together, that gives up the copies and finds no others. It is [now done](bugs/S11-nearly-full-disk.md) where something else has filled the disk |
 | **Refuse by reports of free room, and keep a reserve that blobs may wait for but never take** | Chosen |
 
-Only the last was built. A node measures its disk at most every 10 ms, and reports to the primaries that it follows when the room has changed by
+Only the last was built at first. A node measures its disk at most every 10 ms, and reports to the primaries that it follows when the room has changed by
 a thirty-second, or else every five seconds. A report carries the identity of the file system, so a value counts once for each copy that shares one.
 
 Reports are late, and several primaries write to one disk. So the rule that keeps a node alive is its own: it takes a blob's room in steps, looking
@@ -25,5 +25,5 @@ A task is not interrupted by a refusal: the ref holds the error. Were `put` to r
 the work of its neighbours, which promise 1 forbids. Such a node is left out of account, writes until it fails, and is replaced as before.
 
 **A wrong guess.** At first a checkpoint that goes with a reply waited for room, since it may be the only record of what the call read. The first
-test hung on it: an actor had grown to a third of the disk, and three copies would never fit. It is now skipped like any other, and the
-warning says that a recovery may differ.
+test hung on it: an actor had grown to a third of the disk, and three copies would never fit. It was then skipped like any other, which
+[could kill the actor](bugs/L5-skipped-checkpoint.md). So it waits again, and the driver is told why.

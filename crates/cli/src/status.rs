@@ -121,8 +121,8 @@ impl Overview {
         self.shards.iter().flat_map(|shard| &shard.outage).for_each(|outage| say(format_args!("\n{outage}")));
         let full: Vec<_> = self.nodes.iter().filter(|node| node.disk_is_full).map(|node| &node.id[..]).collect();
         if !full.is_empty() {
-            let cure =
-                "New values that would be copied there raise OutOfDiskError, until refs are dropped or room is made.";
+            let cure = "Unless other machines have taken their place, new values that would be copied there raise \
+                        OutOfDiskError, until refs are dropped or room is made.";
             say(format_args!("\nThese nodes' disks are full: {}. {cure}", full.join(", ")));
         }
         say(format_args!("\nAddress: {}", self.address));

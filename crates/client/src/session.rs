@@ -106,10 +106,13 @@ impl Session {
             return Ok(vec![kept]);
         }
         let digest = self.author.digest(host, args);
-        let elsewhere = is_large.then(|| self.put_as(host, Purpose::Argument, args, digest)).transpose()?;
-        let (args, refs) =
-            if is_large { (Bytes::from(ARGS_ELSEWHERE), Vec::new()) } else { (args.to_bytes(), args.distinct_refs()) };
-        self.pace(host, args.len())?;
+        let is_set_aside = self.pace(host, if is_large { ARGS_ELSEWHERE.len() } else { args.size_bytes() })?;
+        let purpose = is_large.then_some(Purpose::Argument).or(is_set_aside.then_some(Purpose::Backlog));
+        let elsewhere = purpose.map(|purpose| self.put_as(host, purpose, args, digest)).transpose()?;
+        let (args, refs) = match elsewhere {
+            Some(_) => (Bytes::from(ARGS_ELSEWHERE), Vec::new()),
+            None => (args.to_bytes(), args.distinct_refs()),
+        };
         let digest = recipe.digest(digest, needs);
         let site = (self.author.role == Role::Worker).then(|| recipe.site(|| host.stack())).flatten();
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
@@ -128,11 +131,15 @@ impl Session {
         }
     }
 
-    fn pace(&self, host: &impl Host, args_bytes: usize) -> Result<(), Error> {
+    /// Returns whether the arguments are to be kept out of the node's memory.
+    fn pace(&self, host: &impl Host, args_bytes: usize) -> Result<bool, Error> {
         let mut state = self.author.exchange.open()?;
-        let Some(op) = state.session.pace(args_bytes) else { return Ok(()) };
-        drop(state);
-        self.ask(host, op).map(drop)
+        if let Some(op) = state.session.pace(args_bytes) {
+            drop(state);
+            self.ask(host, op)?;
+            state = self.author.exchange.open()?;
+        }
+        Ok(state.session.should_set_aside(args_bytes))
     }
 
     pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
@@ -146,7 +153,8 @@ impl Session {
 
     fn put_as(&self, host: &impl Host, purpose: Purpose, payload: &Outgoing, digest: Digest) -> Result<Ref, Error> {
         let mut blobs = Vec::new();
-        let value = self.author.stage(host, payload, || digest, &mut blobs)?;
+        let inline_limit_bytes = if purpose == Purpose::Backlog { 0 } else { INLINE_LIMIT_BYTES };
+        let value = self.author.stage_within(inline_limit_bytes, host, payload, || digest, &mut blobs)?;
         let (is_code, is_large) = (purpose == Purpose::Code, value.blob().is_some());
         let made =
             self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, kind: purpose.into() })?;

@@ -27,6 +27,8 @@ use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
 const COALESCE_DELAY: Duration = Duration::from_micros(200);
+/// A node serves a request in one turn, and is silent meanwhile.
+const RELEASES_PER_REQUEST: usize = 8192;
 const COALESCE_BYTES: usize = 32 << 10;
 /// A sender waits while more than this is unwritten.
 const BACKLOG_BYTES: usize = 4 << 20;
@@ -135,7 +137,7 @@ impl State {
         if let Some(Connection { outbox, memory: Some(memory), .. }) = &mut self.connection {
             memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
         }
-        self.session.release(self.lease.releases());
+        self.lease.releases().chunks(RELEASES_PER_REQUEST).for_each(|part| self.session.release(part.to_vec()));
     }
 
     /// Call before anything that ends a step's holds, since the process may have kept any of its refs.

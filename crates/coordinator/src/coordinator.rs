@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 use upwell_protocol::coordination::{Ancestry, Body, Message, Position, Request};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
-    Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, ShardChange, Time, Timeouts, View, earliest,
+    Charter, Duration, Duty, Files, NodeId, NodeInfo, Peer, Room, ShardChange, Time, Timeouts, View, earliest,
 };
 
 use crate::ancestry::{self, Kinship};
@@ -150,6 +150,12 @@ impl Coordinator {
     pub fn withdraw(&mut self, now: Time, duty: Duty) {
         let now = self.stir(now);
         self.request(now, Request::Withdraw(self.info.peer, duty));
+    }
+
+    /// Asks that the view say this of the node's disk. It must be repeated.
+    pub fn report_room(&mut self, now: Time, room: Room) {
+        let now = self.stir(now);
+        self.request(now, Request::Room(self.info.peer, room));
     }
 
     /// Asks that a dead node be neither listed nor waited for any more. This too must be repeated. It needs no view.

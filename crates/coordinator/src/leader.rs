@@ -7,7 +7,7 @@ use std::{mem, net::SocketAddr};
 use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
 use upwell_protocol::events::Suspicion;
 use upwell_protocol::{
-    Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, ShardChange, ShardId, Time, Timeouts, View, earliest,
+    Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, ShardId, Time, Timeouts, View, earliest,
 };
 
 use crate::plan::{self, Draft, Evictions, Offer, Offers};
@@ -25,6 +25,7 @@ pub(crate) struct Leader {
     slow_copies: SlowCopies,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
+    rooms: BTreeMap<Peer, Room>,
     changes: BTreeSet<ShardChange>,
     offers: Offers,
     evictions: Evictions,
@@ -47,6 +48,7 @@ impl Leader {
             joins: BTreeMap::new(),
             withdrawals: Vec::new(),
             changes: BTreeSet::new(),
+            rooms: BTreeMap::new(),
             offers: Offers::default(),
             evictions: Evictions::default(),
             candidates: Vec::new(),
@@ -85,6 +87,7 @@ impl Leader {
                     self.has_news = true;
                 }
             }
+            Request::Room(peer, room) => self.has_news |= self.rooms.insert(peer, room) != Some(room),
             Request::Change(ShardChange::Offer { shard, version, from, reach, damaged }) => {
                 self.has_news |= self.offers.record(now, view, shard, Offer { from, reach, damaged, version });
             }
@@ -143,6 +146,7 @@ impl Leader {
             }
         }
         self.withdrawals.drain(..).for_each(|(peer, duty)| draft.withdraw(peer, duty));
+        mem::take(&mut self.rooms).into_iter().for_each(|(peer, room)| draft.set_room(peer, room));
         let mut joined = Vec::new();
         for (info, replaces) in mem::take(&mut self.joins).into_values() {
             if is_current(&state.view, info.peer, replaces) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::{DiskSpace, Duration, Failure, Message, Need, NodeId, Peer, ShardId, Time, View};
+use upwell_protocol::{DiskSpace, Duration, Failure, Message, Need, NodeId, Peer, Room, ShardId, Time, View};
 use upwell_store::copies::Copies;
 
 use crate::context::Outbox;
@@ -11,6 +11,8 @@ use crate::context::Outbox;
 const REPORT_REFRESH: Duration = Duration::from_secs(5);
 /// The same, while it matters.
 const FULL_REPORT_REFRESH: Duration = Duration::from_millis(500);
+/// Nodes that share a disk find it full together, and each must hear of the others before it asks them to take over.
+const RELIEF_DELAY: Duration = Duration::from_secs(1);
 /// No shard has more copies than this on one disk.
 const MOST_SHARERS: i128 = 16;
 
@@ -21,6 +23,8 @@ pub(crate) struct Disks {
     /// The least room for data that any of those has.
     least_room_bytes: Option<i128>,
     report_at: Option<Time>,
+    /// Since when the view has said that this node's disk is full.
+    full_since: Option<Time>,
 }
 
 impl Disks {
@@ -61,11 +65,19 @@ impl Disks {
         Some(Failure::OutOfDisk { node: peer.node, size_bytes, free_mb: space.free_bytes / 1_000_000 })
     }
 
-    pub fn poll(&mut self, now: Time, view: &View, copies: &Copies, out: &mut Outbox) {
-        let Some(space) = self.report_at.filter(|at| *at <= now).and_then(|_| self.of(out.me.node)) else { return };
+    /// Whether the node's copies are about to go to machines that have room, so that a request had better wait.
+    pub fn expects_relief(&self, view: &View, node: NodeId) -> bool {
+        let is_crowded_out = view.is_crowded_out(node) || self.of(node).is_some_and(|space| space.is_crowded_out());
+        is_crowded_out && view.has_room_elsewhere()
+    }
+
+    /// Returns what the view should say of this node's disk, if it says something else.
+    pub fn poll(&mut self, now: Time, view: &View, copies: &Copies, out: &mut Outbox) -> Option<Room> {
+        let space = self.report_at.filter(|at| *at <= now).and_then(|_| self.of(out.me.node))?;
         let space = DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space };
-        self.report_at =
-            Some(now + if space.room_bytes(Need::Log) <= 0 { FULL_REPORT_REFRESH } else { REPORT_REFRESH });
+        let said = view.members.get(&out.me.node).map(|member| member.room).unwrap_or_default();
+        let matters = space.room_bytes(Need::Log) <= 0 || said != Room::Enough;
+        self.report_at = Some(now + if matters { FULL_REPORT_REFRESH } else { REPORT_REFRESH });
         self.known.retain(|node, (peer, _)| *peer == out.me || view.living(*node).is_some_and(|it| it.peer == *peer));
         self.handle_report(out.me, space);
         let primaries: BTreeSet<_> = copies.shards().filter_map(|shard| view.primary(shard)).collect();
@@ -73,6 +85,28 @@ impl Disks {
             if primary != out.me {
                 out.send(primary.address, Message::DiskSpace(space));
             }
+        }
+        Some(self.room(now, view, space, said)).filter(|room| *room != said)
+    }
+
+    fn room(&mut self, now: Time, view: &View, space: DiskSpace, said: Room) -> Room {
+        self.full_since = self.full_since.or(Some(now)).filter(|_| said == Room::Full);
+        let has_waited = self.full_since.is_some_and(|since| now >= since + RELIEF_DELAY);
+        let margin_bytes = space.reserve_bytes / 2;
+        match said {
+            // Unless it has been given a disk that could never have so much.
+            Room::CrowdedOut { wanted_bytes }
+                if (1..=space.used_bytes).contains(&wanted_bytes.saturating_sub(space.free_bytes)) =>
+            {
+                said
+            }
+            // It is to come back only with room for what it now gives up.
+            Room::Full if has_waited && space.is_crowded_out() && view.has_room_elsewhere() => {
+                Room::CrowdedOut { wanted_bytes: space.own_bytes() + 2 * space.reserve_bytes + margin_bytes }
+            }
+            Room::Full if space.room_bytes(Need::Data) < margin_bytes.into() => said,
+            _ if space.is_full() => Room::Full,
+            _ => Room::Enough,
         }
     }
 

@@ -337,7 +337,7 @@ impl Node {
         self.commons.blobs.suspects.poll(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
         relaying::probe(now, &mut self.commons);
         if let Commons { view: Some(view), disks, copies, outbox, .. } = &mut self.commons {
-            disks.poll(now, view, copies, outbox);
+            disks.poll(now, view, copies, outbox).into_iter().for_each(|room| self.coordinator.report_room(now, room));
         }
         stirred || !self.commons.outbox.loopback.is_empty()
     }

@@ -71,6 +71,19 @@ pub struct Member {
     pub seniority: usize,
     pub alive: bool,
     pub duty: Duty,
+    pub room: Room,
+}
+
+/// What a node last said of its disk, in any life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    #[default]
+    Enough,
+    Full,
+    /// Something else has filled it. It would have others take its copies and its shard, until it has this much free.
+    CrowdedOut {
+        wanted_bytes: u64,
+    },
 }
 
 /// How far one life of a node has got with leaving. It only ever advances.
@@ -272,6 +285,16 @@ impl View {
         others.len() >= 2
             && machines.len() >= self.copies_to_save()
             && machines.iter().any(|machine| **machine != leaver.machine)
+    }
+
+    /// Whether the machines that have room could hold every copy of a shard.
+    pub fn has_room_elsewhere(&self) -> bool {
+        let roomy = self.members.values().filter(|it| it.alive && it.duty == Duty::Working && it.room == Room::Enough);
+        roomy.map(|member| &member.info.machine).collect::<Set<_>>().len() >= self.charter.copies.max(1).into()
+    }
+
+    pub fn is_crowded_out(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| matches!(member.room, Room::CrowdedOut { .. }))
     }
 
     /// The fewest proven copies with which a shard saves anything.

@@ -163,6 +163,8 @@ pub enum Request {
     /// From a node that is on its way out, about itself, or from an operator about one that is dead.
     Withdraw(Peer, Duty),
     Change(ShardChange),
+    /// From a node, about its own disk.
+    Room(Peer, crate::Room),
 }
 
 /// The fields of the Raft library's message that are in use, so that protobuf never parses bytes from the network.

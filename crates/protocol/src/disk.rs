@@ -60,7 +60,7 @@ pub struct DiskImage {
 
 /// How much room a node's disk has. The last of it is a *reserve* for the log, without which the node would stop, and
 /// nothing could be freed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpace {
     /// The same for nodes that share a file system.
     pub disk: u64,
@@ -70,6 +70,9 @@ pub struct DiskSpace {
     pub reserve_bytes: u64,
     /// What it takes to write the node's logs again, which must be done before any room that they have is freed.
     pub rewrite_bytes: u64,
+    pub used_bytes: u64,
+    /// How much of that is the node's own blobs. It is worked out only while the disk is full.
+    pub blob_bytes: u64,
 }
 
 /// How badly something needs room. Each may use room that those before it may not.
@@ -103,6 +106,16 @@ impl DiskSpace {
         self.room_bytes(Need::Data) <= 0
     }
 
+    /// What the node's own copies take.
+    pub fn own_bytes(&self) -> u64 {
+        self.blob_bytes.saturating_add(self.rewrite_bytes)
+    }
+
+    /// Whether it is full, and mostly of something else. Copies that have filled one disk would fill the next as well.
+    pub fn is_crowded_out(&self) -> bool {
+        self.is_full() && self.own_bytes() < self.used_bytes / 2
+    }
+
     /// Something else has taken the reserve, so the node may be about to stop.
     pub fn is_overrun(&self) -> bool {
         self.free_bytes < self.reserve_bytes / 4
@@ -112,6 +125,7 @@ impl DiskSpace {
     pub fn differs_from(&self, earlier: &DiskSpace) -> bool {
         let (room_bytes, before_bytes) = (self.room_bytes(Need::Upkeep), earlier.room_bytes(Need::Upkeep));
         let noticeable_bytes = before_bytes.max(self.reserve_bytes.into()) / NOTICEABLE_RATIO;
-        (room_bytes - before_bytes).abs() > noticeable_bytes || self.is_overrun() != earlier.is_overrun()
+        (room_bytes - before_bytes).abs() > noticeable_bytes
+            || (self.is_full(), self.is_overrun()) != (earlier.is_full(), earlier.is_overrun())
     }
 }

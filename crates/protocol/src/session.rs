@@ -413,6 +413,9 @@ pub enum Reply {
     SlowDown {
         after: u32,
     },
+    /// Goes ahead of the answer to [`Op::AwaitRoom`] if the backlog is long. Until it asks again, the caller makes blobs
+    /// of its arguments, which can spill to disk.
+    Crowded,
     /// Tasks of this code take so little time that their parents may keep them. The value is inline.
     Brief {
         code: ObjectId,

@@ -39,6 +39,11 @@ impl Timeouts {
         self.failure * 17 / 16
     }
 
+    /// Until a node whose disk finishes no write falls silent. A healthy disk may stall for longer than a network does.
+    pub fn hung_disk(self) -> Duration {
+        self.failure * 5
+    }
+
     /// One of the waits above, made longer because the network is slow.
     pub fn with_grace(self, usual: Duration, grace: Duration) -> Duration {
         (usual + grace).min(self.longest).max(usual)

@@ -34,6 +34,9 @@ const SPIN_WINDOW: Duration = Duration::from_micros(500);
 /// One heartbeat's interval. No more than four lines a second can come of it.
 const NOTABLE_STALL: Duration = Duration::from_millis(250);
 
+/// How often a node that has fallen silent looks whether its disk has gone on.
+const HUNG_DISK_GAP: Duration = Duration::from_millis(20);
+
 /// What the loop asks of a [`Node`]. Tests put a puppet in its place.
 pub trait Core {
     fn handle(&mut self, now: Time, input: Input);
@@ -97,6 +100,7 @@ pub struct Life<C> {
     socket: String,
     incarnation: Incarnation,
     store_bytes: u64,
+    disk_patience: Duration,
     ending: Option<Result<Ending, Error>>,
 }
 
@@ -167,6 +171,7 @@ impl<C: Core> Life<C> {
             socket: listening.socket.clone(),
             incarnation: peer.incarnation,
             store_bytes: options.store_bytes,
+            disk_patience: options.timeouts.hung_disk(),
             ending: None,
         })
     }
@@ -184,10 +189,32 @@ impl<C: Core> Life<C> {
             self.spinner.handle_work(took);
             self.io_threads.set_in_use(|| self.spinner.wants_help());
             self.log_stall(took, "a turn of the node's loop took long");
+            self.outwait_hung_disk()?;
             self.wait(&mut events)?;
             woke_at = Instant::now();
             self.read(clock::now(), &events)?;
         }
+    }
+
+    /// A node that can save nothing must not keep its shards or its office. So it falls silent, and the others treat it
+    /// as they would one that is frozen. If none does, it has lost nothing when the disk goes on.
+    fn outwait_hung_disk(&mut self) -> Result<(), Error> {
+        if !self.is_disk_hung() {
+            return Ok(());
+        }
+        warn!("the disk has finished no write in {:?}, so the node is silent until it does", self.disk_patience);
+        while self.is_disk_hung() {
+            thread::sleep(HUNG_DISK_GAP);
+            writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?;
+        }
+        warn!("the disk goes on");
+        Ok(())
+    }
+
+    fn is_disk_hung(&self) -> bool {
+        let pulses = self.volumes.iter().flatten().map(|volume| &volume.pulse).chain(self.blobs.pulses());
+        let since = pulses.filter_map(|pulse| pulse.waiting_since()).min();
+        since.is_some_and(|since| since + self.disk_patience <= clock::now())
     }
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {

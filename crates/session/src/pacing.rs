@@ -3,7 +3,7 @@
 use upwell_protocol::{Duration, Time};
 
 /// About what a node keeps for each unfinished submission, beyond its arguments.
-const OVERHEAD_BYTES: u64 = 1 << 10;
+pub const OVERHEAD_BYTES: u64 = 1 << 10;
 /// A caller is slowed once the unfinished submissions in its shard would come to this, were they all like its own.
 const BACKLOG_BYTES: u64 = 1 << 30;
 /// It asks about that whenever it has submitted this much more.
@@ -27,6 +27,8 @@ pub struct Stride {
     size_bytes: u64,
     /// The node has asked for it to end at this count.
     cut_at: Option<u64>,
+    /// The node has said that its backlog is long.
+    pub is_crowded: bool,
 }
 
 impl Stride {

@@ -36,6 +36,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Cluster { number, nodes } => self.requests.answer(number, Answer::Cluster(nodes)),
             Reply::Notice(notice) => self.outputs.extend(self.notices.push(notice).then_some(Output::Warned)),
             Reply::SlowDown { after } => self.stride.slow_down(after),
+            Reply::Crowded => self.stride.is_crowded = true,
             Reply::Previews(previews) => self.readiness.handle_previews(previews),
             Reply::Brief { code, value, takes, allowance } => self.nursery.handle_brief(code, value, takes, allowance),
             Reply::Run(run) => self.work.push(Order::Run(run, deliveries)),

@@ -52,6 +52,8 @@ pub enum Purpose {
     Shown,
     /// It is part of a submission that follows it in the log.
     Argument,
+    /// Arguments that are put only since the shard's backlog is long. A replay may find it short, so no step makes them.
+    Backlog,
     /// As an argument, but it outlives the current step.
     Code,
 }
@@ -60,7 +62,7 @@ impl From<Purpose> for PutKind {
     fn from(purpose: Purpose) -> Self {
         match purpose {
             Purpose::Shown => PutKind::Value,
-            Purpose::Argument => PutKind::Arguments,
+            Purpose::Argument | Purpose::Backlog => PutKind::Arguments,
             Purpose::Code => PutKind::Code,
         }
     }
@@ -196,6 +198,11 @@ impl<I: RecordedInputs> Session<I> {
         self.stride.add(args_bytes).map(|below| Op::AwaitRoom { below })
     }
 
+    /// Whether arguments of this size, which could be inline, are to be a blob all the same.
+    pub fn should_set_aside(&self, args_bytes: usize) -> bool {
+        self.stride.is_crowded && args_bytes as u64 > crate::pacing::OVERHEAD_BYTES
+    }
+
     /// Sends a submission or a put. Its maker takes its refs, and then calls [`Context::settle`], so that they are
     /// released if that wait is interrupted.
     pub fn propose(&mut self, now: Time, context: Context, purpose: Purpose, op: Op, blobs: Vec<Staged>) -> Proposal {
@@ -204,7 +211,7 @@ impl<I: RecordedInputs> Session<I> {
             Op::Put { id, .. } => *id,
             _ => panic!("{op:?} makes nothing"),
         };
-        let step = if purpose == Purpose::Code { None } else { self.speak_for(context) };
+        let step = if matches!(purpose, Purpose::Code | Purpose::Backlog) { None } else { self.speak_for(context) };
         let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.implied);
         let needs_save = self.saves && purpose == Purpose::Shown && !is_excused;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));

@@ -39,6 +39,8 @@ pub enum Fault {
     /// The node is told that its disk has this much room, until it is told otherwise. Its writes go on succeeding.
     MeasureDisk(HostId, DiskSpace),
     StallDisk(HostId, Duration),
+    /// The same, for so long that the runtime has the node fall silent until it is over.
+    HangDisk(HostId, Duration),
     /// Every blob on the node's disk goes bad, and the node finds that out at once.
     RotBlobs(HostId),
     /// Takes the copy that [`Damage::Old`] puts back.

@@ -251,6 +251,7 @@ impl Simulation {
                     process.writer.stall(lasting(span));
                 }
             }
+            Fault::HangDisk(host, span) => self.hosts[host].hang_disk(lasting(span), cx),
             Fault::RotBlobs(host) => self.hosts[host].rot_blobs(cx),
             Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),
             Fault::Freeze(hosts, span) => hosts.into_iter().for_each(|id| self.hosts[id].freeze(lasting(span), cx)),

@@ -1,4 +1,4 @@
-# Bug L5: open.
+# Bug L5: fixed.
 """An actor reads a device and has `checkpoint="every_call"`, as the docs advise. While the disks are short of room
 its checkpoints are skipped, but its calls are answered. Its node later dies, and it is dead for good. It should have
 every reading that it gave."""

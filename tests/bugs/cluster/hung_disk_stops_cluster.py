@@ -1,4 +1,4 @@
-# Bug S7: open.
+# Bug S7: fixed.
 """The disk of the leader, one of three machines, hangs while its process lives. A script on another machine stops
 for as long as that lasts. Right: the machine is treated as dead, and the script finishes."""
 

@@ -1,4 +1,4 @@
-# Bug S7: open.
+# Bug S7: fixed.
 """The disk of an actor's machine, which is not the leader, hangs while its process lives. The actor answers no more
 calls, and is never moved. Right: the machine is treated as dead, and the actor goes on elsewhere."""
 

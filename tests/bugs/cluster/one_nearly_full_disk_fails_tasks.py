@@ -1,4 +1,4 @@
-# Bug S11: open.
+# Bug S11: fixed.
 """Something else leaves 100 MB free on one of five machines. The others have plenty. Tasks with 100 kB results, from
 a script on another machine, fail for good with OutOfDiskError. Right: the copies go to machines with room, and every
 task finishes."""

@@ -235,7 +235,7 @@ fn greet(stream: &mut (impl Read + Write), hello: &Hello) -> Result<(Welcome, Fr
 /// A node that has been cut off from its cluster may well go on printing, and timing out waits.
 fn shows_progress(frame: &NodeFrame) -> bool {
     match frame {
-        NodeFrame::Reply(Reply::Notice(_)) => false,
+        NodeFrame::Reply(Reply::Notice(_) | Reply::Crowded) => false,
         NodeFrame::Reply(Reply::Ready { indices, .. }) => !indices.is_empty(),
         _ => true,
     }

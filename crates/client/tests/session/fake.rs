@@ -200,7 +200,10 @@ pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
             labels: Default::default(),
             resources: Resources::default(),
         };
-        (peer.node, Arc::new(Member { info, seniority: 0, alive: true, duty: Default::default() }))
+        (
+            peer.node,
+            Arc::new(Member { info, seniority: 0, alive: true, duty: Default::default(), room: Default::default() }),
+        )
     };
     View {
         version,

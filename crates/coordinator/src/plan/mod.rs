@@ -9,7 +9,7 @@ mod shards;
 use std::sync::Arc;
 
 use upwell_protocol::coordination::{Council, CouncilId, Delta, State};
-use upwell_protocol::{Duty, Member, NodeInfo, Peer, ShardChange, Time, View};
+use upwell_protocol::{Duty, Member, NodeInfo, Peer, Room, ShardChange, Time, View};
 
 pub(crate) use evictions::Evictions;
 pub(crate) use offers::{Offer, Offers};
@@ -61,14 +61,21 @@ impl<'a> Draft<'a> {
         }
     }
 
+    pub fn set_room(&mut self, peer: Peer, room: Room) {
+        if let Some(member) = self.view.members.get_mut(&peer.node).filter(|member| member.info.peer == peer) {
+            Arc::make_mut(member).room = room;
+        }
+    }
+
     /// Supersedes any earlier life of the same node.
     pub fn admit(&mut self, info: NodeInfo) {
         if !topology::is_living(&self.view, info.peer) {
             self.doubts.superseded.extend(self.view.living(info.peer.node).map(|earlier| earlier.peer));
             let seniority = self.view.members.get(&info.peer.node).map_or(self.view.members.len(), |it| it.seniority);
+            let room = self.view.members.get(&info.peer.node).map(|it| it.room).unwrap_or_default();
             self.view
                 .members
-                .insert(info.peer.node, Arc::new(Member { info, seniority, alive: true, duty: Duty::Working }));
+                .insert(info.peer.node, Arc::new(Member { info, seniority, alive: true, duty: Duty::Working, room }));
         }
     }
 

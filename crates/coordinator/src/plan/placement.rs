@@ -19,7 +19,7 @@ pub(super) struct Placement<'a> {
     view: &'a View,
     /// How many copies each shard should have.
     pub copies: usize,
-    /// Without those that are leaving, here and below.
+    /// Without those that are leaving, or that others can relieve of a full disk, here and below.
     living: Vec<&'a NodeInfo>,
     /// Those that are not on spot machines. It is left empty if none is, since then there is nothing to see to.
     steady: Vec<&'a NodeInfo>,
@@ -32,7 +32,10 @@ pub(super) struct Placement<'a> {
 
 impl<'a> Placement<'a> {
     pub fn new(view: &'a View) -> Self {
-        let living = topology::staying(view);
+        let mut living = topology::staying(view);
+        if living.iter().any(|info| view.is_crowded_out(info.peer.node)) && view.has_room_elsewhere() {
+            living.retain(|info| !view.is_crowded_out(info.peer.node));
+        }
         let mut copysets = BTreeMap::<_, Vec<_>>::new();
         for (shard, config) in &view.shards {
             copysets.entry(config.copyset).or_default().extend(find(&living, shard.home()));

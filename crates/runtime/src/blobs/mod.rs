@@ -27,7 +27,7 @@ use upwell_node::Input;
 use upwell_protocol::{BlobId, DiskSpace, Duration, Map, SessionId, Time, earliest};
 
 use crate::Error;
-use crate::disk::{At, Folder};
+use crate::disk::{At, Folder, pulse::Pulse};
 use crate::mailbox::{Event, Inbox, Mailbox, News};
 use crate::os::threads::{ChoreThread, Chores, Priority};
 
@@ -102,6 +102,10 @@ impl Blobs {
 
     pub fn janitor(&self) -> Chores {
         self.janitor.chores.clone()
+    }
+
+    pub fn pulses(&self) -> impl Iterator<Item = &Pulse> {
+        self.persistence.iter().flat_map(|persistence| [&persistence.small.pulse, &persistence.large.pulse])
     }
 
     pub fn ids(&self) -> Vec<BlobId> {
@@ -231,7 +235,9 @@ impl Blobs {
         *measured_at = Some(now);
         if let Some(space) = shelf.space.measure().filter(|space| reported.is_none_or(|it| space.differs_from(&it))) {
             *reported = Some(space);
-            inbox.push(Input::DiskSpace(space));
+            let sizes = self.table.values().map(|stored| stored.content.size_bytes);
+            let blob_bytes = if space.is_full() { sizes.sum() } else { 0 };
+            inbox.push(Input::DiskSpace(DiskSpace { blob_bytes, ..space }));
         }
         if shelf.space.is_tight() && shelf.has_spares() {
             let shelf = shelf.clone();

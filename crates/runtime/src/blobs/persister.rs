@@ -11,7 +11,7 @@ use upwell_protocol::BlobId;
 use super::shelf::{Manner, Shelf};
 use super::space::Space;
 use super::{Content, Store};
-use crate::disk::At;
+use crate::disk::{At, pulse::Pulse};
 use crate::mailbox::{Event, Mailbox, News};
 use crate::os::threads::{self, Joined, Priority};
 
@@ -41,12 +41,15 @@ impl Drop for Order {
 pub struct Persister {
     orders: Sender<Order>,
     space: Arc<Space>,
+    pub pulse: Pulse,
     _thread: Joined,
 }
 
 impl Persister {
     pub fn start(priority: Priority, shelf: Arc<Shelf>, store: Arc<Store>, mailbox: Mailbox) -> io::Result<Self> {
         let ((orders, queue), space) = (mpsc::channel(), shelf.space.clone());
+        let pulse = Pulse::default();
+        let own = pulse.clone();
         let thread = threads::spawn("persist", priority, move || {
             let (mut waiting, mut retried_at) = (Vec::new(), Instant::now());
             loop {
@@ -64,14 +67,14 @@ impl Persister {
                 let mut orders = retries.into_iter().chain(first.ok()).chain(queue.try_iter()).peekable();
                 while orders.peek().is_some() {
                     if let Err(error) =
-                        persist_group(&mut orders, &mut waiting, &shelf, &store, &mailbox).at(&shelf.folder)
+                        persist_group(&mut orders, &mut waiting, &shelf, &store, &own, &mailbox).at(&shelf.folder)
                     {
                         mailbox.post(Event::Failed(error));
                     }
                 }
             }
         })?;
-        Ok(Persister { orders, space, _thread: thread.into() })
+        Ok(Persister { orders, space, pulse, _thread: thread.into() })
     }
 
     /// Answered by [`News::Persisted`] once there is room, unless the content is dropped first.
@@ -88,6 +91,7 @@ fn persist_group(
     waiting: &mut Vec<Order>,
     shelf: &Arc<Shelf>,
     store: &Store,
+    pulse: &Pulse,
     mailbox: &Mailbox,
 ) -> io::Result<()> {
     let (mut blobs, mut drafts, mut size_bytes) = (Vec::new(), Vec::new(), 0);
@@ -99,7 +103,7 @@ fn persist_group(
         }
         let Some(buffer) = store.load(&content) else { continue };
         let manner = if content.priority() == Priority::Urgent { order.manner } else { Manner::Gentle };
-        let Some(draft) = shelf.draft(order.blob, buffer.bytes(), manner)? else {
+        let Some(draft) = pulse.during(|| shelf.draft(order.blob, buffer.bytes(), manner))? else {
             waiting.push(order);
             continue;
         };
@@ -114,7 +118,7 @@ fn persist_group(
         }
     }
     if !drafts.is_empty() {
-        for ((blob, content), file) in blobs.into_iter().zip(shelf.commit(drafts)?) {
+        for ((blob, content), file) in blobs.into_iter().zip(pulse.during(|| shelf.commit(drafts))?) {
             mailbox.tell(News::Persisted(blob, content, file));
         }
     }

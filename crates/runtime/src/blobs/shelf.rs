@@ -106,7 +106,7 @@ impl Shelf {
 
     /// Blocks. Drafts that are committed together share the writing of the file system's own records.
     pub fn commit(self: &Arc<Self>, drafts: Vec<Draft>) -> io::Result<Vec<BlobFile>> {
-        drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
+        drafts.iter().try_for_each(|draft| draft.file.sync_data().map(|()| disk::pulse::beat()))?;
         drafts
             .iter()
             .try_for_each(|draft| draft.written_as.iter().try_for_each(|from| fs::rename(from, &draft.path)))?;

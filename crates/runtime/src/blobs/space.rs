@@ -44,7 +44,9 @@ impl Space {
         let has_few_inodes = status.f_files > 0 && status.f_favail < FEW_INODES;
         let inode_bytes = if has_few_inodes { status.f_favail * reserve_bytes / RESERVE_INODES } else { u64::MAX };
         let (free_bytes, queued_bytes) = (free_bytes.min(inode_bytes), self.queued_bytes.load(Relaxed));
-        let space = DiskSpace { disk: self.disk, free_bytes, queued_bytes, reserve_bytes, rewrite_bytes: 0 };
+        let (disk, used_bytes) =
+            (self.disk, status.f_blocks.saturating_sub(status.f_bfree).saturating_mul(status.f_frsize));
+        let space = DiskSpace { disk, free_bytes, queued_bytes, reserve_bytes, used_bytes, ..DiskSpace::default() };
         self.is_tight.store(space.room_bytes(Need::Data) < TIGHT_BYTES, Relaxed);
         Some(space)
     }

@@ -43,6 +43,7 @@ pub fn write(file: &File, start: u64, end: u64, mut parts: [&[u8]; 2], piece_byt
             }
             piece[filled..].fill(0);
             file.write_all_at(piece, offset)?;
+            super::pulse::beat();
         }
         Ok(())
     })

@@ -1,6 +1,7 @@
 //! The node's folder, and the writing of its two volumes.
 
 pub mod direct;
+pub mod pulse;
 
 mod cached;
 mod folder;

@@ -14,6 +14,7 @@ use upwell_protocol::{DiskOp, Volume};
 
 use super::At;
 use super::cached::Cached;
+use super::pulse::Pulse;
 use super::writer::Writer;
 use crate::mailbox::{Event, Inbox, Mailbox};
 use crate::os::aio::Aio;
@@ -33,6 +34,7 @@ pub struct VolumeWriter {
     held_bytes: usize,
     due: bool,
     state: State,
+    pub pulse: Pulse,
     /// Never contended, since the loop leaves it alone while the thread has a batch.
     writer: Arc<Mutex<Writer>>,
     /// `None` if the kernel or the file system does not offer it.
@@ -56,6 +58,7 @@ impl VolumeWriter {
             held_bytes: 0,
             due: false,
             state: State::Idle,
+            pulse: Pulse::default(),
             writer: Arc::new(Mutex::new(Writer::new(folder, janitor))),
             aio: None,
             thread: ChoreThread::start("disk", Priority::Urgent)?,
@@ -107,15 +110,16 @@ impl VolumeWriter {
             return None;
         }
         self.state = State::WithKernel { file: name, ticket };
+        self.pulse.begin();
         Some(())
     }
 
     fn hand_to_thread(&mut self) {
         let (ops, writer, mailbox) = (mem::take(&mut self.batch), self.writer.clone(), self.mailbox.clone());
-        let (volume, cached) = (self.volume, self.cached.take_unsynced());
+        let (volume, cached, pulse) = (self.volume, self.cached.take_unsynced(), self.pulse.clone());
         self.state = State::WithThread;
         self.thread.chores.add(move || {
-            let outcome = writer.lock().unwrap().carry_out(cached, ops);
+            let outcome = pulse.during(|| writer.lock().unwrap().carry_out(cached, ops));
             mailbox.post(outcome.map_or_else(Event::Failed, |ticket| Event::Written { volume, ticket }));
         });
     }
@@ -125,6 +129,7 @@ impl VolumeWriter {
         let State::WithKernel { file, ticket } = mem::replace(&mut self.state, State::Idle) else {
             unreachable!("only a write that was started can end")
         };
+        self.pulse.end();
         let mut writer = self.writer.lock().unwrap();
         let file = writer.open(file)?;
         if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {

@@ -9,7 +9,7 @@ use upwell_protocol::{DiskOp, Map};
 
 use super::cached::Unsynced;
 use super::growing::Growing;
-use super::{At, folder, sync_folder};
+use super::{At, folder, pulse, sync_folder};
 use crate::Error;
 use crate::os::threads::Chores;
 
@@ -42,6 +42,7 @@ impl Writer {
         self.renamed |= cached.has_new_name;
         for (path, file) in cached.files {
             file.sync_data().at(&path)?;
+            pulse::beat();
         }
         let (mut ticket, mut must_sync) = (None, false);
         for op in ops {
@@ -83,6 +84,7 @@ impl Writer {
         unlink(&path).at(&path)?;
         self.renamed = true;
         self.janitor.add(move || drop(old));
+        pulse::beat();
         Ok(())
     }
 
@@ -96,6 +98,7 @@ impl Writer {
         }
         for file in self.files.values_mut() {
             file.sync().at(&file.path)?;
+            pulse::beat();
         }
         if mem::take(&mut self.renamed) {
             sync_folder(&self.folder).at(&self.folder)?;

@@ -16,6 +16,10 @@ pub enum Damage {
     /// It is swapped for the copy that was last taken of it.
     Old,
     FlippedBits,
+    /// One byte goes bad, this far into the log.
+    InLog {
+        percent: usize,
+    },
 }
 
 type Folder = BTreeMap<String, Vec<u8>>;
@@ -170,6 +174,12 @@ impl Disk {
             }
         }
         self.rotten.extend(self.blobs.keys().filter(|_| rng.percent(30)));
+    }
+
+    pub fn spoil_log(&mut self, percent: usize) {
+        let files = &mut self.drives[Volume::Log as usize].lasting;
+        let at = files.values().map(Vec::len).sum::<usize>() * percent / 100;
+        files.values_mut().flatten().nth(at).into_iter().for_each(|byte| *byte = !*byte);
     }
 
     pub fn settle(&mut self) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use upwell_node::{Input, Output, Replay};
-use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Volume};
+use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Volume};
 
 use super::network::Packet;
 use upwell_session::{ChannelId, Signal};
@@ -15,6 +15,8 @@ pub enum HostEvent {
     Packet(Packet),
     Poll,
     Thaw,
+    /// The runtime has given up waiting for a disk that will hang until then.
+    DiskHung(Time),
     Command(Command),
     Measured(DiskSpace),
     Synced(Volume, u64),

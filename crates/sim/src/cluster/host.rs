@@ -170,6 +170,9 @@ impl Host {
         if let Some((_, waiting)) = &mut self.frozen {
             return waiting.push(event);
         }
+        if let HostEvent::DiskHung(until) = event {
+            return self.freeze(until, cx);
+        }
         match process.handle(event, &mut self.disk, cx) {
             Ok(()) => {}
             Err(Exit::Restart) => {
@@ -224,6 +227,13 @@ impl Host {
         if let Some(process) = &self.process {
             self.frozen.get_or_insert_default().0 = until;
             cx.agenda.add(until, Event::Host(process.life, HostEvent::Thaw));
+        }
+    }
+
+    pub fn hang_disk(&mut self, until: Time, cx: &mut Context) {
+        if let Some(process) = &mut self.process {
+            process.writer.stall(until);
+            cx.after(self.limits.timeouts.hung_disk(), Event::Host(process.life, HostEvent::DiskHung(until)));
         }
     }
 
@@ -284,6 +294,7 @@ impl Host {
             Damage::Emptied => self.disk = Disk::default(),
             Damage::Old => self.disk = self.old_disk.clone(),
             Damage::FlippedBits => self.disk.flip_bits(&mut cx.rng),
+            Damage::InLog { percent } => self.disk.spoil_log(percent),
         }
     }
 }

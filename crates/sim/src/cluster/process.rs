@@ -135,7 +135,7 @@ impl Process {
         match event {
             HostEvent::Packet(packet) => self.receive(packet, cx),
             HostEvent::Poll if self.next_poll.is_some_and(|due| due <= cx.now()) => return self.poll(disk, cx),
-            HostEvent::Poll | HostEvent::Thaw => {}
+            HostEvent::Poll | HostEvent::Thaw | HostEvent::DiskHung(_) => {}
             HostEvent::Synced(..) | HostEvent::BlobMirrored(..) | HostEvent::BlobWritten(..)
                 if self.writer.is_failing =>
             {

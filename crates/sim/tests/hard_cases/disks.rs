@@ -1,19 +1,18 @@
-//! Disks that are nearly full.
+//! Disks that are nearly full, hung or damaged.
 
 use upwell_protocol::{DiskSpace, Failure, Placement};
 use upwell_sim::workload::scenes::Scene;
-use upwell_sim::workload::{BLOB_BYTES, Function, Instruction::*, Library};
-use upwell_sim::{Fault, HostId, Simulation, finish_work};
+use upwell_sim::workload::{BLOB_BYTES, Checkpoints, Function, Instruction::*, Library};
+use upwell_sim::{Damage, Death, Fault, HostId, Promise, Simulation, finish_work};
 
-use crate::{HOME, MACHINES, Outcome, PATIENCE, PAUSE, destroy, run_until_started, stage};
+use crate::{AWAY, HOME, MACHINES, Outcome, PATIENCE, PAUSE, STEPS, destroy, rollout, run_until_started, stage};
 
 const RESERVE_BYTES: u64 = 1 << 30;
 const AMPLE_BYTES: u64 = 100 * RESERVE_BYTES;
 const FULL_BYTES: u64 = 2 * RESERVE_BYTES;
 
 fn measure(sim: &mut Simulation, host: HostId, disk: usize, free_bytes: u64) {
-    let space =
-        DiskSpace { disk: disk as u64, free_bytes, queued_bytes: 0, reserve_bytes: RESERVE_BYTES, rewrite_bytes: 0 };
+    let space = DiskSpace { disk: disk as u64, free_bytes, reserve_bytes: RESERVE_BYTES, ..DiskSpace::default() };
     sim.strike(Fault::MeasureDisk(host, space));
 }
 
@@ -111,5 +110,52 @@ fn a_refusal_stands_through_a_failover() {
         finish_work(sim)?;
         assert_eq!(sim.oracle().failures_shown().len(), 3 + 4);
         Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_something_else_has_crowded_out_gives_up_its_copies_until_it_has_room() {
+    for is_home in [false, true] {
+        stage(rounds, |sim, small| {
+            (0..MACHINES).for_each(|host| measure(sim, host, host, AMPLE_BYTES));
+            run_until_started(sim, small, 1)?;
+            let host = if is_home { HOME } else { backup_of_home(sim) };
+            let (disk, free_bytes, used_bytes) = (host as u64, FULL_BYTES, AMPLE_BYTES);
+            let space =
+                DiskSpace { disk, free_bytes, used_bytes, reserve_bytes: RESERVE_BYTES, ..DiskSpace::default() };
+            sim.strike(Fault::MeasureDisk(host, space));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().failures_shown(), []);
+            let view = sim.view().unwrap();
+            assert!(view.shards.values().flat_map(|shard| shard.holders()).all(|copy| copy.node.0 as HostId != host));
+            measure(sim, host, host, AMPLE_BYTES);
+            sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)
+        });
+    }
+}
+
+#[test]
+fn work_ends_while_a_disk_hangs() {
+    for host in [0, AWAY] {
+        stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
+            run_until_started(sim, step, STEPS / 2)?;
+            let until = sim.now() + PATIENCE;
+            sim.strike(Fault::HangDisk(host, PATIENCE));
+            finish_work(sim)?;
+            assert!(sim.now() < until);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_loses_nothing_though_every_log_is_damaged() {
+    stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
+        run_until_started(sim, step, STEPS / 2)?;
+        for host in 0..MACHINES {
+            let damage = Some(Damage::InLog { percent: 20 + 15 * host });
+            sim.strike(Fault::Stop { hosts: vec![host], how: Death::PowerLost, damage, downtime: PAUSE / 8 });
+        }
+        finish_work(sim)
     });
 }

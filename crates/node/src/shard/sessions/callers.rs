@@ -34,6 +34,8 @@ pub(crate) struct Caller {
     pub closed: Option<bool>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,
+    /// Its driver has been told that a reply waits for that.
+    pub has_told_of_wait: bool,
     /// The last of its tasks whose results lineage would not be sure to bring back.
     pub unrepeatable: Option<TaskId>,
 }
@@ -57,6 +59,7 @@ impl Caller {
             backlog: VecDeque::new(),
             closed: None,
             short_since: None,
+            has_told_of_wait: false,
             unrepeatable: None,
         }
     }

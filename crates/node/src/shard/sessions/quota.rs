@@ -1,5 +1,6 @@
 //! Keeps requests from filling the disks of a shard's copies. One that does not fit waits a moment for room, and is
-//! then refused: what it would have made is an error instead. A checkpoint that does not fit is left out.
+//! then refused: what it would have made is an error instead. A routine checkpoint that does not fit is left out.
+//! One that goes with a reply may be the only record of what the call did, so the reply waits for it.
 
 use upwell_protocol::session::{Op, PutKind, Request, Stage, Warning};
 use upwell_protocol::{Body, Duration, Failure, Kind, Need, SessionId, Time, Value};
@@ -59,17 +60,22 @@ pub(super) fn rule(cx: &mut Context, desk: &mut Desk, session: SessionId, caller
     desk.executor.give_up_fallbacks(cx, desk.ledger);
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
-    if !is_routine && cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE {
+    let is_passing = matches!(refusal, Some(Failure::OutOfDisk { node, .. }) if cx.disks.expects_relief(cx.view, node));
+    if !is_routine && (cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE || is_passing) {
+        return Ruling::Wait;
+    }
+    if let Some(failure) = skip.as_ref().filter(|_| !is_routine) {
+        if let Some(driver) = driver.filter(|_| !std::mem::replace(&mut caller.has_told_of_wait, true)) {
+            let text = format!("A reply of {class} waits for its checkpoint, since {failure}.");
+            desk.ledger.commit(cx, Record::Warn(driver, Warning { key: format!("waits for room:{class}"), text }));
+        }
         return Ruling::Wait;
     }
 
     let mut warnings = Vec::new();
     if let Some(failure) = skip {
-        let risk =
-            if is_routine { "" } else { ", and may differ if it has read from outside or does not repeat itself" };
-        let text =
-            format!("A checkpoint of {class} was skipped, since {failure}. Its recovery would take longer{risk}.");
-        warnings.push(Warning { key: format!("no room:{class}:{is_routine}"), text });
+        let text = format!("A checkpoint of {class} was skipped, since {failure}. Its recovery would take longer.");
+        warnings.push(Warning { key: format!("no room:{class}"), text });
         let blob = state_of(&mut request.op).and_then(Option::take).and_then(|state| state.blob().copied());
         blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
     }

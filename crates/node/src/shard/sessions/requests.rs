@@ -23,6 +23,8 @@ use crate::shard::placement::Surveys;
 use crate::shard::upkeep::Keeper;
 use crate::{Output, Recording};
 
+/// A backlog is long from this small a part of what slows its caller, since a log holds it some three times over.
+const CROWDED_RATIO: u64 = 4;
 /// A younger task is never held back. It is probably a branch of a recursion, and its core would only go to another.
 const YOUNG_TASK: Duration = Duration::from_millis(250);
 
@@ -193,6 +195,9 @@ impl Desk<'_> {
                 if let Some((_, after)) = held {
                     cx.chronicle.totals.held_back += 1;
                     cx.reply(id.session, Reply::SlowDown { after });
+                }
+                if self.ledger.tables().unfinished() >= below / CROWDED_RATIO {
+                    cx.reply(id.session, Reply::Crowded);
                 }
                 let below = held.map_or(below, |(cap, _)| cap.min(below));
                 self.reads.await_room(cx, self.ledger, self.executor, id, reader, below)

@@ -40,7 +40,16 @@ impl Coordinator {
                 labels: Default::default(),
                 resources: Default::default(),
             };
-            (peer.node, Arc::new(Member { info, seniority: 0, alive: true, duty: Default::default() }))
+            (
+                peer.node,
+                Arc::new(Member {
+                    info,
+                    seniority: 0,
+                    alive: true,
+                    duty: Default::default(),
+                    room: Default::default(),
+                }),
+            )
         };
         Arc::new(View {
             version: self.version,

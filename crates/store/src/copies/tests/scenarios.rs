@@ -409,7 +409,7 @@ fn a_start_writes_next_to_nothing() {
 fn a_rewrite_waits_for_room_and_saves_go_on_meanwhile() {
     let mut world = World::new(0, 1, 1, 1, Durability::Disk);
     let measure = |world: &mut World, free_bytes| {
-        let space = DiskSpace { disk: 0, free_bytes, queued_bytes: 0, reserve_bytes: 1 << 20, rewrite_bytes: 0 };
+        let space = DiskSpace { free_bytes, reserve_bytes: 1 << 20, ..DiskSpace::default() };
         world.machines[0].copies.as_mut().unwrap().handle_space(world.now, space);
     };
     measure(&mut world, 100);
