@@ -140,7 +140,7 @@ DOCTORED = {
     "one reservation had two holders": lambda run: run.shown.extend([STAY, STAY | {"began": 1.5}]),
     "a task ran in the wrong environment": lambda run: run.shown.append(STAY | {"variable": None}),
     "two reads of a stream differ": lambda run: run.stream(run.items, run.items[::-1]),
-    "a stream is not the values of one run": lambda run: run.stream(run.items[::-1], run.items[::-1]),
+    "an item is out of its place": lambda run: run.stream(run.items[::-1], run.items[::-1]),
     "a stream ended early": lambda run: run.stream(run.items[:1], run.items[:1]),
     "a cancellation was dropped": lambda run: run.op({"f": "cancel-tasks"}, result={"value": None}),
     "a cancelled call out of its place": lambda run: run.cancel_calls(["c 1 a 7", "c 0 a 7"]),

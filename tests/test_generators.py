@@ -108,8 +108,9 @@ def test_a_crash_half_way_repeats_no_value(tmp_path):
     assert get(first + list(stream)) == list(range(10))
 
 
-def test_a_rerun_that_yields_other_values_is_never_spliced_on(tmp_path):
-    @remote
+@pytest.mark.parametrize("on_divergence", ["warn", "fail"])
+def test_a_rerun_that_yields_other_values_goes_on_after_those_read_unless_it_is_to_fail(tmp_path, on_divergence):
+    @remote(on_divergence=on_divergence)
     def unseeded():
         yield unreplayable()
         if attempt(tmp_path / "tally") == 1:
@@ -122,8 +123,11 @@ def test_a_rerun_that_yields_other_values_is_never_spliced_on(tmp_path):
     value = get(first)
     (tmp_path / "read").touch()
     (last,) = stream
-    with pytest.raises(NondeterminismError, match="unseeded"):
-        get(last)
+    if on_divergence == "fail":
+        with pytest.raises(NondeterminismError, match="unseeded"):
+            get(last)
+    else:
+        assert get(last) == "from the second run"
     assert get(first) == value
 
 

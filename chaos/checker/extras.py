@@ -9,7 +9,7 @@ CANCELLED = {"TaskCancelledError", "RayTaskError(TaskCancelledError)", "TaskAbor
 
 def check(history: History) -> Iterator[Violation]:
     judges = {
-        "stream": _stream_is_one_run,
+        "stream": _stream_is_whole,
         "cancel-tasks": _task_stopped,
         "cancel-calls": _calls_kept_their_places,
         "outrun": _error_came_first,
@@ -19,18 +19,16 @@ def check(history: History) -> Iterator[Violation]:
             yield from judges[op.asked["f"]](op)
 
 
-def _stream_is_one_run(op: Op) -> Iterator[Violation]:
+def _stream_is_whole(op: Op) -> Iterator[Violation]:
     asked, first = op.asked, op.answer["first"]
     if first != op.answer["again"]:
         yield Violation("P2", "two reads of a stream differ", str(op))
     values = [one["value"] for one in first if "value" in one]
-    run = "seeded" if asked["is_seeded"] or not values else values[0]["run"]
-    due = [(digest(asked["name"], run, index), asked["size"], True) for index in range(len(values))]
+    runs = ["seeded" if asked["is_seeded"] else value["run"] for value in values]
+    due = [(digest(asked["name"], run, index), asked["size"], True) for index, run in enumerate(runs)]
     if [(value["head"], value["size"], value["intact"]) for value in values] != due:
-        yield Violation("P2", "a stream is not the values of one run", str(op))
-    is_whole = len(values) == len(first) == asked["length"]
-    has_diverged = first[len(values) :] == [{"error": "StreamingGeneratorReplayInconsistentError"}]
-    if not is_whole and (asked["is_seeded"] or not has_diverged):
+        yield Violation("P2", "an item is out of its place", str(op))
+    if not len(values) == len(first) == asked["length"]:
         yield Violation("P1", "a stream ended early", str(op))
 
 

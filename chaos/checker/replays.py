@@ -4,9 +4,10 @@ from collections.abc import Iterator
 
 from chaos.checker.history import History, Op, Violation
 
-# The keys of the warnings that the workload earns. The first three draw noise that the engine cannot see.
+# The keys of the warnings that the workload earns. The first four draw noise that the engine cannot see.
 # A warning excuses no call that is applied twice: `actors` judges that alone.
-EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "checkpoint:ThreadedLedger", "restarted:Trial"}
+EARNED = {"diverged:rollout", "diverged:experiment", "diverged:Fickle", "diverged:stream"}
+EARNED |= {"checkpoint:ThreadedLedger", "restarted:Trial"}
 
 
 def check(history: History) -> Iterator[Violation]:

@@ -62,7 +62,7 @@ def _reads_ahead(history: History):
 def _extras(history: History):
     for op in history.ops:
         if op.asked["f"] in SCENARIOS and op.outcome == "ok":
-            has_diverged = any("error" in one for one in op.answer.get("first", []))
+            has_diverged = len({one.get("value", {}).get("run") for one in op.answer.get("first", [])}) > 1
             yield "stream that diverged" if has_diverged else op.asked["f"]
 
 

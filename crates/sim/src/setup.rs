@@ -50,7 +50,7 @@ impl Setup {
         let mut micros = |choices: &[u64]| Duration::from_micros(rng.pick(choices));
         Setup {
             seed,
-            charter: Charter { durability: Durability::Disk, copies: 3, retention_s: RETENTION_S },
+            charter: Charter { durability: Durability::Disk, copies: 3, retention_s: RETENTION_S, boot: None },
             machines: (0..machines).collect(),
             latecomers: 0,
             spot_nodes: 0,

@@ -402,14 +402,20 @@ impl Oracle {
         Some(&self.library[self.ledger.get(task)?.origin.function?])
     }
 
+    /// Whether the generator's stream is to end, rather than go on with the items of another run.
+    fn is_one_run(&self, task: TaskId) -> bool {
+        self.function_of(task).is_some_and(|it| it.declared || it.on_divergence == Some(Fail))
+    }
+
     fn may_diverge(&self, task: TaskId) -> bool {
-        self.function_of(task).is_some_and(|function| function.yields() > 0 && function.is_unseeded())
+        self.is_one_run(task) && self.function_of(task).is_some_and(|it| it.yields() > 0 && it.is_unseeded())
     }
 
     /// A stream ends where its generator does, unless that was stopped.
     fn judge_stream(&mut self, task: TaskId, part: StreamPart, datum: &Datum) -> Result<(), Violation> {
         match part {
-            StreamPart::Item(index) => self.streams.read(task, index, datum),
+            StreamPart::Item(index) if self.is_one_run(task) => self.streams.read(task, index, datum),
+            StreamPart::Item(index) => self.streams.was_yielded(task, index, datum),
             StreamPart::Link(index) if datum.inner.is_none() && !self.is_cancelled(task) && !self.has_loss => {
                 let length = self.function_of(task).map(Function::yields);
                 if length == Some(index) {

@@ -1,6 +1,6 @@
 //! Scripts for generators, cancellation, overlapping calls and limits on retries.
 
-use upwell_protocol::{Duration, Extras, Flow, Placement};
+use upwell_protocol::{Duration, Extras, Flow, OnDivergence, Placement};
 
 use super::Instruction::{self, *};
 use super::scenes::Scene;
@@ -57,7 +57,8 @@ fn stream(library: &mut Library, rng: &mut Rng, flow: Flow, is_seeded: bool, pla
         body.push(Yield { large: rng.percent(20), export });
     }
     let extras = Extras { stream: Some(flow), ..Extras::default() };
-    let star = library.add(Function { extras, may_be_cancelled: true, ..Function::of(body) });
+    let on_divergence = (!is_seeded && length % 2 == 0).then_some(OnDivergence::Fail);
+    let star = library.add(Function { extras, on_divergence, may_be_cancelled: true, ..Function::of(body) });
     let make = is_method.then(|| Actor(library.add(class(rng, Extras::default())).with(&[], &[]), placement, None));
     let result = usize::from(is_method);
     let mut body = vec![if is_method { Call(0, star.with(&[], &[])) } else { Task(star.with(&[], &[]), placement) }];
@@ -74,11 +75,20 @@ fn stream(library: &mut Library, rng: &mut Rng, flow: Flow, is_seeded: bool, pla
 }
 
 /// The driver reads all of a slow task's stream. The star is the generator.
-pub fn long_stream(library: &mut Library, flow: Flow, is_seeded: bool, placement: Placement) -> Scene {
+pub fn long_stream(
+    library: &mut Library,
+    flow: Flow,
+    is_seeded: bool,
+    on_divergence: Option<OnDivergence>,
+    placement: Placement,
+) -> Scene {
     let (length, item) = (20, [Compute(Duration::from_millis(50)), Yield { large: false, export: None }]);
     let body = (!is_seeded).then_some(Unseeded).into_iter().chain(std::iter::repeat_n(item, length).flatten());
-    let star =
-        library.add(Function { extras: Extras { stream: Some(flow), ..Extras::default() }, ..Function::of(body) });
+    let star = library.add(Function {
+        extras: Extras { stream: Some(flow), ..Extras::default() },
+        on_divergence,
+        ..Function::of(body)
+    });
     let reads = (0..=length).flat_map(|index| [Next(1 + 2 * index), Get(vec![2 + 2 * index])]);
     let body = [Task(star.with(&[], &[]), placement)].into_iter().chain(reads);
     Scene { script: library.add(Function::of(body)), star }

@@ -1,6 +1,6 @@
 //! Work that must end, whatever becomes of its node.
 
-use upwell_protocol::{Duration, Failure, Flow, NodeId, Placement};
+use upwell_protocol::{Duration, Failure, Flow, NodeId, OnDivergence, Placement};
 use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library, extras, groups};
 use upwell_sim::{Death, Fault, Promise, finish_work};
@@ -76,16 +76,21 @@ fn work_waits_for_a_shard_that_is_out_of_reach_and_resumes_when_its_copies_retur
 }
 
 #[test]
-fn a_half_read_stream_goes_on_where_it_was_or_says_that_it_cannot() {
-    for (flow, is_seeded) in [(Flow::Free, true), (Flow::Paced, true), (Flow::Paced, false)] {
-        let write = |library: &mut Library| extras::long_stream(library, flow, is_seeded, GO_AWAY);
+fn a_half_read_stream_goes_on_where_it_was_unless_it_differs_and_was_to_fail() {
+    let fail = Some(OnDivergence::Fail);
+    let (free, paced) = (Flow::Free, Flow::Paced);
+    for (flow, is_seeded, on_divergence) in
+        [(free, true, fail), (paced, true, None), (paced, false, None), (paced, false, fail)]
+    {
+        let write = |library: &mut Library| extras::long_stream(library, flow, is_seeded, on_divergence, GO_AWAY);
         stage(write, |sim, generator| {
             assert!(sim.run_until(PATIENCE, |sim| sim.oracle().values_shown() >= 6)?);
             sim.strike(destroy(AWAY));
             finish_work(sim)?;
             assert_eq!(sim.oracle().starts_of(generator).len(), 2);
             let failures = sim.oracle().failures_shown();
-            assert_eq!(matches!(failures.first(), Some(Failure::StreamDiverged { .. })), !is_seeded, "{failures:?}");
+            let must_end = !is_seeded && on_divergence.is_some();
+            assert_eq!(matches!(failures.first(), Some(Failure::StreamDiverged { .. })), must_end, "{failures:?}");
             Ok(())
         });
     }

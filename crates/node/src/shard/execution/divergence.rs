@@ -41,6 +41,7 @@ impl Asks<'_> {
 
 enum Difference {
     Reply,
+    Items,
     /// `number` counts the step's calls from 1, and `before` is what it called next the first time.
     Request {
         number: usize,
@@ -141,6 +142,19 @@ impl Replay<'_> {
     /// Its worker has found a difference. What the attempt goes on to ask may still be in the history.
     pub fn report(&mut self, cx: &mut Context, ledger: &mut Ledger, reason: String) {
         self.judge(cx, ledger, &Difference::Reported(reason));
+    }
+
+    /// A generator has not repeated its saved items. They are like calls to its reader, all from one site, so the new ones
+    /// are taken for them. Returns false if the stream must end instead.
+    pub fn pass_over_items(&mut self, cx: &mut Context, ledger: &mut Ledger) -> bool {
+        let id = self.attempt.step;
+        let may_differ =
+            |(job, step): (&Job, &Step)| policy(job, step, true) == OnDivergence::GoOn && !must_be_exact(job, step);
+        let goes_on = ledger.tables().job(id.job).zip(ledger.tables().step(id)).is_some_and(may_differ);
+        if goes_on {
+            self.judge(cx, ledger, &Difference::Items);
+        }
+        goes_on
     }
 
     fn has_warned(&self, step: &Step) -> bool {
@@ -285,6 +299,7 @@ fn going_on(job: &Job, step: &Step, difference: &Difference) -> String {
         (Progress::Open, Difference::Values { .. }) => {
             "That is taken for the call which was made there before, so it is not applied, and gets that one's reply."
         }
+        (Progress::Open, Difference::Items) => "Its reader keeps those that were saved, and is given the later ones.",
         (Progress::Open, Difference::Omission { .. }) => "Those stay applied, and its result may not agree with them.",
         (Progress::Open, _) => "It goes on, and its result may differ from what it would have been.",
         _ => "The actor goes on, and its state may differ from before. No call that it made is repeated.",
@@ -299,6 +314,7 @@ fn going_on(job: &Job, step: &Step, difference: &Difference) -> String {
 impl fmt::Display for Difference {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
+            Difference::Items => write!(f, "it did not yield the same values"),
             Difference::Reply => write!(f, "its reply was different"),
             Difference::Values { number, callee } => write!(f, "its call number {number}, to {callee}, was different"),
             Difference::Reported(reason) => write!(f, "{reason}"),

@@ -228,9 +228,14 @@ impl Desk<'_> {
             }
             Op::Yield(yielded) => {
                 if let (By::Step { step, .. }, Some(_)) = (by, reader.task)
-                    && self.ledger.tables().job(step.job).is_some_and(|job| is_news(job, step.index, &yielded))
+                    && let Some(job) =
+                        self.ledger.tables().job(step.job).filter(|job| is_news(job, step.index, &yielded))
                 {
-                    self.ledger.commit(cx, Record::Yield { step, yielded });
+                    let differs = yielded.index < job.yielded(step.index);
+                    let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
+                    if !replay.is_some_and(|mut replay| replay.pass_over_items(cx, self.ledger)) {
+                        self.ledger.commit(cx, Record::Yield { step, yielded });
+                    }
                 }
             }
             Op::Withdraw => {
