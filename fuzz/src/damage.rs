@@ -181,7 +181,7 @@ fn view(epoch: Epoch) -> Arc<View> {
     let config = ShardConfig { epoch, primary: Some(peer()), ..ShardConfig::default() };
     Arc::new(View {
         version: epoch.0.into(),
-        charter: Charter { durability: Durability::Disk, copies: 1, retention_s: 0 },
+        charter: Charter { durability: Durability::Disk, copies: 1, retention_s: 0, boot: None },
         registry: SHARD,
         members: Default::default(),
         shards: [(SHARD, Arc::new(config))].into_iter().collect(),

@@ -388,10 +388,6 @@ class Recorder:
     @staticmethod
     def wall_ns(site: int) -> int: ...
     @staticmethod
-    def monotonic_ns(site: int | None) -> int:
-        """On the job's own timeline. With None it is not recorded."""
-
-    @staticmethod
     def seeding_site(generator: int) -> int | None:
         """Where a new seed would be recorded, if this is a moment at which the generator may be given one."""
 
@@ -424,7 +420,7 @@ class Recorder:
         """How many bytes of `/proc` the engine has read on this thread, and in how many reads."""
 
     @staticmethod
-    def save_timeline() -> bytes | None: ...
+    def save_timeline() -> bytes: ...
     @staticmethod
     def restore_timeline(saved: bytes) -> None: ...
 
@@ -520,6 +516,7 @@ class Holdings:
     def ranges(self) -> list[tuple[int, int]]: ...
     def refs(self) -> list[ObjectRef[Any]]: ...
 
+def hash_none_by_constant() -> None: ...
 def number_plain_objects() -> None:
     """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""
 

@@ -2,7 +2,10 @@
 
 import concurrent.futures
 import ctypes
+import gc
+import multiprocessing.pool
 import subprocess
+import threading
 import time
 
 import pytest
@@ -187,6 +190,34 @@ def test_calls_in_another_order_each_get_their_own_reply(testbed, tmp_path):
     assert upwell.get(pay.remote(sink, tmp_path / "ran")) == {"a": 1, "b": 2, "c": 3, "d": 4, "e": 5}
     assert upwell.get(sink.all.remote()) == list("abcde")
     assert divergences(testbed) == []
+
+
+def test_a_pools_results_come_in_the_order_in_which_they_came(testbed, tmp_path):
+    @upwell.remote
+    def collect(sink, path):
+        is_first, gates = is_first_run(path), [threading.Event() for _ in range(4)]
+        order = [3, 1, 0, 2] if is_first else [0, 1, 2, 3]
+        with multiprocessing.pool.ThreadPool(4) as pool:
+            results, seen = pool.imap_unordered(lambda place: gates[place].wait() and place, range(4)), []
+            for place in order:
+                gates[place].set()
+                seen += [next(results)] if is_first else []
+            seen += results
+        upwell.get(sink.add.remote(seen))
+        return crash() if is_first else seen
+
+    assert upwell.get(collect.remote(Sink.remote(), tmp_path / "ran")) == [3, 1, 0, 2]
+
+
+def test_none_has_one_hash_in_every_worker_and_is_still_found_where_it_was(testbed):
+    @upwell.remote
+    def look():
+        tracked = gc.get_objects()
+        tables = [it for it in (*tracked, *gc.get_referents(*tracked)) if type(it) in (dict, set, frozenset)]
+        keys = [(table, key) for table in tables for key in list(table) if key is None or type(key) is tuple]
+        return hash(None), [key for table, key in keys if key not in table]
+
+    assert upwell.get(look.remote()) == (0xFCA86420, [])
 
 
 @pytest.mark.parametrize("kind", ["plain", "slots", "error"])

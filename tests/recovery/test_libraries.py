@@ -94,16 +94,15 @@ class Stamps:
 
 
 @pytest.mark.parametrize("ballast_bytes", [0, 1_000_000])
-def test_a_time_that_numpy_read_in_c_is_kept_or_else_warned_of(ballast_bytes):
+def test_a_time_that_numpy_read_in_c_is_kept(ballast_bytes):
     stamps = Stamps.remote(ballast_bytes)
     upwell.get(stamps.stamp.remote())
     latest = np.datetime64("now")
     while np.datetime64("now") == latest:
         time.sleep(0.05)
     upwell.kill(stamps, no_restart=False)
-    if upwell.get(stamps.read.remote())[0] > latest:
-        assert ballast_bytes and "its stamp asks NumPy for the time" in warnings()[0]
-    assert ballast_bytes or warnings() == []
+    assert upwell.get(stamps.read.remote())[0] <= latest
+    assert warnings() == []
 
 
 TRACKER = """

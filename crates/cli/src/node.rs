@@ -128,6 +128,7 @@ fn charter(args: &args::Charter) -> Charter {
         },
         copies: args.copies.unwrap_or(DEFAULT_COPIES),
         retention_s: args.retention_s.unwrap_or(DEFAULT_RETENTION_S),
+        boot: Some(upwell_link::boot::this_boot()),
     }
 }
 

@@ -65,7 +65,10 @@ impl Session {
     }
 
     pub(crate) fn new(Dialled { role, connection, roaming, alarm }: Dialled) -> Result<Self, Error> {
-        let (birthplace, Welcome { caller, saves, .. }) = (Birthplace::here(), connection.welcome);
+        let (birthplace, Welcome { caller, saves, boot, .. }) = (Birthplace::here(), connection.welcome);
+        if role == Role::Worker {
+            crate::Clock::follow(boot);
+        }
         let lease = Lease::new(alarm.clone(), birthplace);
         let state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
         let has_unshown_warning = state.has_unshown_warning.clone();

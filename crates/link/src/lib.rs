@@ -2,6 +2,7 @@
 //! how each gets a core when the other wakes it.
 
 pub mod blob;
+pub mod boot;
 pub mod cores;
 pub mod frame;
 pub mod private;

@@ -28,6 +28,16 @@ pub struct Charter {
     pub copies: u8,
     /// How long a gone driver's refs, and IDs that were written down, stay readable.
     pub retention_s: u32,
+    /// The founder's. Every worker's monotonic clock counts from it.
+    pub boot: Option<Boot>,
+}
+
+/// When a machine's monotonic clock began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Boot {
+    /// Equal for processes that have the very same clock.
+    pub id: u64,
+    pub wall_ns: i64,
 }
 
 /// One life of one node: the sender of a message, or the holder of a role.

@@ -361,6 +361,8 @@ pub enum Reply {
         applied: u64,
         /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
         saves: bool,
+        /// As in the charter.
+        boot: Option<crate::Boot>,
     },
     /// Instead of a welcome: the driver's shard is at this node or, with `None`, nowhere just now. The session ends.
     Redirect(Option<Peer>),

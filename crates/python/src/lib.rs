@@ -45,7 +45,8 @@ mod _native {
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{capture_image, image_index, image_lacks, replace_signal_handler, restore_image, try_image},
         inputs::{
-            ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks, number_plain_objects,
+            ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,
+            hash_none_by_constant, number_plain_objects,
         },
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},

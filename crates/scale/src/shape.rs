@@ -98,7 +98,7 @@ impl Shape {
 
     pub fn charter(&self) -> Charter {
         let durability = if self.memory_durability { Durability::Memory } else { Durability::Disk };
-        Charter { durability, copies: self.copies, retention_s: RETENTION_S }
+        Charter { durability, copies: self.copies, retention_s: RETENTION_S, boot: None }
     }
 }
 

@@ -57,7 +57,12 @@ fn config(node: usize) -> Config {
         Limits { message_bytes: UNIT_BYTES, snapshot_after_bytes: 8 * UNIT_BYTES, open_jobs: 2, ..Limits::default() };
     Config {
         info,
-        found: (node == 0).then_some(Charter { durability: Durability::Disk, copies: 1, retention_s: RETENTION_S }),
+        found: (node == 0).then_some(Charter {
+            durability: Durability::Disk,
+            copies: 1,
+            retention_s: RETENTION_S,
+            boot: None,
+        }),
         contacts: (0..node).map(|other| peer(other).address).collect(),
         seed: 0,
         limits,

@@ -151,13 +151,11 @@ class HostedActor:
     def note_functions(self, arguments: Iterable[Any]) -> None:
         self.checkpointer.note_functions(arguments)
 
-    def note_replay(self, *, of_constructor: bool = False) -> None:
+    def note_replay(self) -> None:
         """A call that had finished is being run again."""
         if self._has_replayed:
             return
         self._has_replayed = True
-        if reader := self.checkpointer.clock_reader(with_constructor=of_constructor):
-            self._warn("clock", checkpoints.explain_clock(reader))
         if self._has_unwatched_database:
             self._warn("database", checkpoints.explain_database())
 

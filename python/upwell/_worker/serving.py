@@ -265,7 +265,7 @@ class Worker:
             self._session.exit(f"its constructor could not be run: {_errors.exception_of(failed)}")
         actor = self._become_actor(run, adopt(run.code_id), run.code())
         if run.finished:
-            actor.note_replay(of_constructor=True)
+            actor.note_replay()
         positional, keywords = unpack(args, needed)
         actor.construct(*positional, **keywords)
         self._output.owner = actor.settings.description or self._output.owner

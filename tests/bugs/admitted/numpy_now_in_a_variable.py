@@ -1,4 +1,4 @@
-# Bug L3: open.
+# Bug L3: fixed.
 """An actor stamps events with `np.datetime64(when)`, and its caller passes "now". NumPy reads that clock in C, so a
 replay gives the acknowledged events later times, with no warning. Each should have a time no later than its
 acknowledgement."""

@@ -1,4 +1,4 @@
-# Bug U3: open.
+# Bug U3: fixed.
 """An actor gives each request two seconds, by `asyncio.timeout_at(time.monotonic() + 2)`. Its machine dies, and it
 moves to one that has been up for a day longer. From then on every request times out at once. They should be answered
 as before."""

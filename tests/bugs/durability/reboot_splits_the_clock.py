@@ -1,4 +1,4 @@
-# Bug U3: open.
+# Bug U3: fixed.
 """On one machine, tasks stamp their reports with `time.monotonic()`, and an actor drops those over a minute old.
 After a reboot the actor's clock goes on from the old boot and the tasks' does not, so it drops every new report.
 They should be kept, as in plain Python."""

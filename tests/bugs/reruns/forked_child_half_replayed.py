@@ -1,4 +1,4 @@
-# Bug R5: open.
+# Bug R5: fixed.
 """A task's forked child draws a sample, saves it in a file, and sends back its sum. The re-run is shown the first
 child's file and the second child's sum, with no warning. The two should agree, on either attempt's sample."""
 

@@ -1,4 +1,4 @@
-# Bug R6: open.
+# Bug R6: fixed.
 """Three pieces of correct Python raise in a task, with no fault: a hardened SQLite schema, the signature of
 `datetime.now`, and an asyncio task that is given the running context. Each should do as it does in plain Python."""
 

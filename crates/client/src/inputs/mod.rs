@@ -25,7 +25,6 @@ pub use self::timeline::Clock;
 /// All that recorded inputs are encoded as, for the test that pins the formats.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct InputFormats(tape::Chunk, timeline::Anchor, track::Run, Place);
-use self::timeline::Timeline;
 
 #[derive(Default)]
 pub struct Inputs {
@@ -33,8 +32,6 @@ pub struct Inputs {
     steps: Map<TaskId, StepInputs>,
     /// The steps that may have something to be logged.
     changed: Vec<TaskId>,
-    /// An actor's, which all its calls share.
-    timeline: Timeline,
     looked_at: Option<Instant>,
     is_actor: bool,
     is_concurrent: bool,
@@ -47,8 +44,6 @@ pub struct Inputs {
 #[derive(Default)]
 struct StepInputs {
     tape: Tape,
-    /// A task's own, since those that share a process may have come from different machines.
-    timeline: Timeline,
     /// How much of what it did before it has yet to do again.
     has_history: bool,
     yielded: u32,
@@ -143,10 +138,10 @@ impl RecordedInputs for Inputs {
 impl Inputs {
     /// For a savepoint. `None` while the step has yet to get past all that it did before.
     pub fn place_of(&mut self, step: TaskId) -> Option<Vec<u8>> {
-        let (inputs, shared) = self.open(step);
+        let inputs = self.open(step);
         let listed = |counts: &Map<Key, u64>| counts.iter().map(|(key, count)| (*key, *count)).collect();
         let (outputs, started, seeded_at) = (inputs.outputs, listed(&inputs.started), listed(&inputs.seeded_at));
-        let cursor = (!inputs.is_behind()).then(|| inputs.tape.cursor(shared.unwrap_or(&mut inputs.timeline)))?;
+        let cursor = (!inputs.is_behind()).then(|| inputs.tape.cursor())?;
         Some(codec::encode(&Place { cursor, outputs, started, seeded_at }))
     }
 
@@ -166,20 +161,19 @@ impl Inputs {
         change(inputs);
         let has_caught_up = was_behind && !inputs.is_behind() && !inputs.has_diverged;
         if has_caught_up && !self.is_concurrent && !self.has_strands {
-            let tape = &mut self.open(step).0.tape;
+            let tape = &mut self.open(step).tape;
             if !tape.has_save_ahead() {
                 tape.discard_past();
             }
         }
     }
 
-    /// The timeline is the actor's, if there is one.
-    fn open(&mut self, step: TaskId) -> (&mut StepInputs, Option<&mut Timeline>) {
+    fn open(&mut self, step: TaskId) -> &mut StepInputs {
         let inputs = self.steps.entry(step).or_default();
         inputs.tape.decode();
         if !std::mem::replace(&mut inputs.is_listed, true) {
             self.changed.push(step);
         }
-        (inputs, self.is_actor.then_some(&mut self.timeline))
+        inputs
     }
 }

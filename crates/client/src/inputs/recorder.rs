@@ -12,7 +12,7 @@ use upwell_session::{Confirmation, Context, Made};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::tape::{Key, Site, Tape};
-use super::timeline::{Clock, Timeline};
+use super::timeline::{Anchor, Clock};
 use super::track::Track;
 use super::{StepInputs, stint};
 use crate::{Error, Host, Session};
@@ -70,21 +70,18 @@ pub struct Usage {
 }
 
 impl Recorder<'_> {
-    /// `work` is also given the branch, and the actor's timeline if there is one.
-    fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64, Option<&mut Timeline>) -> T) -> Option<T> {
+    /// `work` is also given the branch.
+    fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64) -> T) -> Option<T> {
         let mut state = self.0.author.exchange.lock().ok().filter(|_| !IS_PAUSED.get())?;
         if let Some(own) = OWN_TAPE.with_borrow(Clone::clone) {
-            return Some(work(&mut own.0.lock(), Branch::MAIN.id, Some(&mut state.session.inputs.timeline)));
+            return Some(work(&mut own.0.lock(), Branch::MAIN.id));
         }
         let (step, branch) = state.session.work().reader(self.0.author.contexts.get())?;
-        let (inputs, shared) = state.session.inputs.open(step.id);
-        Some(work(inputs, branch.id, shared))
+        Some(work(state.session.inputs.open(step.id), branch.id))
     }
 
-    fn with_tape<T>(self, site: Site, work: impl FnOnce(&mut Tape, Key, &mut Timeline) -> T) -> Option<T> {
-        self.with_inputs(|inputs, branch, shared| {
-            work(&mut inputs.tape, (branch, site), shared.unwrap_or(&mut inputs.timeline))
-        })
+    fn with_tape<T>(self, site: Site, work: impl FnOnce(&mut Tape, Key) -> T) -> Option<T> {
+        self.with_inputs(|inputs, branch| work(&mut inputs.tape, (branch, site)))
     }
 
     pub fn is_recording(self) -> bool {
@@ -94,7 +91,7 @@ impl Recorder<'_> {
     /// Names the next branch that the thread starts at this site.
     pub fn start_branch(self, site: Site, shares_work: bool) -> Option<(TaskId, Branch)> {
         let (step, _) = self.reader().filter(|_| !OwnTape::is_mounted())?;
-        let id = self.with_inputs(|inputs, parent, _| {
+        let id = self.with_inputs(|inputs, parent| {
             let count = inputs.started.entry((parent, site)).or_default();
             *count += 1;
             xxh3_64(&codec::encode(&(parent, site, *count)))
@@ -105,7 +102,7 @@ impl Recorder<'_> {
     /// A number that is one more than the last that this branch drew here, and the same in every attempt.
     pub fn next_number(self, site: Site) -> Option<u64> {
         let (step, _) = self.reader().filter(|_| !OwnTape::is_mounted())?;
-        self.with_inputs(|inputs, branch, _| {
+        self.with_inputs(|inputs, branch| {
             let count = inputs.started.entry((branch, site)).or_default();
             *count += 1;
             Site::of(&(step, branch, site)).0.wrapping_add(*count)
@@ -115,7 +112,7 @@ impl Recorder<'_> {
     /// Where a new seed of this generator would be recorded, if this is a moment at which it may be given one: before
     /// the step's first draw, and in a replay after each output, since that may have been the last of its history.
     pub fn seeding_site(self, generator: Site) -> Option<Site> {
-        self.with_inputs(|inputs, branch, _| {
+        self.with_inputs(|inputs, branch| {
             let outputs = inputs.outputs.filter(|_| branch == Branch::MAIN.id).unwrap_or_default();
             match inputs.seeded_at.insert((branch, generator), outputs) {
                 None => Some(generator),
@@ -156,32 +153,16 @@ impl Recorder<'_> {
     }
 
     pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
-        let read = |inputs: &mut StepInputs, branch, shared: Option<&mut Timeline>| {
+        let read = |inputs: &mut StepInputs, branch| {
             let lags = inputs.is_behind() || (!inputs.has_diverged && inputs.tape.is_replaying(branch));
-            inputs.tape.read_clock((branch, site), clock, shared.unwrap_or(&mut inputs.timeline), lags)
+            inputs.tape.read_clock((branch, site), clock, lags)
         };
-        self.with_inputs(read).unwrap_or_else(|| self.peek_clock(clock))
-    }
-
-    /// The present on the thread's timeline, unrecorded.
-    pub fn peek_clock(self, clock: Clock) -> i64 {
-        let Ok(mut state) = self.0.author.exchange.lock() else { return clock.real_ns() };
-        let step = state.session.work().reader(self.0.author.contexts.get());
-        let inputs = &mut state.session.inputs;
-        match step.and_then(|(step, _)| inputs.steps.get_mut(&step.id)) {
-            Some(own) => {
-                let timeline = if inputs.is_actor { &mut inputs.timeline } else { &mut own.timeline };
-                own.tape.decode();
-                own.tape.resume(timeline);
-                timeline.now_ns(clock)
-            }
-            None => inputs.timeline.now_ns(clock),
-        }
+        self.with_inputs(read).unwrap_or_else(|| clock.now_ns())
     }
 
     /// The answer that was recorded, or else this one.
     pub fn decide(self, site: Site, present: bool) -> bool {
-        let decide = |tape: &mut Tape, key, _: &mut _| {
+        let decide = |tape: &mut Tape, key| {
             tape.recall(key, Track::recall_flag).unwrap_or_else(|| {
                 tape.record(key, |track| track.record_flag(present));
                 present
@@ -191,11 +172,11 @@ impl Recorder<'_> {
     }
 
     pub fn recall(self, site: Site) -> Option<Bytes> {
-        self.with_tape(site, |tape, key, _| tape.recall(key, Track::recall_bytes))?
+        self.with_tape(site, |tape, key| tape.recall(key, Track::recall_bytes))?
     }
 
     pub fn record(self, site: Site, entry: &[u8]) {
-        self.with_tape(site, |tape, key, _| tape.record(key, |track| track.record_bytes(entry)));
+        self.with_tape(site, |tape, key| tape.record(key, |track| track.record_bytes(entry)));
     }
 
     /// Whether the call that is ending has read any input, or it is time to ask the kernel what it has read unseen.
@@ -216,7 +197,7 @@ impl Recorder<'_> {
         else {
             return Ok(());
         };
-        let tape = &mut state.session.inputs.open(step.id).0.tape;
+        let tape = &mut state.session.inputs.open(step.id).tape;
         tape.note_save();
         let pieces = tape.take_pieces();
         let send =
@@ -233,14 +214,13 @@ impl Recorder<'_> {
         Some(Usage { unlogged_bytes: tape.fresh_bytes(), has_gap: tape.has_gap })
     }
 
-    /// An actor's timeline, for its checkpoint.
-    pub fn save_timeline(self) -> Option<Bytes> {
-        Some(codec::encode(&self.0.author.exchange.lock().ok()?.session.inputs.timeline.anchor()).into())
+    /// For a checkpoint.
+    pub fn save_timeline() -> Bytes {
+        codec::encode(&Anchor::now()).into()
     }
 
-    pub fn restore_timeline(self, saved: &[u8]) {
-        if let (Ok(anchor), Ok(mut state)) = (codec::decode(saved), self.0.author.exchange.lock()) {
-            state.session.inputs.timeline.resume(anchor);
-        }
+    pub fn restore_timeline(saved: &[u8]) {
+        Clock::note_boot();
+        codec::decode(saved).into_iter().for_each(|anchor: Anchor| Clock::Monotonic.pass(anchor.monotonic_ns));
     }
 }

@@ -11,7 +11,7 @@ use upwell_protocol::{Map, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::pace::Pace;
-use super::timeline::{Anchor, Clock, Timeline};
+use super::timeline::{Anchor, Clock};
 use super::track::{Bookmark, Track};
 
 const PIECE_BYTES: usize = 256 << 10;
@@ -54,8 +54,6 @@ pub struct Tape {
     unread: Map<u64, usize>,
     /// What is yet to be decoded.
     past: Vec<u8>,
-    /// Where earlier attempts left off.
-    resume_from: Option<Anchor>,
     is_anchored: bool,
     /// What the wall clock and the monotonic one last showed in the replay, and when.
     shown: [Option<(i64, Instant)>; 2],
@@ -74,26 +72,27 @@ pub struct Cursor {
     has_gap: bool,
 }
 
+/// An earlier attempt got as far as this.
 fn shown_by(anchor: Anchor) -> [Option<(i64, Instant)>; 2] {
+    Clock::Monotonic.pass(anchor.monotonic_ns);
     [anchor.wall_ns, anchor.monotonic_ns].map(|time_ns| Some((time_ns, Instant::now())))
 }
 
 impl From<Cursor> for Tape {
     fn from(Cursor { tracks, paces, anchor, has_gap }: Cursor) -> Self {
         let tracks = tracks.into_iter().map(|(key, bookmark)| (key, bookmark.into())).collect();
-        let (resume_from, shown, paces) = (Some(anchor), shown_by(anchor), paces.into_iter().collect());
-        let mut tape = Tape { tracks, resume_from, shown, paces, has_gap, ..Tape::default() };
+        let (shown, paces) = (shown_by(anchor), paces.into_iter().collect());
+        let mut tape = Tape { tracks, shown, paces, has_gap, ..Tape::default() };
         tape.count_unread();
         tape
     }
 }
 
 impl Tape {
-    pub fn cursor(&mut self, timeline: &mut Timeline) -> Cursor {
-        self.resume(timeline);
+    pub fn cursor(&mut self) -> Cursor {
         let tracks = self.tracks.iter_mut().map(|(key, track)| (*key, track.bookmark())).collect();
         let paces = self.paces.iter().map(|(key, pace)| (*key, *pace)).collect();
-        Cursor { tracks, paces, anchor: timeline.anchor(), has_gap: self.has_gap }
+        Cursor { tracks, paces, anchor: Anchor::now(), has_gap: self.has_gap }
     }
 
     pub fn add_past(&mut self, bytes: &[u8]) {
@@ -114,8 +113,9 @@ impl Tape {
         self.has_gap |= self.tracks.entry(GAP).or_default().recall_flag().is_some();
         let anchors = self.tracks.entry(ANCHORS).or_default();
         while let Some(anchor) = anchors.recall_bytes().and_then(|bytes| codec::decode::<Anchor>(&bytes).ok()) {
-            if self.resume_from.replace(anchor).is_none() {
-                self.shown = shown_by(anchor);
+            let shown = shown_by(anchor);
+            if self.shown[0].is_none() {
+                self.shown = shown;
             }
         }
         self.count_unread();
@@ -174,11 +174,9 @@ impl Tape {
     }
 
     /// While the step `lags` behind its earlier attempts, the present would be later than times that it has yet to be shown.
-    pub fn read_clock(&mut self, key @ (branch, site): Key, clock: Clock, timeline: &mut Timeline, lags: bool) -> i64 {
-        self.resume(timeline);
+    pub fn read_clock(&mut self, key @ (branch, site): Key, clock: Clock, lags: bool) -> i64 {
         let shown = self.shown.get(clock as usize).copied().flatten().filter(|_| lags);
-        let now_ns =
-            shown.map_or_else(|| timeline.now_ns(clock), |(time_ns, at)| time_ns + at.elapsed().as_nanos() as i64);
+        let now_ns = shown.map_or_else(|| clock.now_ns(), |(time_ns, at)| time_ns + at.elapsed().as_nanos() as i64);
         let (mut pace, estimates) = (self.paces.get(&key).copied().unwrap_or_default(), (branch, Site(!site.0)));
         let is_in_a_row = self.latest_reads.insert(branch, site) == Some(site);
         let was_estimated = pace.may_estimate().then(|| self.recall(estimates, Track::recall_flag)).flatten();
@@ -190,10 +188,10 @@ impl Tape {
         let time_ns = if is_estimated { pace.estimate() } else { past_ns.unwrap_or(now_ns) };
         if past_ns.is_some() || was_estimated == Some(true) {
             self.shown.get_mut(clock as usize).into_iter().for_each(|shown| *shown = Some((time_ns, Instant::now())));
-            timeline.pass(clock, time_ns);
+            clock.pass(time_ns);
         } else if !is_estimated {
             if matches!(clock, Clock::Wall | Clock::Monotonic) && !std::mem::replace(&mut self.is_anchored, true) {
-                let anchor = codec::encode(&timeline.anchor());
+                let anchor = codec::encode(&Anchor::now());
                 self.record(ANCHORS, |track| track.record_bytes(&anchor));
             }
             self.record(key, |track| track.record_number(time_ns));
@@ -203,13 +201,6 @@ impl Tape {
         }
         self.paces.insert(key, pace);
         time_ns
-    }
-
-    /// Sets the timeline to go on from that of the earlier attempts.
-    pub fn resume(&mut self, timeline: &mut Timeline) {
-        if let Some(anchor) = self.resume_from.take() {
-            timeline.resume(anchor);
-        }
     }
 
     pub fn is_replaying(&self, branch: u64) -> bool {
@@ -261,7 +252,7 @@ mod tests {
     }
 
     fn read(tape: &mut Tape, key: Key) -> i64 {
-        tape.read_clock(key, Clock::Monotonic, &mut Timeline::default(), tape.is_replaying(key.0))
+        tape.read_clock(key, Clock::Monotonic, tape.is_replaying(key.0))
     }
 
     #[test]
@@ -309,7 +300,7 @@ mod tests {
     fn a_replay_may_begin_at_a_savepoint_or_pass_it() {
         let mut first = Tape::default();
         let before = read(&mut first, HERE);
-        let cursor = first.cursor(&mut Timeline::default());
+        let cursor = first.cursor();
         let after = [(); 2].map(|()| read(&mut first, HERE));
         let log = first.take_pieces();
 

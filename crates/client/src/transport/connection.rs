@@ -56,6 +56,7 @@ pub struct Welcome {
     pub node: NodeId,
     pub applied: u64,
     pub saves: bool,
+    pub boot: Option<upwell_protocol::Boot>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are replies, and none is stored")]
@@ -225,8 +226,8 @@ fn greet(stream: &mut (impl Read + Write), hello: &Hello) -> Result<(Welcome, Fr
     stream.flush()?;
     let mut reader = FrameReader::default();
     match reader.read_frame(stream)? {
-        NodeFrame::Reply(Reply::Welcome { caller, node, applied, saves }) => {
-            Ok((Welcome { caller, node, applied, saves }, reader))
+        NodeFrame::Reply(Reply::Welcome { caller, node, applied, saves, boot }) => {
+            Ok((Welcome { caller, node, applied, saves, boot }, reader))
         }
         _ => Err(breach("turned the session away")),
     }

@@ -110,7 +110,7 @@ impl Node {
     pub fn welcome(&self, applied: u64) -> Wire {
         let (_, mut wire) = self.accept();
         let saves = self.view.lock().unwrap().as_ref().is_none_or(|view| view.charter.durability != Durability::None);
-        wire.reply(Reply::Welcome { caller: CALLER, node: self.peer.node, applied, saves });
+        wire.reply(Reply::Welcome { caller: CALLER, node: self.peer.node, applied, saves, boot: None });
         wire
     }
 
@@ -207,7 +207,7 @@ pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
     };
     View {
         version,
-        charter: Charter { durability: Durability::Disk, copies: 3, retention_s: 60 },
+        charter: Charter { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None },
         registry: CALLER.shard,
         members: members.iter().map(|node| member(node.peer)).collect(),
         shards: vec![(CALLER.shard, Arc::new(ShardConfig { primary: Some(primary.peer), ..Default::default() }))]

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checks;
 
-pub const CHARTER: Charter = Charter { durability: Durability::Disk, copies: 3, retention_s: 60 };
+pub const CHARTER: Charter = Charter { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None };
 const FIRST_PORT: u16 = 1000;
 const COPIES_INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);

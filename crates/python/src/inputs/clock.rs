@@ -14,7 +14,7 @@ const MAX_CALLERS: usize = 10_000;
 /// What a call at one place in the code is given.
 #[derive(Clone, Copy)]
 enum Treatment {
-    /// The operating system's own time, since it goes into a timeout.
+    /// The present, unrecorded, since it goes into a timeout.
     Real,
     Recorded(Site),
 }
@@ -71,6 +71,7 @@ impl ClockReader {
             libc::CLOCK_THREAD_CPUTIME_ID => Clock::ThreadTime,
             _ => return Err(PyValueError::new_err("this clock cannot be recorded")),
         };
+        Clock::note_boot();
         Ok(ClockReader { clock, is_in_ns, classify, callers: Mutex::default() })
     }
 

@@ -46,6 +46,16 @@ pub fn number_plain_objects(py: Python) -> PyResult<()> {
     Ok(())
 }
 
+/// The caller must make every table again that has None in a key.
+#[pyfunction]
+pub fn hash_none_by_constant(py: Python) {
+    unsafe extern "C" fn constant(_: *mut ffi::PyObject) -> isize {
+        0xfca8_6420
+    }
+    // SAFETY: the interpreter's lock is held, and no class inherits from that of None.
+    unsafe { (*ffi::Py_TYPE(py.None().as_ptr())).tp_hash = Some(constant) }
+}
+
 fn count_of(block: usize) -> &'static AtomicU32 {
     &COUNTS[(block >> 4) % BUCKETS]
 }

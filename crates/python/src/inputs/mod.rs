@@ -15,7 +15,7 @@ use upwell_protocol::session::Branch;
 
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
-pub use self::identities::number_plain_objects;
+pub use self::identities::{hash_none_by_constant, number_plain_objects};
 pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
@@ -117,15 +117,6 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn monotonic_ns(site: Option<u64>) -> i64 {
-        match (recorder(), site) {
-            (Some(recorder), Some(site)) => recorder.read_clock(Site(site), Clock::Monotonic),
-            (Some(recorder), None) => recorder.peek_clock(Clock::Monotonic),
-            (None, _) => Clock::Monotonic.real_ns(),
-        }
-    }
-
-    #[staticmethod]
     fn seeding_site(generator: u64) -> Option<u64> {
         Some(recorder()?.seeding_site(Site(generator))?.0)
     }
@@ -171,12 +162,12 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn save_timeline(py: Python<'_>) -> Option<Bound<'_, PyBytes>> {
-        Some(PyBytes::new(py, &recorder()?.save_timeline()?))
+    fn save_timeline(py: Python<'_>) -> Bound<'_, PyBytes> {
+        PyBytes::new(py, &client::Recorder::save_timeline())
     }
 
     #[staticmethod]
     fn restore_timeline(saved: &[u8]) {
-        recorder().inspect(|it| it.restore_timeline(saved));
+        client::Recorder::restore_timeline(saved);
     }
 }

@@ -64,7 +64,7 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         labels: Default::default(),
         resources: Resources::cpus(1),
         timeouts: Default::default(),
-        found: Some(Charter { durability: Durability::Disk, copies: 1, retention_s: 1 }),
+        found: Some(Charter { durability: Durability::Disk, copies: 1, retention_s: 1, boot: None }),
         contacts: Vec::new(),
         key: key.clone(),
         store_bytes: STORE_BYTES,

@@ -55,13 +55,6 @@ def explain(error: Exception, why_no_snapshot: str | None) -> str:
     return f"cannot be checkpointed ({error}), {kept}.{caveat} {cure}."
 
 
-def explain_clock(function: str) -> str:
-    return (
-        f"was recovered by running calls again, and its {function} asks NumPy for the time, which cannot be recorded. "
-        "So times in its state may be later than they were. Use numpy.datetime64(datetime.datetime.utcnow()) instead."
-    )
-
-
 def explain_overwritten_map(path: str) -> str:
     return (
         f"has been recovered, and {path}, which it maps, may have changed since its last reply. If a call was cut "

@@ -51,13 +51,6 @@ def read(code: CodeType) -> Body:
     return body._replace(makes_sets=makes_sets)
 
 
-def asks_numpy_for_the_time(code: CodeType) -> bool:
-    """As by `np.datetime64("now")`, or `np.array("today", "M8[D]")`. NumPy then reads the clock in C."""
-    words = [it.lower() for it in (*code.co_consts, *code.co_names) if type(it) is str]
-    is_asked = any(type(it) is str and it.lower() in ("now", "today") for it in code.co_consts)
-    return is_asked and any(word.lstrip("<>").startswith(("datetime64", "m8")) for word in words)
-
-
 def _local(code: CodeType, operation: str, place: int) -> str:
     if sys.version_info >= (3, 11):
         return str(code._varname_from_oparg(place))  # type: ignore[attr-defined]

@@ -135,15 +135,10 @@ class Checkpointer:
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
         (met_sets, outside), self._met = self._met, ([], [])
-        makes_sets, reads_clock = self._dependencies.makes_sets, self.clock_reader() is not None
-        if not met_sets and not outside and not makes_sets and not reads_clock:
+        makes_sets = self._dependencies.makes_sets
+        if not met_sets and not outside and not makes_sets:
             return None
-        return replies.Watch(met_sets, outside, instance, makes_sets=makes_sets, reads_clock=reads_clock)
-
-    def clock_reader(self, *, with_constructor: bool = False) -> str | None:
-        """The name of a function that the actor may run, and that reads a clock which cannot be recorded."""
-        constructor = None if with_constructor else getattr(self._knowledge.actor_class.__init__, "__code__", None)  # type: ignore[misc]
-        return min((code.co_name for code in self._dependencies.clock_readers if code is not constructor), default=None)
+        return replies.Watch(met_sets, outside, instance, makes_sets=makes_sets)
 
     def _refuse_hidden_state(self) -> None:
         if (library := self._dependencies.hidden_state) and not self._saves_itself:

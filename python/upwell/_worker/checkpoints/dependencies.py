@@ -30,8 +30,6 @@ class Dependencies:
         """What the functions import as they run."""
         self.patches: set[tuple[str, ...]] = set()
         """The attributes of modules to which they assign, each as a module's name and a chain of attributes."""
-        self.clock_readers: set[types.CodeType] = set()
-        """The functions that have native code read a clock, which cannot be recorded."""
         self._has_path = has_path
         self._stateless = frozenset(stateless)
         self._seen: dict[Any, Any] = {}
@@ -141,8 +139,6 @@ class Dependencies:
                 self._note_assignment(variables.get(root), attributes)
                 if root in imported:
                     self.patches.add((root, *attributes))
-        if any(map(bytecode.asks_numpy_for_the_time, bytecode.with_inner(function.__code__))):
-            self.clock_readers.add(function.__code__)
         self.makes_sets |= "set" in used
         self.takes_addresses |= "id" in used
         if self._has_path(variables):

@@ -17,13 +17,11 @@ _WATCHED_SETS = 32
 class Watch:
     """Of what the last checkpoint met."""
 
-    def __init__(
-        self, met_sets: list[Any], outside: list[Any], instance: Any, *, makes_sets: bool, reads_clock: bool
-    ) -> None:
+    def __init__(self, met_sets: list[Any], outside: list[Any], instance: Any, *, makes_sets: bool) -> None:
         maps = [files.mapping_of(it) for it in outside if type(it) is mmap.mmap and not it.closed]
         self.written_maps = [it.path for it in maps if it.path and it.is_writable and it.is_shared]
         """A replay would find its own writes already there."""
-        self._is_always_due = reads_clock or bool(self.written_maps) or any(map(sets.follows_addresses, met_sets))
+        self._is_always_due = bool(self.written_maps) or any(map(sets.follows_addresses, met_sets))
         opened = [it for it in outside if type(it) is io.FileIO and not it.closed and it.writable()]
         self._files = [(file, file.tell()) for file in opened if "a" in file.mode or file.readable()]
         """And would append again what had reached one of these."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from upwell._native import Recorder, number_plain_objects
+from upwell._native import Recorder
 from upwell._recording import told
 from upwell._worker.inputs import (
     branches,
@@ -14,7 +14,9 @@ from upwell._worker.inputs import (
     descriptors,
     entropy,
     files,
+    hashes,
     locations,
+    numpy_clock,
     peers,
     queues,
 )
@@ -24,7 +26,8 @@ def install() -> None:
     """For the template, once it has imported all that should keep the real functions."""
     for source in clocks, entropy, branches, completions, queues, files, databases, descriptors, peers, locations:
         source.install()
-    number_plain_objects()
+    numpy_clock.install()
+    hashes.install()
 
 
 def save() -> Any:

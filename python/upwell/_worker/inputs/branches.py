@@ -128,20 +128,21 @@ def _follow_tasks(asyncio: Any) -> None:
     def create_task(self: Any, coroutine: Any, **options: Any) -> Any:
         if type(self).__module__.startswith("upwell.") or not (branch := start("task")):
             return real_create(self, coroutine, **options)
-        context = options.get("context") or contextvars.copy_context()
-        context.run(_of_task.set, branch)
         asyncio.Handle._run = run  # Only now, since it slows every loop in the process.
-        is_given = options.get("context") is not None
-        task = (
-            real_create(self, coroutine, **options)
-            if is_given
-            else context.run(real_create, self, coroutine, **options)
-        )
+        if options.get("context") is None:
+            context = contextvars.copy_context()
+            context.run(_of_task.set, branch)
+            task = context.run(real_create, self, coroutine, **options)
+        else:  # Other tasks may have that context too, and it may be running.
+            task = real_create(self, coroutine, **options)
+        task.upwell_branch = branch
         task.upwell_rank = branch.id
         return task
 
     def run(self: Any) -> None:
-        branch = self._context.get(_of_task)
+        task = getattr(self._callback, "__self__", None)
+        own = getattr(task, "upwell_branch", None) if isinstance(task, asyncio.Task) else None
+        branch = own or self._context.get(_of_task)
         run_as(branch, real_run, self) if branch else real_run(self)
 
     sites.replace(asyncio.BaseEventLoop, "create_task", create_task)

@@ -49,7 +49,7 @@ def install() -> None:
 
 
 def _classify(name: str, frame: FrameType) -> int | None:
-    """The standard library reads clocks for its timeouts and its logs, and those must go by the real ones."""
+    """The standard library reads clocks for its timeouts and its logs, and those must go by the present."""
     is_for_its_caller = frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
     if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
         return None
@@ -88,10 +88,11 @@ class _ClassMethod:
     """As one that is built in, it is pickled by its class and its name."""
 
     __func__: Any
+    real: Any
     __self__: Any = None
 
     def __get__(self, _instance: Any, cls: Any) -> _ClassMethod:
-        return self if self.__self__ else _ClassMethod(self.__func__, cls)
+        return self if self.__self__ else _ClassMethod(self.__func__, self.real, cls)
 
     @property
     def __call__(self) -> Any:
@@ -101,6 +102,11 @@ class _ClassMethod:
     @property
     def __name__(self) -> Any:
         return self.__func__.__name__
+
+    @property
+    def __wrapped__(self) -> Any:
+        """It has the signature."""
+        return self.real.__get__(None, self.__self__)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return getattr, (self.__self__, self.__name__)
@@ -123,7 +129,7 @@ def _record_datetime() -> None:
         return present(cls, frame, datetime.timezone.utc).replace(tzinfo=None) if frame else real["utcnow"](cls)
 
     for method in now, utcnow:
-        methods[method.__name__] = _ClassMethod(method)
+        methods[method.__name__] = _ClassMethod(method, real[method.__name__])
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
 
 

@@ -19,6 +19,7 @@ from upwell._worker.overlap.spawning import here
 def install() -> None:
     when_imported("concurrent.futures", _record_futures)
     when_imported("asyncio", _record_asyncio)
+    when_imported("multiprocessing.pool", _record_pools)
 
 
 class _OrderedSet(set[Any]):
@@ -105,6 +106,41 @@ def _record_futures(module: Any) -> None:
     sites.replace(module.Future, "done", done)
     module.wait = sites.replace(module._base, "wait", wait)
     module.as_completed = sites.replace(module._base, "as_completed", as_completed)
+
+
+def _record_pools(module: Any) -> None:
+    real_init, real_set, real_next = (getattr(module.IMapUnorderedIterator, it) for it in ("__init__", "_set", "next"))
+
+    def begin(self: Any, *args: Any) -> None:
+        branch = None if here.strand else branches.start("imap_unordered")
+        self.upwell_site, self.upwell_arrived = branch and branch.id, {}
+        real_init(self, *args)
+
+    def arrive(self: Any, place: int, outcome: Any) -> None:
+        real_set(self, place, (True, (place, outcome)) if self.upwell_site else outcome)
+
+    def take(self: Any, timeout: float | None = None) -> Any:
+        site, arrived = self.upwell_site, self.upwell_arrived
+        if not site:
+            return real_next(self, timeout)
+        if (past := recall(site)) == (None,):
+            raise module.TimeoutError
+        with contextlib.suppress(StopIteration):
+            while past and past[0] not in arrived:
+                arrived.update([real_next(self)])
+        if not arrived:
+            try:
+                arrived.update([real_next(self, timeout)])
+            except module.TimeoutError:
+                record(site, None)
+                raise
+        is_success, value = arrived.pop(past[0] if past and past[0] in arrived else record(site, next(iter(arrived))))
+        if is_success:
+            return value
+        raise value
+
+    for name, method in ("__init__", begin), ("_set", arrive), ("next", take), ("__next__", take):
+        sites.replace(module.IMapUnorderedIterator, name, method)
 
 
 def _record_asyncio(asyncio: Any) -> None:

@@ -7,6 +7,8 @@ import random
 from collections.abc import Callable
 from typing import Any
 
+from upwell._worker.inputs import sqlite_functions
+
 _OPTIONS = "timeout", "detect_types", "isolation_level", "check_same_thread", "factory", "cached_statements", "uri"
 _REPEATABLE = (
     "create_function",
@@ -32,15 +34,22 @@ class Dice:
     def integer(self) -> int:
         return max(int.from_bytes(self.blob(8), "little", signed=True), 1 - 2**63)  # So that `abs` cannot overflow.
 
-    def serve(self, connection: Any) -> None:
+    def open(self, connect: Callable[[], Any]) -> Any:
+        """A connection that has these."""
+        if sqlite_functions.can_define():
+            return sqlite_functions.open_with(connect, self.integer, self.blob)
+        if isinstance(connection := connect(), _sqlite3.Connection):
+            self._serve(connection)
+        return connection
+
+    def _serve(self, connection: Any) -> None:
         _sqlite3.Connection.create_function(connection, "random", 0, self.integer)
         _sqlite3.Connection.create_function(connection, "randomblob", 1, self.blob)
 
 
 class Setup:
-    def __init__(self, database: Any, options: dict[str, Any]) -> None:
-        self.database, self.options = database, options
-        self.dice = Dice()
+    def __init__(self, database: Any, options: dict[str, Any], dice: Dice) -> None:
+        self.database, self.options, self.dice = database, options, dice
         self.calls: dict[Any, tuple[str, tuple[Any, ...], dict[str, Any]]] = {}
         self.obstacle: str | None = None
         self.is_closed = False
@@ -84,14 +93,11 @@ for _name in _REPEATABLE + _UNREPEATABLE:
 def connect(real: Callable[..., Any], database: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
     options = dict(zip(_OPTIONS, args, strict=False), **keywords)
     if options.get("factory", _sqlite3.Connection) is not _sqlite3.Connection:
-        connection = real(database, *args, **keywords)
-        if isinstance(connection, _sqlite3.Connection):
-            Dice().serve(connection)
-        return connection
+        return Dice().open(lambda: real(database, *args, **keywords))
     options.pop("factory", None)
-    connection = real(database, factory=Connection, **options)
-    connection._setup = Setup(database, options)
-    connection._setup.dice.serve(connection)
+    dice = Dice()
+    connection = dice.open(lambda: real(database, factory=Connection, **options))
+    connection._setup = Setup(database, options, dice)
     return connection
 
 

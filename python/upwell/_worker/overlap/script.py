@@ -5,16 +5,14 @@ from __future__ import annotations
 import collections
 import io
 import marshal
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import Recorder
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, Performer
-
-# Some five million turns.
-_MAX_RECORD_BYTES = 256 << 20
 
 TURN = 0
 """A strand took a turn at a synchronisation point."""
@@ -30,8 +28,6 @@ INPUTS = 5
 """It read clocks, entropy or files for the background. The point is the one from which it has had that tape."""
 _ANCHOR = 6
 """From this the actor's clock can go on on another machine."""
-_OVERFLOW = 7
-"""The record ends here, although the actor went on."""
 _RESTART = 8
 """A replay kept only this many of the entries before."""
 
@@ -60,12 +56,9 @@ class Part:
 
 
 class Script:
-    def __init__(
-        self, performer: Performer, past: list[PastTurns], on_overflow: Callable[[], None], *, is_recorded: bool
-    ) -> None:
+    def __init__(self, performer: Performer, past: list[PastTurns], *, is_recorded: bool) -> None:
         self._is_recorded = is_recorded
         self._note = performer.note_turn
-        self._on_overflow = on_overflow
         self.recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
         self._clock_offset_s = 0.0
         self._is_anchored = False
@@ -73,7 +66,6 @@ class Script:
         """Those of earlier runs that are still to be repeated."""
         self.parts: dict[bytes, Part] = collections.defaultdict(Part)
         self.mail: set[Any] = set()
-        self.has_overflowed = False
         self.is_abandoned = False
         self.has_gaps = False
         """Calls that took turns have failed since, and are left out."""
@@ -87,7 +79,6 @@ class Script:
                 self.has_gaps = True
             else:
                 entries.append(entry._replace(place=len(entries)))
-        self.has_overflowed = any(entry.kind == _OVERFLOW for entry in entries)
         for anchor in [entry.detail for entry in entries if entry.kind == _ANCHOR][-1:]:
             Recorder.restore_timeline(anchor)
         if entries:
@@ -119,7 +110,7 @@ class Script:
 
     def now(self) -> float:
         """The actor's clock, which goes on from where its last worker left it."""
-        return Recorder.monotonic_ns(None) / 1e9 + self._clock_offset_s
+        return time.monotonic() + self._clock_offset_s
 
     def resume_clock(self, at: float) -> None:
         self._clock_offset_s += max(at - self.now(), 0.0)
@@ -130,19 +121,15 @@ class Script:
             self._is_anchored = True
             self.record(_ANCHOR, b"", (0, 0), Recorder.save_timeline())
         at = self.now()
-        if self._is_recorded and not self.has_overflowed:
+        if self._is_recorded:
             encoded = marshal.dumps((kind, strand, point, at, detail))
             self._note(encoded, False)
             self.recorded_bytes += len(encoded)
-            if self.recorded_bytes > _MAX_RECORD_BYTES:
-                self.has_overflowed = True
-                self._note(marshal.dumps((_OVERFLOW, b"", point, at, None)), True)
-                self._on_overflow()
         return at
 
     def start_afresh(self) -> None:
         """A checkpoint has been taken, so nothing before it needs replaying."""
-        self.recorded_bytes, self.has_overflowed, self._is_anchored = 0, False, False
+        self.recorded_bytes, self._is_anchored = 0, False
         self.mail.clear()
 
 

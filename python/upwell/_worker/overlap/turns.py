@@ -67,7 +67,7 @@ class Turns:
         self.background = self.performer.begin_background(driver) if is_recorded else None
         """What a strand acts for, unless that is a step."""
         self._session, self._driver, self._actor = session, driver, actor
-        self.script = Script(self.performer, past, self._warn_of_overflow, is_recorded=is_recorded)
+        self.script = Script(self.performer, past, is_recorded=is_recorded)
         self.strands: dict[bytes, Strand] = {}
         self.mutex = _Mutex()
         self.holder: Strand | None = None
@@ -89,8 +89,6 @@ class Turns:
         self.private_methods: set[str] = set()
         """Those that begin with long work and then take a lock, which shows that the work itself needs none."""
         self._alarm = _thread.allocate_lock()
-        if self.script.has_overflowed:
-            session.exit("it cannot be recovered, because it took too many turns to record after its last checkpoint")
         if self.script.has_gaps or len(self.script.parts) > 1:
             self.performer.report_unsure()
         blocking.intercept(self)
@@ -209,13 +207,6 @@ class Turns:
             "conversation",
             f"may not be recovered exactly: it reads {channel} beside other calls or threads, which is not recorded. "
             'Have a task or a plain actor do the reading, or give it recovery="restart".',
-        )
-
-    def _warn_of_overflow(self) -> None:
-        self.warn(
-            "turns",
-            "would now die with its worker or its machine: it has gone too long without a checkpoint for all of its "
-            "turns to be recorded. Let its calls end, and its threads and tasks end or rest at the top of their loops.",
         )
 
     def _monitor(self) -> None:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import functools
 import os
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -15,7 +16,7 @@ from upwell._native import Recorder
 from upwell._recording import site_of
 from upwell._worker import pytorch
 from upwell._worker.imports import when_imported
-from upwell._worker.inputs import entropy
+from upwell._worker.inputs import entropy, sites
 from upwell._worker.randomness.libraries import NumPyGenerator, StandardGenerator, TorchGenerator
 from upwell._worker.randomness.streams import SEED_BYTES, Generator, Stream
 
@@ -25,13 +26,14 @@ _ACTOR_SEED = site_of("actor seed")
 _generators: dict[str, Generator] = {}
 _residents: dict[str, Stream] = {}
 """By library, whether that has been imported or not."""
+_forking = threading.local()
 
 
 def install() -> None:
     seed(entropy.real_urandom(SEED_BYTES))
     for name, kind in _LIBRARIES.items():
         when_imported(name, functools.partial(_adopt, name, kind))
-    os.register_at_fork(after_in_child=_part_from_parent)
+    os.register_at_fork(before=_draw_for_child, after_in_child=_part_from_parent)
 
 
 def _adopt(name: str, kind: Callable[[Any], Generator], module: Any) -> None:
@@ -55,9 +57,15 @@ def seed_actor() -> None:
     seed(past or entropy.draw(_ACTOR_SEED, SEED_BYTES), is_stale=past is not None)
 
 
+def _draw_for_child() -> None:
+    """From the record, so that a replay's child draws the same numbers."""
+    frame = sites.caller()
+    _forking.seed = entropy.draw(sites.at(frame, "fork"), SEED_BYTES) if frame else entropy.real_urandom(SEED_BYTES)
+
+
 def _part_from_parent() -> None:
     """A child keeps a seed that user code chose, as it would anywhere. Python itself has reseeded `random`."""
-    fresh = entropy.real_urandom(SEED_BYTES)
+    fresh = _forking.seed
     chosen = {name: generator.chosen_stream() for name, generator in _generators.items() if name != "random"}
     _start({name: chosen.get(name) or Stream(fresh) for name in _LIBRARIES})
 

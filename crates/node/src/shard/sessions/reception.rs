@@ -24,7 +24,13 @@ pub(crate) struct Reception<'a> {
 }
 
 fn welcome(cx: &Context, caller: CallerId, applied: u64) -> Reply {
-    Reply::Welcome { caller, node: cx.me(), applied, saves: cx.view.charter.durability != Durability::None }
+    Reply::Welcome {
+        caller,
+        node: cx.me(),
+        applied,
+        saves: cx.view.charter.durability != Durability::None,
+        boot: cx.view.charter.boot,
+    }
 }
 
 /// The values that a request wants recorded before anything after it is served.

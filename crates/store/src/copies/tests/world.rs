@@ -80,7 +80,7 @@ impl World {
         };
         let boot =
             |me| Machine::new(me, Some(Copies::with_limits(me, Files::new(), &[], Time(0), LIMITS)), Disk::default());
-        let charter = Charter { durability, copies, retention_s: 0 };
+        let charter = Charter { durability, copies, retention_s: 0, boot: None };
         let mut world = Self {
             dice: Dice(seed),
             now: Time(0),

@@ -72,7 +72,7 @@ impl Player {
     pub fn new(node: NodeId, failed: TaskId, Past { restore, steps, background, turns, values }: Past) -> Self {
         // No real caller has this epoch, so what the worker names is never taken for something recorded.
         let caller = CallerId { shard: node.shard(), epoch: Epoch(u32::MAX), serial: 1 };
-        let mut replies = vec![Reply::Welcome { caller, node, applied: 0, saves: false }];
+        let mut replies = vec![Reply::Welcome { caller, node, applied: 0, saves: false, boot: None }];
         let (skipped, steps): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.progress == Progress::Skipped);
         if !turns.is_empty() {
             replies.push(Reply::Turns { pieces: turns, skipped: skipped.iter().map(|step| step.spec.id).collect() });

@@ -1,0 +1,14 @@
+# R6: stand-ins changed correct Python, with no fault
+
+| What | Cause | Fix |
+|---|---|---|
+| `a[time.time() - a > 60]` raised for an array | `time.time()` returned a `Reading` where the bytecode seemed only to compare it | It is a float. A busy loop's record is kept small by `inputs/pace.rs` |
+| `ThreadPool.imap_unordered` gave the slow result first | It was replaced by `imap` | It is the real one. The order in which it gave its results is recorded |
+| `randomblob()` raised in a schema that is not trusted | Python cannot mark a function as innocuous | It is defined by SQLite's own interface |
+| `inspect.signature(datetime.now)` raised | The stand-in had none | It names the method that it wraps |
+| `create_task(context=` the running one`)` raised | The stand-in entered that context | The branch is kept on the task |
+
+**Tests.** In `tests/bugs/reruns`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
+
+**Cost.** After sixteen readings at one place, a clock that is read again and again there may be up to 250 µs behind. It still rises with each reading.
+The tape's format changed. Speed was not measured.

@@ -1,0 +1,13 @@
+# U3: after a move or a reboot, `time.monotonic()` disagreed with the event loop and with other jobs
+
+An actor that had moved to a machine with another uptime timed out every `asyncio.timeout_at` at once. After a reboot, an actor took every new task's stamp for a day old.
+
+**Cause.** A recovered job added an offset of its own, which neither the standard library nor a new job had.
+
+**Fix.** The charter has the founder's boot, and every reader in every worker counts from that. A machine with the same boot adds nothing. Another adds the difference between
+the two boots by the wall clock, which its template works out once. A worker that has replayed a later time than that goes on from there.
+
+**Tests.** `tests/bugs/durability/event_loop_has_another_clock.py` and `reboot_splits_the_clock.py`.
+
+**Cost.** The charter and the welcome have another field. A driver's clock is its machine's own, so on any machine but the founder's, or after a reboot, it differs from
+the workers'. Machines agree only as well as their wall clocks do.

@@ -1,0 +1,73 @@
+"""Defines a connection's `random()` and `randomblob()` by SQLite's own interface.
+
+Python's cannot say that a function is innocuous, as those are. A schema that is not trusted could not use it.
+"""
+
+from __future__ import annotations
+
+import _sqlite3
+import ctypes
+import itertools
+import threading
+from collections.abc import Callable
+from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_ssize_t, c_void_p
+from typing import Any
+
+_UTF8_AND_INNOCUOUS = 1 | 0x200000
+_COPY_IT = c_ssize_t(-1)
+_LENGTH_LIMIT = 0
+
+_library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+_keys = itertools.count(1)
+_functions: dict[int, Callable[..., Any]] = {}
+"""SQLite holds each one's key, until its connection is closed."""
+_opening = threading.local()
+
+
+def can_define() -> bool:
+    """Not if this Python has SQLite built in, and hides it."""
+    return hasattr(_library, "sqlite3_auto_extension")
+
+
+def open_with(connect: Callable[[], Any], integer: Callable[[], int], blob: Callable[[int], bytes]) -> Any:
+    _library.sqlite3_auto_extension(_define)  # It does nothing a second time.
+    _opening.functions = (b"random", 0, integer), (b"randomblob", 1, blob)
+    try:
+        return connect()
+    finally:
+        _opening.functions = ()
+
+
+def _ask(name: str, returns: Any, *args: Any) -> Any:
+    function = getattr(_library, f"sqlite3_{name}")
+    function.restype = returns
+    return function(*args)
+
+
+@CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p)  # type: ignore[untyped-decorator]
+def _define(database: int, _error: int, _interface: int) -> int:
+    for name, arguments, function in getattr(_opening, "functions", ()):
+        _functions[key := next(_keys)] = function
+        what = c_char_p(name), arguments, _UTF8_AND_INNOCUOUS, c_void_p(key)
+        _library.sqlite3_create_function_v2(c_void_p(database), *what, _call, None, None, _forget)
+    return 0
+
+
+@CFUNCTYPE(None, c_void_p, c_int, POINTER(c_void_p))  # type: ignore[untyped-decorator]
+def _call(address: int, count: int, values: Any) -> None:
+    context = c_void_p(address)
+    function = _functions[_ask("user_data", c_void_p, context)]
+    if not count:
+        _ask("result_int64", None, context, c_int64(function()))
+        return
+    size = _ask("value_int64", c_int64, c_void_p(values[0]))
+    if size > _ask("limit", c_int, c_void_p(_ask("context_db_handle", c_void_p, context)), _LENGTH_LIMIT, -1):
+        _ask("result_error_toobig", None, context)
+    else:
+        drawn = function(size)
+        _ask("result_blob", None, context, drawn, len(drawn), _COPY_IT)
+
+
+@CFUNCTYPE(None, c_void_p)  # type: ignore[untyped-decorator]
+def _forget(key: int) -> None:
+    del _functions[key]
