@@ -91,7 +91,10 @@ impl Replay<'_> {
         if !question.asks.is_call() || !self.attempt.owes_calls(step) {
             return Some(self.attempt.admit(step, question));
         }
-        if must_be_exact(job, step) {
+        if let Asks::Submission(spec) = question.asks
+            && must_be_exact(job, step)
+            && self.attempt.unrepeated(step).any(|event| step.callee_of(event) == Some(&spec.label))
+        {
             self.fail_as_crashed(cx, ledger);
             return None;
         }
@@ -129,10 +132,8 @@ impl Replay<'_> {
 
     /// The attempt is over, and this is the digest of its results.
     pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, digest: Digest) {
-        let id = self.attempt.step;
-        let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
+        let Some(step) = ledger.tables().step(self.attempt.step) else { return };
         match (step.progress, self.omission(step)) {
-            (_, Some(_)) if must_be_exact(job, step) => self.fail_as_crashed(cx, ledger),
             (_, Some(omission)) => self.judge(cx, ledger, &omission),
             (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply),
             _ => {}
@@ -227,7 +228,8 @@ impl Replay<'_> {
     }
 }
 
-/// A task that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those back.
+/// A task that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those back,
+/// so it may not make them with other values. It may leave them out, as one does that finds its own marker.
 fn must_be_exact(job: &Job, step: &Step) -> bool {
     job.actor.is_none() && step.has_redrawn()
 }
