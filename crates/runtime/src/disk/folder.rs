@@ -13,6 +13,9 @@ use crate::{Error, os};
 
 const LOG_FOLDER: &str = "log";
 const PARTS: [&str; 3] = [LOG_FOLDER, "coordinator", "blobs"];
+/// One that is damaged may well be another valid ID.
+const ID_COPIES: usize = 3;
+const ID_LINE_BYTES: usize = 9;
 
 /// No other node can open the folder while this lives.
 pub struct Folder {
@@ -45,7 +48,7 @@ impl Folder {
     pub fn claim(&self, wanted: Option<NodeId>) -> Result<NodeId, Error> {
         let path = self.path.join("id");
         let found = match fs::read(&path) {
-            Ok(text) => String::from_utf8_lossy(&text).trim().parse::<NodeId>().map(Some),
+            Ok(text) => parse_id(&text).map(Some).ok_or("it is damaged; give the node its --id"),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => return Err(error).at(&path),
         };
@@ -53,12 +56,15 @@ impl Folder {
             (Ok(Some(found)), Some(wanted)) if found != wanted => {
                 return Err(Error::WrongFolder { dir: self.path.clone(), found, wanted });
             }
-            (Ok(Some(found)), _) => return Ok(found),
+            (Ok(Some(found)), _) => found,
             (_, Some(wanted)) => wanted,
             (Ok(None), None) => NodeId(os::random()? as u32),
             (Err(damaged), None) => return Err(io::Error::new(io::ErrorKind::InvalidData, damaged)).at(&path),
         };
-        replace(&path, format!("{id}\n").as_bytes()).and_then(|()| sync_folder(&self.path)).at(&path)?;
+        let text = format!("{id}\n").repeat(ID_COPIES);
+        if !fs::read(&path).is_ok_and(|found| found == text.as_bytes()) {
+            replace(&path, text.as_bytes()).and_then(|()| sync_folder(&self.path)).at(&path)?;
+        }
         Ok(id)
     }
 
@@ -128,7 +134,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
     private::check(dir).at(dir)?;
     // Either may have been lost or damaged.
     let has_parts = PARTS.iter().filter(|part| dir.join(part).is_dir()).count();
-    let has_id = fs::read_to_string(dir.join("id")).is_ok_and(|text| text.trim().parse::<NodeId>().is_ok());
+    let has_id = fs::read(dir.join("id")).is_ok_and(|text| parse_id(&text).is_some());
     if has_parts == PARTS.len() || (has_id && has_parts > 0) {
         return Ok(());
     }
@@ -144,6 +150,13 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
         Some(file) => private::check(&file).at(dir).and(Err(Error::OtherFiles { dir: dir.to_owned(), file })),
         None => Ok(()),
     }
+}
+
+/// The ID that most of its lines have. An older version wrote one line.
+fn parse_id(text: &[u8]) -> Option<NodeId> {
+    let lines: Vec<_> = text.chunks(ID_LINE_BYTES).collect();
+    let agreed = lines.iter().find(|line| 2 * lines.iter().filter(|other| other == line).count() > lines.len())?;
+    str::from_utf8(agreed).ok()?.trim().parse().ok()
 }
 
 fn is_small_file(found: fs::Metadata) -> bool {
@@ -196,6 +209,19 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_flipped_bit_changes_which_node_a_folder_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, path) = (Folder::open(dir.path()).unwrap(), dir.path().join("id"));
+        let id = folder.claim(None).unwrap();
+        for at in 0..ID_COPIES * ID_LINE_BYTES {
+            let mut text = fs::read(&path).unwrap();
+            text[at] ^= 1;
+            fs::write(&path, text).unwrap();
+            assert_eq!(folder.claim(None).unwrap(), id);
+        }
+    }
 
     #[test]
     fn a_folder_serves_one_node_at_a_time_and_remembers_which() {
