@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -23,6 +24,8 @@ _START_LIMIT_S = 300
 _START_POLL_S = 0.2
 # Every machine asks the file server this often.
 _WATCH_POLL_S = 2
+# A machine that is lent asks Slurm too, more seldom.
+_POLLS_PER_QUESTION = 30
 
 T = TypeVar("T")
 
@@ -73,11 +76,16 @@ def lend(home: Path, options: Options, job: int) -> None:
             node.drain()
 
         _on_stop(drain_once)
-        _serve(node, notice)
+        # A job that is killed outright leaves its notice.
+        _serve(node, notice, lambda: allocation.has_ended(job))
 
 
-def _serve(node: Node, notice: Notice) -> None:
-    while notice.stands() and node.keep_running(notice.address()):
+def _serve(node: Node, notice: Notice, has_ended: Callable[[], bool] = lambda: False) -> None:
+    for polls in itertools.count(1):
+        if not notice.stands() or (polls % _POLLS_PER_QUESTION == 0 and has_ended()):
+            return
+        if not node.keep_running(notice.address()):
+            return
         time.sleep(_WATCH_POLL_S)
 
 

@@ -30,3 +30,12 @@ def export_memory() -> None:
     if asked := re.search(r"MinMemory(Node|CPU)=([\d.]+)([MGT])", job):
         per, amount, unit = asked.groups()
         os.environ[f"SLURM_MEM_PER_{per.upper()}"] = str(int(float(amount) * _MIB_PER_UNIT[unit]))
+
+
+def has_ended(job: int) -> bool:
+    """Only if Slurm says so."""
+    try:
+        asked = subprocess.run(["squeue", "--noheader", f"--jobs={job}"], capture_output=True, text=True)
+    except OSError:
+        return False
+    return not asked.stdout.strip() if asked.returncode == 0 else "Invalid job id" in asked.stderr
