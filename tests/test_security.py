@@ -231,3 +231,29 @@ def test_garbage_oversized_frames_and_idle_connections_cost_nothing_lasting(clus
     assert node.memory_info().rss < memory_bytes + (32 << 20)
     assert get(echo.remote(1)) == 1
     assert [node["state"] for node in cluster.nodes()] == ["ready", "ready"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_a_worker_imports_nothing_from_a_folder_that_a_stranger_has_made_in_place_of_its_drivers(cluster, tmp_path):
+    source = """
+        import importlib.util, os, pathlib, sys, time, upwell
+        shared = pathlib.Path(sys.argv[2])
+        shared.mkdir(), shared.chmod(0o1777)
+        sys.path.append(str(shared / "project"))
+        upwell.init(sys.argv[1])
+        find = upwell.remote(lambda _: importlib.util.find_spec("planted") is not None)
+
+        @upwell.remote
+        class Gate:
+            def wait(self):
+                while not os.path.exists(shared / "project" / "ready"):
+                    time.sleep(0.01)
+
+        found = find.remote(Gate.remote().wait.remote())
+        (shared / "draft").mkdir()
+        (shared / "draft" / "planted.py").touch(), (shared / "draft" / "ready").touch()
+        os.chown(shared / "draft", 65534, 65534)
+        (shared / "draft").rename(shared / "project")
+        print(upwell.get(found))
+    """
+    assert run_script(source, cluster.address, tmp_path / "shared").stdout == "False\n"

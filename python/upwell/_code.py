@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import linecache
 import os
+import stat
 import sys
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -11,6 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell import _as_ray
 from upwell._native import ObjectRef, digest
 from upwell._process import Attachment, Program, process
+from upwell._recording import unrecorded
 from upwell._serialization import VALUE_TAG, Pickler, loads, unpicklable
 
 if TYPE_CHECKING:
@@ -116,7 +119,9 @@ class Parcel(NamedTuple):
 
     @staticmethod
     def of(payload: Incoming) -> Parcel:
-        program, path = loads(payload)
+        program, path, owners = loads(payload)
+        # This machine may have lacked a folder under /tmp, and anybody may have made it since.
+        path = [entry for entry in path if _planters(entry) <= {os.geteuid(), *owners}]
         assert isinstance(payload, tuple)
         stream, *buffers = payload[2]
         return Parcel(program, _as_ray.localised(path), (VALUE_TAG, stream, buffers))
@@ -133,8 +138,20 @@ def _parcel(target: Any, program: Program) -> Outgoing:
     # The last two are complete by the time that the pickler comes to them.
     _, pieces, buffers, refs = pickler.payload((target, pickler.definitions, pickler.cells))
     path = [os.path.abspath(entry) for entry in sys.path]
-    _, header, _, packages = Pickler().payload((program, path))
+    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(_planters, path)))))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
+
+
+@unrecorded()
+def _planters(entry: str) -> set[int]:
+    """The users, but for root, who own a part of this path that lies in a folder where all may write."""
+    owners = set()
+    while (parent := os.path.dirname(entry)) != entry:
+        with contextlib.suppress(OSError):
+            if os.stat(parent).st_mode & stat.S_IWOTH:
+                owners.add(os.lstat(entry).st_uid)
+        entry = parent
+    return owners - {0}
 
 
 def name_of(target: Any) -> str:
