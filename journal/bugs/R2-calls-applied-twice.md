@@ -11,6 +11,9 @@ make one more call because a cache was cold.
 - An actor's call or creation that matches nothing takes the place of the oldest unmatched one from its *call site*: the same actor, method
   and stack. The driver is warned. This is a guess: a call with another value in it looks just like a new one that has come early.
   So it is not made once the site's calls have been seen out of order, nor where several branches loop at one site.
+- Actor, method and stack alone were not enough. A cache that a worker fills key by key asks for more keys when it is cold, all from one line, and the first got another key's reply.
+  So both calls must also have the same *subject*: the first small integer among their arguments, or else their short strings. Where a site has made one call twice, as
+  `step(action)` does, its subjects name no rows and are ignored. The price is that a lone small integer which is noise, and never recurs, makes a call new.
 - CPU clocks, the PID, the host and the node are recorded. A busy loop's readings are estimated between true ones 250 µs apart (`inputs/pace.rs`),
   so the log holds only counts of them.
 - Instances of the program's classes are hashed by a number that is drawn as an input is. It is kept beside the object, and dropped when Python's allocator
@@ -19,7 +22,7 @@ make one more call because a cache was cold.
 A piece of a pool's work that has repeated all of its own calls does not take another's answer to a call that many make, such as `counter.next()`.
 If any branch could, two pieces that had recorded their numbers would exchange them.
 
-**What no matching can do.** If the order of calls depends on something unrecorded, and the re-run's first call at a site is a new one, it is taken for an old one.
+**What no matching can do.** If the order of calls depends on something unrecorded, and the re-run's first call at a site is a new one with no subject to tell it by, it is taken for an old one.
 A child task whose arguments differ runs anew, and its own calls are new. Both are warned of.
 
 **Tests.** `tests/bugs/reruns/*_applies_calls_twice.py` and `cold_cache_gets_other_reply.py`; the matcher's own; `tests/recovery/test_divergence.py`.

@@ -612,7 +612,7 @@ class Session:
     def close(self) -> None:
         """Sends what is pending and says goodbye, without hanging on a dead cluster. Blocked calls raise."""
 
-    def submit(self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]]) -> Any:
+    def submit(self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], subject: int = 0) -> Any:
         """Submits, and waits for whatever the rules ask: an identity, a save, or nothing (implied, or in a batch).
 
         `needs` are the top-level ref arguments, and may repeat. Large `args` are put, unseen by both ends' Python.

@@ -192,6 +192,20 @@ def test_calls_in_another_order_each_get_their_own_reply(testbed, tmp_path):
     assert divergences(testbed) == []
 
 
+@pytest.mark.parametrize("keys", [[0, 1, 2, 3], ["north", "south", "east", "west"]])
+def test_a_cold_cache_that_asks_for_more_from_the_same_line_gets_its_own_replies(testbed, tmp_path, keys):
+    @upwell.remote
+    def fill(sink, path):
+        is_first = is_first_run(path)
+        places = {key: upwell.get(sink.add.remote(key)) for key in keys[2 if is_first else 0 :]}
+        return crash() if is_first else places
+
+    sink = Sink.remote()
+    places = upwell.get(fill.remote(sink, tmp_path / "ran"))
+    assert places == {key: place for place, key in enumerate(upwell.get(sink.all.remote()), 1)}
+    assert sorted(places) == sorted(keys) and divergences(testbed) == []
+
+
 def test_a_pools_results_come_in_the_order_in_which_they_came(testbed, tmp_path):
     @upwell.remote
     def collect(sink, path):

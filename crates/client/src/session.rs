@@ -99,6 +99,18 @@ impl Session {
         args: &Outgoing,
         needs: &[ObjectId],
     ) -> Result<Vec<Ref>, Error> {
+        self.submit_about(host, recipe, args, needs, 0)
+    }
+
+    /// With the `subject` of its [call site](upwell_protocol::session::CallSite).
+    pub fn submit_about(
+        &self,
+        host: &impl Host,
+        recipe: &Recipe,
+        args: &Outgoing,
+        needs: &[ObjectId],
+        subject: u16,
+    ) -> Result<Vec<Ref>, Error> {
         if let Some(target) = &recipe.target {
             self.id_of(target)?;
         }
@@ -117,7 +129,7 @@ impl Session {
             None => (args.to_bytes(), args.distinct_refs()),
         };
         let digest = recipe.digest(digest, needs);
-        let site = (self.author.role == Role::Worker).then(|| recipe.site(|| host.stack())).flatten();
+        let site = (self.author.role == Role::Worker).then(|| recipe.site(|| host.stack(), subject)).flatten();
         let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));

@@ -36,10 +36,14 @@ impl Branch {
     pub const MAIN: Branch = Branch { id: 0, shares_work: false };
 }
 
-/// Stands for an actor's method, or a class, and for the stack from which it was called. A re-run's call that matches
-/// nothing may take the place of a logged one from the same site.
+/// A re-run's call that matches nothing may take the place of a logged one from the same site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CallSite(pub u32);
+pub struct CallSite {
+    /// Stands for an actor's method, or a class, and for the stack from which it was called.
+    pub stack: u32,
+    /// Stands for the argument that says what the call is about, such as a step's number or a row's name.
+    pub subject: u16,
+}
 
 /// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
 pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);

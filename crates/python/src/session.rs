@@ -102,15 +102,18 @@ impl Session {
         this.py().detach(|| client.close());
     }
 
+    #[pyo3(signature = (recipe, args, needs, subject=0))]
     fn submit<'py>(
         &self,
         recipe: &Recipe,
         args: &Bound<'py, PyAny>,
         needs: &Bound<'py, PyAny>,
+        subject: u16,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
-        let made = self.client.submit(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids);
+        let made =
+            self.client.submit_about(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids, subject);
         inputs::reclaim_generators(py)?;
         let mut made = made.or_raise()?.into_iter().map(ObjectRef);
         match made.len() {

@@ -99,11 +99,11 @@ impl Recipe {
     }
 
     /// A name stands for one actor, wherever that is made.
-    pub(crate) fn site(&self, stack: impl FnOnce() -> u64) -> Option<CallSite> {
+    pub(crate) fn site(&self, stack: impl FnOnce() -> u64, subject: u16) -> Option<CallSite> {
         let is_named = matches!(&self.kind, Kind::Actor(_, options) if options.name.is_some());
         let hash = Hash::from(self.likeness?).then_bytes(&if is_named { 0 } else { stack() }.to_le_bytes());
         let Digest([a, b, c, d, ..]) = hash.into();
-        Some(CallSite(u32::from_le_bytes([a, b, c, d])))
+        Some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), subject })
     }
 
     /// A spec with no arguments yet. A named actor needs its own claim, so that it starts only once that is settled.

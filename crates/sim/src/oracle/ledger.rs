@@ -21,7 +21,8 @@ impl Origin {
     /// Its instruction stands for its stack.
     pub fn site(&self, spec: &Spec) -> Option<CallSite> {
         let Digest([a, b, c, d, ..]) = digest_of(&(self.instruction, spec.callee(), &spec.label));
-        matches!(spec.kind, Kind::Call(_) | Kind::Actor(..)).then_some(CallSite(u32::from_le_bytes([a, b, c, d])))
+        matches!(spec.kind, Kind::Call(_) | Kind::Actor(..))
+            .then_some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), subject: 0 })
     }
 }
 

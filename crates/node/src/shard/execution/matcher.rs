@@ -22,13 +22,16 @@ pub(crate) struct Matcher {
 #[derive(Default)]
 struct Index {
     by_question: BTreeMap<([u8; 16], Branch), VecDeque<usize>>,
-    by_site: BTreeSet<(Branch, Option<CallSite>, usize)>,
+    by_stack: BTreeSet<(Branch, Option<u32>, usize)>,
+    by_site: BTreeSet<(Branch, CallSite, usize)>,
     calls: usize,
     /// Of the whole history: who asked anything, and what was asked more than once.
     askers: Set<Branch>,
     common: Set<[u8; 16]>,
     /// Where calls come in no fixed order, so that the position of one says nothing.
-    unordered: Set<CallSite>,
+    unordered: Set<u32>,
+    /// Where the very same call has been made twice. Its subject is then a choice, such as an action, and names no row.
+    repetitive: Set<u32>,
     /// One branch has done what another did before.
     is_shuffled: bool,
 }
@@ -39,7 +42,7 @@ impl Matcher {
     }
 
     pub fn is_done(&self) -> bool {
-        self.index.as_ref().map_or(self.next == self.end, |index| index.by_site.is_empty())
+        self.index.as_ref().map_or(self.next == self.end, |index| index.by_stack.is_empty())
     }
 
     /// Whether a submission is yet to be matched, and not just puts and waits.
@@ -53,7 +56,7 @@ impl Matcher {
     /// The places that are not matched, in order.
     pub fn rest(&self) -> Vec<usize> {
         let Some(index) = &self.index else { return (self.next..self.end).collect() };
-        let mut places: Vec<_> = index.by_site.iter().map(|(_, _, place)| *place).collect();
+        let mut places: Vec<_> = index.by_stack.iter().map(|(_, _, place)| *place).collect();
         places.sort_unstable();
         places
     }
@@ -86,16 +89,19 @@ impl Matcher {
         let own = index.by_question.get(&(question.0, branch)).and_then(VecDeque::front).copied();
         let place = own.or_else(|| index.asked_by_another(branch, question))?;
         let event = &history[place];
-        let has_overtaken = !index.common.contains(&question.0) && index.oldest(branch, event.site) != Some(place);
-        index.unordered.extend(event.site.filter(|_| own.is_none() || has_overtaken));
+        let has_overtaken = !index.common.contains(&question.0) && index.oldest(branch, stack_of(event)) != Some(place);
+        index.unordered.extend(stack_of(event).filter(|_| own.is_none() || has_overtaken));
         index.is_shuffled |= own.is_none();
         Some(index.take(history, place))
     }
 
     /// The guess for a call that matches nothing: it is the oldest one from its site, with other values in it.
     pub fn claim_alike<'a>(&mut self, history: &'a [Event], branch: Branch, site: CallSite) -> Option<&'a Event> {
-        let index = (!self.is_done()).then(|| self.index(history)).filter(|index| !index.unordered.contains(&site))?;
-        let place = index.oldest(branch, Some(site))?;
+        let index =
+            (!self.is_done()).then(|| self.index(history)).filter(|index| !index.unordered.contains(&site.stack))?;
+        let same = index.by_site.range((branch, site, 0)..=(branch, site, usize::MAX)).next().map(|it| it.2);
+        let place =
+            same.or_else(|| index.oldest(branch, Some(site.stack)).filter(|_| index.repetitive.contains(&site.stack)))?;
         Some(index.take(history, place))
     }
 
@@ -111,19 +117,27 @@ impl Matcher {
     }
 }
 
+fn stack_of(event: &Event) -> Option<u32> {
+    Some(event.site?.stack)
+}
+
 impl Index {
     fn new(history: &[Event], matched: usize) -> Self {
         let (mut index, mut asked) = (Index::default(), Set::default());
-        let mut callers: Map<CallSite, Map<Branch, usize>> = Map::default();
+        let mut callers: Map<u32, Map<Branch, usize>> = Map::default();
         for (place, event @ &Event { question, branch, site, .. }) in history.iter().enumerate() {
             index.askers.insert(branch);
-            index.common.extend((!asked.insert(question.0)).then_some(question.0));
+            if !asked.insert(question.0) {
+                index.common.insert(question.0);
+                index.repetitive.extend(stack_of(event));
+            }
             if let Some(site) = site {
-                *callers.entry(site).or_default().entry(branch).or_default() += 1;
+                *callers.entry(site.stack).or_default().entry(branch).or_default() += 1;
             }
             if place >= matched {
                 index.by_question.entry((question.0, branch)).or_default().push_back(place);
-                index.by_site.insert((branch, site, place));
+                index.by_stack.insert((branch, stack_of(event), place));
+                index.by_site.extend(site.map(|site| (branch, site, place)));
                 index.calls += usize::from(event.is_call());
             }
         }
@@ -135,11 +149,11 @@ impl Index {
     }
 
     fn of_branch(&self, branch: Branch) -> impl Iterator<Item = usize> {
-        self.by_site.range((branch, None, 0)..).take_while(move |it| it.0 == branch).map(|it| it.2)
+        self.by_stack.range((branch, None, 0)..).take_while(move |it| it.0 == branch).map(|it| it.2)
     }
 
-    fn oldest(&self, branch: Branch, site: Option<CallSite>) -> Option<usize> {
-        self.by_site.range((branch, site, 0)..=(branch, site, usize::MAX)).next().map(|it| it.2)
+    fn oldest(&self, branch: Branch, stack: Option<u32>) -> Option<usize> {
+        self.by_stack.range((branch, stack, 0)..=(branch, stack, usize::MAX)).next().map(|it| it.2)
     }
 
     /// A piece of work that has repeated all of its own requests may well go on to ask what others ask too, such as for
@@ -160,7 +174,10 @@ impl Index {
         if places.is_empty() {
             self.by_question.remove(&key);
         }
-        self.by_site.remove(&(event.branch, event.site, place));
+        self.by_stack.remove(&(event.branch, stack_of(event), place));
+        if let Some(site) = event.site {
+            self.by_site.remove(&(event.branch, site, place));
+        }
         self.calls -= usize::from(event.is_call());
         event
     }
@@ -179,17 +196,22 @@ mod tests {
     /// Who asked, what, and from which site.
     type Call = (Branch, u8, u32);
 
+    /// The tens are its subject.
+    fn site_of(site: u32) -> CallSite {
+        CallSite { stack: site % 10, subject: (site / 10) as u16 }
+    }
+
     /// The place of the logged call that each of the re-run's is taken for.
     fn matches<const N: usize>(logged: &[Call], rerun: [Call; N]) -> [Option<u32>; N] {
         let event = |(place, &(branch, question, site)): (u32, &Call)| {
-            let (question, site) = (Digest([question; 16]), Some(CallSite(site)));
+            let (question, site) = (Digest([question; 16]), Some(site_of(site)));
             Event { question, answer: Answer::Ready(vec![place]), act: Act::Call(0), branch, site }
         };
         let history: Vec<_> = (0..).zip(logged).map(event).collect();
         let mut matcher = Matcher::new(&history);
         rerun.map(|(branch, question, site)| {
             let same = matcher.claim(&history, branch, Digest([question; 16]));
-            let Answer::Ready(place) = &same.or_else(|| matcher.claim_alike(&history, branch, CallSite(site)))?.answer
+            let Answer::Ready(place) = &same.or_else(|| matcher.claim_alike(&history, branch, site_of(site)))?.answer
             else {
                 unreachable!()
             };
@@ -207,6 +229,13 @@ mod tests {
     fn a_call_with_other_values_takes_the_place_of_the_oldest_from_its_site() {
         let logged = [(MAIN, 1, 1), (MAIN, 2, 2), (MAIN, 3, 2)];
         assert_eq!(matches(&logged, [(MAIN, 8, 2), (MAIN, 9, 2), (MAIN, 7, 2)]), [Some(1), Some(2), None]);
+    }
+
+    #[test]
+    fn a_call_about_another_subject_is_new_unless_subjects_recur_there() {
+        let rerun = [(MAIN, 3, 31), (MAIN, 9, 21)];
+        assert_eq!(matches(&[(MAIN, 1, 11), (MAIN, 2, 21)], rerun), [None, Some(1)]);
+        assert_eq!(matches(&[(MAIN, 1, 11), (MAIN, 1, 11)], rerun), [Some(0), Some(1)]);
     }
 
     #[test]
